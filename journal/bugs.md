@@ -217,3 +217,12 @@ That reader changed two more, both in the audit, and [the second audit](../docs/
   calls which had not been sent, and which waited for a resource that another try of the frozen stream held.
 - **Fix.** Only calls that are with a service hold a stream up. The others are no longer sent, and move with their
   try. The audit's `rolling` and `machines` plans, unchanged, then passed with no such abort.
+
+## Two answers that misled
+
+Both were found by the third audit, and neither changed a commit, an effect or a lease.
+
+- **A heartbeat for another token's lease was answered as a renewal** (F5). The state machine skipped it and said nothing,
+  and the gateway took silence for a yes. The reply now names such heartbeats, and their senders get `LEASE_LOST`.
+- **After an operator's abort, an HTTP try's reads still answered** (F6). A read logs nothing, so its gateway never heard.
+  A unary call now asks the leader first. A stream's calls do not, since that would add a query to every one; the API says when they hear.

@@ -2,7 +2,6 @@ package front
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -59,12 +58,8 @@ func (p *pulse) run(ctx context.Context) error {
 func (p *pulse) send(ctx context.Context, heartbeats []*api.Heartbeat, owners []string, answers []func(*api.Lease, error)) {
 	ctx, cancel := context.WithTimeout(ctx, pulsePatience)
 	defer cancel()
-	clockUs, lost, err := p.gateway.Pulse(ctx, heartbeats, owners...)
-	for i, h := range heartbeats {
-		if slices.Contains(lost, h.Lease) {
-			answers[i](nil, api.Errorf(api.Error_LEASE_LOST, "lease %d has expired", h.Lease))
-		} else {
-			answers[i](&api.Lease{Id: h.Lease, ClockUs: clockUs}, err)
-		}
+	verdict := p.gateway.Pulse(ctx, heartbeats, owners...)
+	for i, answer := range answers {
+		answer(verdict(i))
 	}
 }

@@ -23,8 +23,11 @@ func (s *server) Begin(ctx context.Context, r *api.BeginRequest) (*api.BeginResp
 }
 
 func (s *server) Call(ctx context.Context, r *api.CallRequest) (response *api.CallResponse, err error) {
-	responded := make(chan struct{})
-	answer, _ := callerOf(ctx).unary.accept(r, func(got *api.CallResponse, failure error) {
+	d, responded := callerOf(ctx).unary, make(chan struct{})
+	if t := d.find(tryKey{d.caller.Workflow(r.Workflow), r.Try}); t != nil {
+		t.Peek(ctx)
+	}
+	answer, _ := d.accept(r, func(got *api.CallResponse, failure error) {
 		response, err = got, failure
 		close(responded)
 	})

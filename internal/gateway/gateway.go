@@ -14,6 +14,7 @@ package gateway
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -90,21 +91,29 @@ func (g *Gateway) Grant(ctx context.Context, worker, owner string) (*api.Lease, 
 
 // Pulse renews the gateway's lease as a courier, and the given workers'. Call
 // it several times a second, without waiting for the last call to return.
-// With tokens, owners says who sent each heartbeat.
-func (g *Gateway) Pulse(ctx context.Context, heartbeats []*api.Heartbeat, owners ...string) (clockUs int64, lost []uint64, err error) {
+// With tokens, owners says who sent each heartbeat. It returns the answer to each, by index.
+func (g *Gateway) Pulse(ctx context.Context, heartbeats []*api.Heartbeat, owners ...string) func(int) (*api.Lease, error) {
 	pulse := &wire.Pulse{Owners: owners}
 	for _, h := range heartbeats {
 		pulse.Leases, pulse.ClocksUs = append(pulse.Leases, h.Lease), append(pulse.ClocksUs, h.ClockUs)
 	}
 	reply, err := g.Uplink.Do(ctx, &wire.Command{Body: &wire.Command_Pulse{Pulse: pulse}})
-	if err != nil {
-		return 0, nil, err
-	}
-	if reply.ClockUs > g.clockUs.Load() {
+	if reply.GetClockUs() > g.clockUs.Load() {
 		g.clockUs.Store(reply.ClockUs)
 		g.status.Store(reply.Status)
 	}
-	return reply.ClockUs, reply.LostLeases, nil
+	return func(i int) (*api.Lease, error) {
+		switch lease := pulse.Leases[i]; {
+		case err != nil:
+			return nil, err
+		case slices.Contains(reply.LostLeases, lease):
+			return nil, api.Errorf(api.Error_LEASE_LOST, "lease %d has expired", lease)
+		case slices.Contains(reply.Strangers, uint32(i)):
+			return nil, api.Errorf(api.Error_LEASE_LOST, "lease %d is not this caller's", lease)
+		default:
+			return &api.Lease{Id: lease, ClockUs: reply.ClockUs}, nil
+		}
+	}
 }
 
 // HoldFragile keeps workers' fragile calls from being sent from now on. They are made

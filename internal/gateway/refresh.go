@@ -22,10 +22,7 @@ func (g *Gateway) RefreshEvery() time.Duration {
 func (t *Try) Refresh(ctx context.Context) (open bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.sealed && t.outcome == nil {
-		_, _ = t.ask(ctx, &wire.Query{Body: &wire.Query_Peek{Peek: t.id}}) // for the outcome, if there is one
-	}
-	if t.outcome != nil {
+	if t.peek(ctx); t.outcome != nil {
 		return false
 	}
 	if !t.sealed {
@@ -35,6 +32,19 @@ func (t *Try) Refresh(ctx context.Context) (open bool) {
 	t.refreshBases(ctx)
 	t.refreshLooks(ctx)
 	return true
+}
+
+// Peek learns the try's outcome if it was decided behind this gateway's back, as by an operator.
+func (t *Try) Peek(ctx context.Context) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.peek(ctx)
+}
+
+func (t *Try) peek(ctx context.Context) {
+	if !t.sealed && t.outcome == nil {
+		_, _ = t.ask(ctx, &wire.Query{Body: &wire.Query_Peek{Peek: t.id}})
+	}
 }
 
 func (t *Try) touch() {

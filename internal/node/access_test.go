@@ -172,7 +172,9 @@ func TestNobodyUsesAnothersLease(t *testing.T) {
 	expiry := func() int64 { return as["viewer"].curl("ListLeases", "{}").Get("leases.0.clock_us").Int() }
 	granted := expiry()
 	for range 3 {
-		eve.ask(heartbeat(lease))
+		if r := eve.ask(heartbeat(lease)); r.GetError().GetCode() != api.Error_LEASE_LOST {
+			t.Errorf("a stranger's heartbeat got %v", r)
+		}
 	}
 	if expiry() != granted {
 		t.Error("a stranger can keep a stalled worker's lease alive")

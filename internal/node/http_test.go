@@ -134,6 +134,16 @@ func TestAnAbandonedTryAbortsAtItsDeadline(t *testing.T) {
 	c.curl("Commit", "{'workflow':'w','try':1}").has("outcome.error.code", "DEADLINE")
 }
 
+func TestEveryCallHearsOfAnAbortThroughAnotherGateway(t *testing.T) {
+	c := start(t)
+	for _, tool := range []string{"get", "mail"} {
+		w := c.begin(tool)
+		w.call("get", "{'key':'a'}").has("answer.kind", "OK")
+		c.curlAt(1, "Abort", "{"+w.id+"}").has("state", "ABORTED")
+		w.call(tool, "{'key':'a'}").has("outcome.error.code", "REQUESTED")
+	}
+}
+
 func TestAnOversizedRunAbortsAndIsUndone(t *testing.T) {
 	t.Parallel()
 	c := start(t, "max_arguments = 1048576")

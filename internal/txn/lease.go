@@ -45,7 +45,8 @@ func (m *Machine) pulse(gateway uint64, pulse *wire.Pulse) *wire.Reply {
 			continue
 		}
 		if i < len(pulse.Owners) && pulse.Owners[i] != lease.Owner {
-			continue // and not lost, or its owner would be told so
+			reply.Strangers = append(reply.Strangers, uint32(i)) // and not lost, or its owner would be told so
+			continue
 		}
 		sentUs := min(m.now()-heartbeatAgeUs, pulse.ClocksUs[i]) + heartbeatAgeUs
 		lease.ExpiresUs = max(lease.ExpiresUs, sentUs+m.settings().LeaseUs)

@@ -885,6 +885,7 @@ type Reply struct {
 	Jobs          []*Job                       `protobuf:"bytes,8,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	Stale         *Stale                       `protobuf:"bytes,9,opt,name=stale,proto3" json:"stale,omitempty"`
 	LostLeases    []uint64                     `protobuf:"varint,10,rep,packed,name=lost_leases,json=lostLeases,proto3" json:"lost_leases,omitempty"`
+	Strangers     []uint32                     `protobuf:"varint,30,rep,packed,name=strangers,proto3" json:"strangers,omitempty"` // the heartbeats of a Pulse, by index, that are not from their lease's owner
 	Lease         uint64                       `protobuf:"varint,11,opt,name=lease,proto3" json:"lease,omitempty"`
 	Identity      *Identity                    `protobuf:"bytes,12,opt,name=identity,proto3" json:"identity,omitempty"`
 	Status        *api.Status                  `protobuf:"bytes,13,opt,name=status,proto3" json:"status,omitempty"`
@@ -995,6 +996,13 @@ func (x *Reply) GetStale() *Stale {
 func (x *Reply) GetLostLeases() []uint64 {
 	if x != nil {
 		return x.LostLeases
+	}
+	return nil
+}
+
+func (x *Reply) GetStrangers() []uint32 {
+	if x != nil {
+		return x.Strangers
 	}
 	return nil
 }
@@ -3590,7 +3598,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	" \x01(\v2\x1c.sluice.v1.ListParkedRequestH\x00R\x06parked\x12E\n" +
 	"\vresolutions\x18\v \x01(\v2!.sluice.v1.ListResolutionsRequestH\x00R\vresolutions\x123\n" +
 	"\bstranded\x18\f \x01(\v2\x15.sluice.wire.SettingsH\x00R\bstrandedB\x06\n" +
-	"\x04body\"\xd1\x06\n" +
+	"\x04body\"\xef\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.sluice.v1.ErrorR\x05error\x12,\n" +
@@ -3603,7 +3611,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05stale\x18\t \x01(\v2\x12.sluice.wire.StaleR\x05stale\x12\x1f\n" +
 	"\vlost_leases\x18\n" +
 	" \x03(\x04R\n" +
-	"lostLeases\x12\x14\n" +
+	"lostLeases\x12\x1c\n" +
+	"\tstrangers\x18\x1e \x03(\rR\tstrangers\x12\x14\n" +
 	"\x05lease\x18\v \x01(\x04R\x05lease\x121\n" +
 	"\bidentity\x18\f \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12)\n" +
 	"\x06status\x18\r \x01(\v2\x11.sluice.v1.StatusR\x06status\x125\n" +

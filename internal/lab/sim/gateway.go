@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"sluice/api"
@@ -103,13 +102,9 @@ func (f *front) pulse() {
 		for _, h := range gathered {
 			heartbeats = append(heartbeats, h.Heartbeat)
 		}
-		clockUs, lost, err := f.gateway.Pulse(ctx, heartbeats)
-		for _, h := range gathered {
-			if slices.Contains(lost, h.Lease) {
-				h.answer(nil, api.Errorf(api.Error_LEASE_LOST, "lease %d has expired", h.Lease))
-			} else {
-				h.answer(&api.Lease{Id: h.Lease, ClockUs: clockUs}, err)
-			}
+		verdict := f.gateway.Pulse(ctx, heartbeats)
+		for i, h := range gathered {
+			h.answer(verdict(i))
 		}
 	})
 }

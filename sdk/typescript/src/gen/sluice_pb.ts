@@ -439,7 +439,8 @@ export type CallResponse = Message<"sluice.v1.CallResponse"> & {
   answer?: Answer | undefined;
 
   /**
-   * set instead of answer when the try has been decided
+   * Set instead of answer when the try has been decided. A unary call asks the leader first. On a
+   * stream, word of an operator's abort comes with the next reversible call or commit at the latest.
    *
    * @generated from field: sluice.v1.Outcome outcome = 2;
    */
