@@ -95,7 +95,7 @@ const (
 	Outcome_UNKNOWN   Outcome_State = 0
 	Outcome_OPEN      Outcome_State = 1
 	Outcome_COMMITTED Outcome_State = 2
-	Outcome_ABORTED   Outcome_State = 3 // this try; another try of the id may still commit
+	Outcome_ABORTED   Outcome_State = 3 // this try; another try of the id may still commit, unless it is DENIED
 )
 
 // Enum value maps for Outcome_State.
@@ -160,6 +160,7 @@ const (
 	Error_REQUESTED        Error_Code = 13 // aborted by the caller or an operator
 	Error_FOREIGN_WRITE    Error_Code = 14 // something else wrote to a record
 	Error_UNAVAILABLE      Error_Code = 15 // this gateway cannot serve the try; resume it on another
+	Error_DENIED           Error_Code = 16 // a person said no, which ends every try of the id
 )
 
 // Enum value maps for Error_Code.
@@ -181,6 +182,7 @@ var (
 		13: "REQUESTED",
 		14: "FOREIGN_WRITE",
 		15: "UNAVAILABLE",
+		16: "DENIED",
 	}
 	Error_Code_value = map[string]int32{
 		"CODE_UNSPECIFIED": 0,
@@ -199,6 +201,7 @@ var (
 		"REQUESTED":        13,
 		"FOREIGN_WRITE":    14,
 		"UNAVAILABLE":      15,
+		"DENIED":           16,
 	}
 )
 
@@ -398,6 +401,55 @@ func (x ResolveRequest_Action) Number() protoreflect.EnumNumber {
 // Deprecated: Use ResolveRequest_Action.Descriptor instead.
 func (ResolveRequest_Action) EnumDescriptor() ([]byte, []int) {
 	return file_api_sluice_proto_rawDescGZIP(), []int{44, 0}
+}
+
+type Verdict_Kind int32
+
+const (
+	Verdict_KIND_UNSPECIFIED Verdict_Kind = 0
+	Verdict_APPROVE          Verdict_Kind = 1
+	Verdict_DENY             Verdict_Kind = 2
+)
+
+// Enum value maps for Verdict_Kind.
+var (
+	Verdict_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "APPROVE",
+		2: "DENY",
+	}
+	Verdict_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"APPROVE":          1,
+		"DENY":             2,
+	}
+)
+
+func (x Verdict_Kind) Enum() *Verdict_Kind {
+	p := new(Verdict_Kind)
+	*p = x
+	return p
+}
+
+func (x Verdict_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Verdict_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_sluice_proto_enumTypes[6].Descriptor()
+}
+
+func (Verdict_Kind) Type() protoreflect.EnumType {
+	return &file_api_sluice_proto_enumTypes[6]
+}
+
+func (x Verdict_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Verdict_Kind.Descriptor instead.
+func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{54, 0}
 }
 
 type WorkRequest struct {
@@ -916,9 +968,10 @@ type BeginRequest struct {
 	// What the workflow is asked to do. The same id with other input is ID_REUSED.
 	InputJson string `protobuf:"bytes,3,opt,name=input_json,json=inputJson,proto3" json:"input_json,omitempty"`
 	// Resources or prefixes on which this try takes effect before any that begins later.
-	Scope     []string `protobuf:"bytes,4,rep,name=scope,proto3" json:"scope,omitempty"`
-	TimeoutMs uint32   `protobuf:"varint,5,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"` // from now; 0 means the configured default
-	Lease     uint64   `protobuf:"varint,6,opt,name=lease,proto3" json:"lease,omitempty"`
+	Scope []string `protobuf:"bytes,4,rep,name=scope,proto3" json:"scope,omitempty"`
+	// From now. 0 means the configured default, which leaves out the time spent waiting for approval.
+	TimeoutMs uint32 `protobuf:"varint,5,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	Lease     uint64 `protobuf:"varint,6,opt,name=lease,proto3" json:"lease,omitempty"`
 	// How many times this try's BeginRequest was sent before, answered or not. A
 	// higher hop fences the gateways that served the lower ones.
 	Hop uint32 `protobuf:"varint,7,opt,name=hop,proto3" json:"hop,omitempty"`
@@ -1839,7 +1892,8 @@ type Outcome struct {
 	Try           uint32                 `protobuf:"varint,2,opt,name=try,proto3" json:"try,omitempty"`     // the try that was decided, which for COMMITTED may be another branch
 	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"` // epoch order is the serial order
 	ResultJson    string                 `protobuf:"bytes,4,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"`
-	Error         *Error                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"` // why it aborted
+	Error         *Error                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`                             // why it aborted
+	ApprovedBy    string                 `protobuf:"bytes,6,opt,name=approved_by,json=approvedBy,proto3" json:"approved_by,omitempty"` // if it committed with a tool that needs approval
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1907,6 +1961,13 @@ func (x *Outcome) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *Outcome) GetApprovedBy() string {
+	if x != nil {
+		return x.ApprovedBy
+	}
+	return ""
 }
 
 // Error is also attached to a gRPC status as a detail, and is the body of an HTTP error.
@@ -2064,8 +2125,9 @@ type Tool struct {
 	Description   string                 `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
 	Tier          string                 `protobuf:"bytes,3,opt,name=tier,proto3" json:"tier,omitempty"` // read, bufferable, reversible or irreversible
 	SchemaJson    string                 `protobuf:"bytes,4,opt,name=schema_json,json=schemaJson,proto3" json:"schema_json,omitempty"`
-	Blind         bool                   `protobuf:"varint,5,opt,name=blind,proto3" json:"blind,omitempty"` // given valid arguments, its answer is known without asking
-	Held          bool                   `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`   // it answers HELD
+	Blind         bool                   `protobuf:"varint,5,opt,name=blind,proto3" json:"blind,omitempty"`                                      // given valid arguments, its answer is known without asking
+	Held          bool                   `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`                                        // it answers HELD
+	NeedsApproval bool                   `protobuf:"varint,7,opt,name=needs_approval,json=needsApproval,proto3" json:"needs_approval,omitempty"` // a run that uses it commits only after a person's yes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2142,6 +2204,13 @@ func (x *Tool) GetHeld() bool {
 	return false
 }
 
+func (x *Tool) GetNeedsApproval() bool {
+	if x != nil {
+		return x.NeedsApproval
+	}
+	return false
+}
+
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also list the replicas and gateways. If no leader answers in 3 s, or in three
@@ -2205,7 +2274,8 @@ type Status struct {
 	Services      []*ServiceStatus       `protobuf:"bytes,13,rep,name=services,proto3" json:"services,omitempty"`
 	Commands      uint64                 `protobuf:"varint,14,opt,name=commands,proto3" json:"commands,omitempty"` // logged so far
 	Replicas      []*Replica             `protobuf:"bytes,15,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Connected     []*Gateway             `protobuf:"bytes,16,rep,name=connected,proto3" json:"connected,omitempty"` // to the leader
+	Connected     []*Gateway             `protobuf:"bytes,16,rep,name=connected,proto3" json:"connected,omitempty"`  // to the leader
+	Approvals     uint64                 `protobuf:"varint,17,opt,name=approvals,proto3" json:"approvals,omitempty"` // that wait for a person
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2350,6 +2420,13 @@ func (x *Status) GetConnected() []*Gateway {
 		return x.Connected
 	}
 	return nil
+}
+
+func (x *Status) GetApprovals() uint64 {
+	if x != nil {
+		return x.Approvals
+	}
+	return 0
 }
 
 // Replica is what a replica says of itself to the gateway that was asked.
@@ -3165,6 +3242,7 @@ type Workflow struct {
 	Repairs       uint32                 `protobuf:"varint,7,opt,name=repairs,proto3" json:"repairs,omitempty"`
 	Claims        []string               `protobuf:"bytes,8,rep,name=claims,proto3" json:"claims,omitempty"`
 	Waits         []*Wait                `protobuf:"bytes,9,rep,name=waits,proto3" json:"waits,omitempty"`
+	Approval      *Approval              `protobuf:"bytes,10,opt,name=approval,proto3" json:"approval,omitempty"` // if it has asked for one, and has no answer yet
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3258,6 +3336,13 @@ func (x *Workflow) GetClaims() []string {
 func (x *Workflow) GetWaits() []*Wait {
 	if x != nil {
 		return x.Waits
+	}
+	return nil
+}
+
+func (x *Workflow) GetApproval() *Approval {
+	if x != nil {
+		return x.Approval
 	}
 	return nil
 }
@@ -3829,6 +3914,453 @@ func (x *Resolution) GetWallMs() int64 {
 	return 0
 }
 
+type ListApprovalsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"` // an Approval.position, to page on
+	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"` // on each list; 0 means 100
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListApprovalsRequest) Reset() {
+	*x = ListApprovalsRequest{}
+	mi := &file_api_sluice_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListApprovalsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListApprovalsRequest) ProtoMessage() {}
+
+func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListApprovalsRequest.ProtoReflect.Descriptor instead.
+func (*ListApprovalsRequest) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *ListApprovalsRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *ListApprovalsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListApprovalsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pending       []*Approval            `protobuf:"bytes,1,rep,name=pending,proto3" json:"pending,omitempty"`   // the oldest first
+	Verdicts      []*Verdict             `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"` // the newest first
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListApprovalsResponse) Reset() {
+	*x = ListApprovalsResponse{}
+	mi := &file_api_sluice_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListApprovalsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListApprovalsResponse) ProtoMessage() {}
+
+func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListApprovalsResponse.ProtoReflect.Descriptor instead.
+func (*ListApprovalsResponse) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *ListApprovalsResponse) GetPending() []*Approval {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
+func (x *ListApprovalsResponse) GetVerdicts() []*Verdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
+// Approval is a sealed run's request for a person's yes.
+type Approval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Try           uint32                 `protobuf:"varint,2,opt,name=try,proto3" json:"try,omitempty"`
+	Preview       *Preview               `protobuf:"bytes,3,opt,name=preview,proto3" json:"preview,omitempty"`
+	Digest        string                 `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"` // SHA-256 of the three above, in hex
+	Position      uint64                 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
+	AgeMs         int64                  `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	LeftMs        int64                  `protobuf:"varint,7,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"` // until the try aborts for want of an answer
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Approval) Reset() {
+	*x = Approval{}
+	mi := &file_api_sluice_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Approval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Approval) ProtoMessage() {}
+
+func (x *Approval) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Approval.ProtoReflect.Descriptor instead.
+func (*Approval) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *Approval) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+func (x *Approval) GetTry() uint32 {
+	if x != nil {
+		return x.Try
+	}
+	return 0
+}
+
+func (x *Approval) GetPreview() *Preview {
+	if x != nil {
+		return x.Preview
+	}
+	return nil
+}
+
+func (x *Approval) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
+func (x *Approval) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Approval) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *Approval) GetLeftMs() int64 {
+	if x != nil {
+		return x.LeftMs
+	}
+	return 0
+}
+
+// Preview is all that a run changes, in the order of its calls.
+type Preview struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Effects       []*Effect              `protobuf:"bytes,1,rep,name=effects,proto3" json:"effects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Preview) Reset() {
+	*x = Preview{}
+	mi := &file_api_sluice_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Preview) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Preview) ProtoMessage() {}
+
+func (x *Preview) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Preview.ProtoReflect.Descriptor instead.
+func (*Preview) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *Preview) GetEffects() []*Effect {
+	if x != nil {
+		return x.Effects
+	}
+	return nil
+}
+
+type Effect struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tool          string                 `protobuf:"bytes,1,opt,name=tool,proto3" json:"tool,omitempty"`
+	ArgumentsJson string                 `protobuf:"bytes,2,opt,name=arguments_json,json=argumentsJson,proto3" json:"arguments_json,omitempty"`
+	Tier          string                 `protobuf:"bytes,3,opt,name=tier,proto3" json:"tier,omitempty"`                         // a reversible call has been made already, and a no undoes it
+	Hold          string                 `protobuf:"bytes,4,opt,name=hold,proto3" json:"hold,omitempty"`                         // the reversible tool that has been called for it, if any
+	QuotedAs      string                 `protobuf:"bytes,5,opt,name=quoted_as,json=quotedAs,proto3" json:"quoted_as,omitempty"` // the placeholder by which later effects use its result
+	NeedsApproval bool                   `protobuf:"varint,6,opt,name=needs_approval,json=needsApproval,proto3" json:"needs_approval,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Effect) Reset() {
+	*x = Effect{}
+	mi := &file_api_sluice_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Effect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Effect) ProtoMessage() {}
+
+func (x *Effect) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Effect.ProtoReflect.Descriptor instead.
+func (*Effect) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *Effect) GetTool() string {
+	if x != nil {
+		return x.Tool
+	}
+	return ""
+}
+
+func (x *Effect) GetArgumentsJson() string {
+	if x != nil {
+		return x.ArgumentsJson
+	}
+	return ""
+}
+
+func (x *Effect) GetTier() string {
+	if x != nil {
+		return x.Tier
+	}
+	return ""
+}
+
+func (x *Effect) GetHold() string {
+	if x != nil {
+		return x.Hold
+	}
+	return ""
+}
+
+func (x *Effect) GetQuotedAs() string {
+	if x != nil {
+		return x.QuotedAs
+	}
+	return ""
+}
+
+func (x *Effect) GetNeedsApproval() bool {
+	if x != nil {
+		return x.NeedsApproval
+	}
+	return false
+}
+
+// Verdict answers an Approval. It is NOT_FOUND unless that very preview is waiting.
+type Verdict struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Digest        string                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Kind          Verdict_Kind           `protobuf:"varint,3,opt,name=kind,proto3,enum=sluice.v1.Verdict_Kind" json:"kind,omitempty"`
+	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`                // the workflow is told that of a DENY
+	By            string                 `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`                        // as in ResolveRequest
+	WallMs        int64                  `protobuf:"varint,6,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"` // as in Resolution; set by the cluster
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Verdict) Reset() {
+	*x = Verdict{}
+	mi := &file_api_sluice_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Verdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Verdict) ProtoMessage() {}
+
+func (x *Verdict) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
+func (*Verdict) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *Verdict) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+func (x *Verdict) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
+func (x *Verdict) GetKind() Verdict_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Verdict_KIND_UNSPECIFIED
+}
+
+func (x *Verdict) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Verdict) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Verdict) GetWallMs() int64 {
+	if x != nil {
+		return x.WallMs
+	}
+	return 0
+}
+
+type JudgeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JudgeResponse) Reset() {
+	*x = JudgeResponse{}
+	mi := &file_api_sluice_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JudgeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JudgeResponse) ProtoMessage() {}
+
+func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JudgeResponse.ProtoReflect.Descriptor instead.
+func (*JudgeResponse) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{55}
+}
+
 var File_api_sluice_proto protoreflect.FileDescriptor
 
 const file_api_sluice_proto_rawDesc = "" +
@@ -3941,24 +4473,26 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x03try\x18\x02 \x01(\rR\x03try\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\"/\n" +
 	"\x11GetOutcomeRequest\x12\x1a\n" +
-	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\xe6\x01\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\x87\x02\n" +
 	"\aOutcome\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.sluice.v1.Outcome.StateR\x05state\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\rR\x03try\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vresult_json\x18\x04 \x01(\tR\n" +
 	"resultJson\x12&\n" +
-	"\x05error\x18\x05 \x01(\v2\x10.sluice.v1.ErrorR\x05error\":\n" +
+	"\x05error\x18\x05 \x01(\v2\x10.sluice.v1.ErrorR\x05error\x12\x1f\n" +
+	"\vapproved_by\x18\x06 \x01(\tR\n" +
+	"approvedBy\":\n" +
 	"\x05State\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\r\n" +
 	"\tCOMMITTED\x10\x02\x12\v\n" +
-	"\aABORTED\x10\x03\"\x97\x03\n" +
+	"\aABORTED\x10\x03\"\xa3\x03\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.sluice.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
 	"\tretryable\x18\x03 \x01(\bR\tretryable\x12$\n" +
-	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\x84\x02\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\x90\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\x10\n" +
@@ -3979,10 +4513,12 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\bDEADLOCK\x10\f\x12\r\n" +
 	"\tREQUESTED\x10\r\x12\x11\n" +
 	"\rFOREIGN_WRITE\x10\x0e\x12\x0f\n" +
-	"\vUNAVAILABLE\x10\x0f\"\x12\n" +
+	"\vUNAVAILABLE\x10\x0f\x12\n" +
+	"\n" +
+	"\x06DENIED\x10\x10\"\x12\n" +
 	"\x10ListToolsRequest\":\n" +
 	"\x11ListToolsResponse\x12%\n" +
-	"\x05tools\x18\x01 \x03(\v2\x0f.sluice.v1.ToolR\x05tools\"\x9b\x01\n" +
+	"\x05tools\x18\x01 \x03(\v2\x0f.sluice.v1.ToolR\x05tools\"\xc2\x01\n" +
 	"\x04Tool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x12\n" +
@@ -3990,9 +4526,10 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\vschema_json\x18\x04 \x01(\tR\n" +
 	"schemaJson\x12\x14\n" +
 	"\x05blind\x18\x05 \x01(\bR\x05blind\x12\x12\n" +
-	"\x04held\x18\x06 \x01(\bR\x04held\",\n" +
+	"\x04held\x18\x06 \x01(\bR\x04held\x12%\n" +
+	"\x0eneeds_approval\x18\a \x01(\bR\rneedsApproval\",\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
-	"\amembers\x18\x01 \x01(\bR\amembers\"\xf6\x03\n" +
+	"\amembers\x18\x01 \x01(\bR\amembers\"\x94\x04\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x04R\x06leader\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
@@ -4010,7 +4547,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\bservices\x18\r \x03(\v2\x18.sluice.v1.ServiceStatusR\bservices\x12\x1a\n" +
 	"\bcommands\x18\x0e \x01(\x04R\bcommands\x12.\n" +
 	"\breplicas\x18\x0f \x03(\v2\x12.sluice.v1.ReplicaR\breplicas\x120\n" +
-	"\tconnected\x18\x10 \x03(\v2\x12.sluice.v1.GatewayR\tconnected\"\xe9\x01\n" +
+	"\tconnected\x18\x10 \x03(\v2\x12.sluice.v1.GatewayR\tconnected\x12\x1c\n" +
+	"\tapprovals\x18\x11 \x01(\x04R\tapprovals\"\xe9\x01\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12.\n" +
@@ -4084,7 +4622,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x18\n" +
 	"\awaiting\x18\x03 \x01(\bR\awaiting\"J\n" +
 	"\x15ListWorkflowsResponse\x121\n" +
-	"\tworkflows\x18\x01 \x03(\v2\x13.sluice.v1.WorkflowR\tworkflows\"\xf0\x01\n" +
+	"\tworkflows\x18\x01 \x03(\v2\x13.sluice.v1.WorkflowR\tworkflows\"\xa1\x02\n" +
 	"\bWorkflow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\rR\x03try\x12\x16\n" +
@@ -4094,7 +4632,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x06sealed\x18\x06 \x01(\bR\x06sealed\x12\x18\n" +
 	"\arepairs\x18\a \x01(\rR\arepairs\x12\x16\n" +
 	"\x06claims\x18\b \x03(\tR\x06claims\x12%\n" +
-	"\x05waits\x18\t \x03(\v2\x0f.sluice.v1.WaitR\x05waits\"m\n" +
+	"\x05waits\x18\t \x03(\v2\x0f.sluice.v1.WaitR\x05waits\x12/\n" +
+	"\bapproval\x18\n" +
+	" \x01(\v2\x13.sluice.v1.ApprovalR\bapproval\"m\n" +
 	"\x04Wait\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x15\n" +
@@ -4141,7 +4681,42 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\aservice\x18\x03 \x01(\tR\aservice\x128\n" +
 	"\x06action\x18\x04 \x01(\x0e2 .sluice.v1.ResolveRequest.ActionR\x06action\x12\x0e\n" +
 	"\x02by\x18\x05 \x01(\tR\x02by\x12\x17\n" +
-	"\awall_ms\x18\x06 \x01(\x03R\x06wallMs2\xb7\x03\n" +
+	"\awall_ms\x18\x06 \x01(\x03R\x06wallMs\"B\n" +
+	"\x14ListApprovalsRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"v\n" +
+	"\x15ListApprovalsResponse\x12-\n" +
+	"\apending\x18\x01 \x03(\v2\x13.sluice.v1.ApprovalR\apending\x12.\n" +
+	"\bverdicts\x18\x02 \x03(\v2\x12.sluice.v1.VerdictR\bverdicts\"\xca\x01\n" +
+	"\bApproval\x12\x1a\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x10\n" +
+	"\x03try\x18\x02 \x01(\rR\x03try\x12,\n" +
+	"\apreview\x18\x03 \x01(\v2\x12.sluice.v1.PreviewR\apreview\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\tR\x06digest\x12\x1a\n" +
+	"\bposition\x18\x05 \x01(\x04R\bposition\x12\x15\n" +
+	"\x06age_ms\x18\x06 \x01(\x03R\x05ageMs\x12\x17\n" +
+	"\aleft_ms\x18\a \x01(\x03R\x06leftMs\"6\n" +
+	"\aPreview\x12+\n" +
+	"\aeffects\x18\x01 \x03(\v2\x11.sluice.v1.EffectR\aeffects\"\xaf\x01\n" +
+	"\x06Effect\x12\x12\n" +
+	"\x04tool\x18\x01 \x01(\tR\x04tool\x12%\n" +
+	"\x0earguments_json\x18\x02 \x01(\tR\rargumentsJson\x12\x12\n" +
+	"\x04tier\x18\x03 \x01(\tR\x04tier\x12\x12\n" +
+	"\x04hold\x18\x04 \x01(\tR\x04hold\x12\x1b\n" +
+	"\tquoted_as\x18\x05 \x01(\tR\bquotedAs\x12%\n" +
+	"\x0eneeds_approval\x18\x06 \x01(\bR\rneedsApproval\"\xe0\x01\n" +
+	"\aVerdict\x12\x1a\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\tR\x06digest\x12+\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x17.sluice.v1.Verdict.KindR\x04kind\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x0e\n" +
+	"\x02by\x18\x05 \x01(\tR\x02by\x12\x17\n" +
+	"\awall_ms\x18\x06 \x01(\x03R\x06wallMs\"3\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
+	"\aAPPROVE\x10\x01\x12\b\n" +
+	"\x04DENY\x10\x02\"\x0f\n" +
+	"\rJudgeResponse2\xb7\x03\n" +
 	"\x06Sluice\x12;\n" +
 	"\x04Work\x12\x16.sluice.v1.WorkRequest\x1a\x17.sluice.v1.WorkResponse(\x010\x01\x12:\n" +
 	"\x05Begin\x12\x17.sluice.v1.BeginRequest\x1a\x18.sluice.v1.BeginResponse\x127\n" +
@@ -4150,7 +4725,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05Abort\x12\x17.sluice.v1.AbortRequest\x1a\x12.sluice.v1.Outcome\x12>\n" +
 	"\n" +
 	"GetOutcome\x12\x1c.sluice.v1.GetOutcomeRequest\x1a\x12.sluice.v1.Outcome\x12F\n" +
-	"\tListTools\x12\x1b.sluice.v1.ListToolsRequest\x1a\x1c.sluice.v1.ListToolsResponse2\xd0\x04\n" +
+	"\tListTools\x12\x1b.sluice.v1.ListToolsRequest\x1a\x1c.sluice.v1.ListToolsResponse2\xdb\x05\n" +
 	"\x05Admin\x12;\n" +
 	"\tGetStatus\x12\x1b.sluice.v1.GetStatusRequest\x1a\x11.sluice.v1.Status\x12A\n" +
 	"\vGetActivity\x12\x1d.sluice.v1.GetActivityRequest\x1a\x13.sluice.v1.Activity\x12A\n" +
@@ -4161,7 +4736,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"ListParked\x12\x1c.sluice.v1.ListParkedRequest\x1a\x1d.sluice.v1.ListParkedResponse\x12@\n" +
 	"\aResolve\x12\x19.sluice.v1.ResolveRequest\x1a\x1a.sluice.v1.ResolveResponse\x12X\n" +
-	"\x0fListResolutions\x12!.sluice.v1.ListResolutionsRequest\x1a\".sluice.v1.ListResolutionsResponseB\fZ\n" +
+	"\x0fListResolutions\x12!.sluice.v1.ListResolutionsRequest\x1a\".sluice.v1.ListResolutionsResponse\x12R\n" +
+	"\rListApprovals\x12\x1f.sluice.v1.ListApprovalsRequest\x1a .sluice.v1.ListApprovalsResponse\x125\n" +
+	"\x05Judge\x12\x12.sluice.v1.Verdict\x1a\x18.sluice.v1.JudgeResponseB\fZ\n" +
 	"sluice/apib\x06proto3"
 
 var (
@@ -4176,8 +4753,8 @@ func file_api_sluice_proto_rawDescGZIP() []byte {
 	return file_api_sluice_proto_rawDescData
 }
 
-var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_api_sluice_proto_goTypes = []any{
 	(Answer_Kind)(0),                // 0: sluice.v1.Answer.Kind
 	(Outcome_State)(0),              // 1: sluice.v1.Outcome.State
@@ -4185,135 +4762,153 @@ var file_api_sluice_proto_goTypes = []any{
 	(Replica_State)(0),              // 3: sluice.v1.Replica.State
 	(Event_Kind)(0),                 // 4: sluice.v1.Event.Kind
 	(ResolveRequest_Action)(0),      // 5: sluice.v1.ResolveRequest.Action
-	(*WorkRequest)(nil),             // 6: sluice.v1.WorkRequest
-	(*WorkResponse)(nil),            // 7: sluice.v1.WorkResponse
-	(*Request)(nil),                 // 8: sluice.v1.Request
-	(*Response)(nil),                // 9: sluice.v1.Response
-	(*Heartbeat)(nil),               // 10: sluice.v1.Heartbeat
-	(*Lease)(nil),                   // 11: sluice.v1.Lease
-	(*BeginRequest)(nil),            // 12: sluice.v1.BeginRequest
-	(*BeginResponse)(nil),           // 13: sluice.v1.BeginResponse
-	(*CallRequest)(nil),             // 14: sluice.v1.CallRequest
-	(*MadeCall)(nil),                // 15: sluice.v1.MadeCall
-	(*CallResponse)(nil),            // 16: sluice.v1.CallResponse
-	(*Answer)(nil),                  // 17: sluice.v1.Answer
-	(*ServiceWait)(nil),             // 18: sluice.v1.ServiceWait
-	(*CommitRequest)(nil),           // 19: sluice.v1.CommitRequest
-	(*CommitResponse)(nil),          // 20: sluice.v1.CommitResponse
-	(*Repair)(nil),                  // 21: sluice.v1.Repair
-	(*Change)(nil),                  // 22: sluice.v1.Change
-	(*AbortRequest)(nil),            // 23: sluice.v1.AbortRequest
-	(*GetOutcomeRequest)(nil),       // 24: sluice.v1.GetOutcomeRequest
-	(*Outcome)(nil),                 // 25: sluice.v1.Outcome
-	(*Error)(nil),                   // 26: sluice.v1.Error
-	(*ListToolsRequest)(nil),        // 27: sluice.v1.ListToolsRequest
-	(*ListToolsResponse)(nil),       // 28: sluice.v1.ListToolsResponse
-	(*Tool)(nil),                    // 29: sluice.v1.Tool
-	(*GetStatusRequest)(nil),        // 30: sluice.v1.GetStatusRequest
-	(*Status)(nil),                  // 31: sluice.v1.Status
-	(*Replica)(nil),                 // 32: sluice.v1.Replica
-	(*Gateway)(nil),                 // 33: sluice.v1.Gateway
-	(*ServiceStatus)(nil),           // 34: sluice.v1.ServiceStatus
-	(*GetActivityRequest)(nil),      // 35: sluice.v1.GetActivityRequest
-	(*Activity)(nil),                // 36: sluice.v1.Activity
-	(*HotResource)(nil),             // 37: sluice.v1.HotResource
-	(*GetTimelineRequest)(nil),      // 38: sluice.v1.GetTimelineRequest
-	(*Timeline)(nil),                // 39: sluice.v1.Timeline
-	(*Event)(nil),                   // 40: sluice.v1.Event
-	(*ListLeasesRequest)(nil),       // 41: sluice.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),      // 42: sluice.v1.ListLeasesResponse
-	(*ListWorkflowsRequest)(nil),    // 43: sluice.v1.ListWorkflowsRequest
-	(*ListWorkflowsResponse)(nil),   // 44: sluice.v1.ListWorkflowsResponse
-	(*Workflow)(nil),                // 45: sluice.v1.Workflow
-	(*Wait)(nil),                    // 46: sluice.v1.Wait
-	(*ListParkedRequest)(nil),       // 47: sluice.v1.ListParkedRequest
-	(*ListParkedResponse)(nil),      // 48: sluice.v1.ListParkedResponse
-	(*Parked)(nil),                  // 49: sluice.v1.Parked
-	(*ResolveRequest)(nil),          // 50: sluice.v1.ResolveRequest
-	(*ResolveResponse)(nil),         // 51: sluice.v1.ResolveResponse
-	(*ListResolutionsRequest)(nil),  // 52: sluice.v1.ListResolutionsRequest
-	(*ListResolutionsResponse)(nil), // 53: sluice.v1.ListResolutionsResponse
-	(*Resolution)(nil),              // 54: sluice.v1.Resolution
+	(Verdict_Kind)(0),               // 6: sluice.v1.Verdict.Kind
+	(*WorkRequest)(nil),             // 7: sluice.v1.WorkRequest
+	(*WorkResponse)(nil),            // 8: sluice.v1.WorkResponse
+	(*Request)(nil),                 // 9: sluice.v1.Request
+	(*Response)(nil),                // 10: sluice.v1.Response
+	(*Heartbeat)(nil),               // 11: sluice.v1.Heartbeat
+	(*Lease)(nil),                   // 12: sluice.v1.Lease
+	(*BeginRequest)(nil),            // 13: sluice.v1.BeginRequest
+	(*BeginResponse)(nil),           // 14: sluice.v1.BeginResponse
+	(*CallRequest)(nil),             // 15: sluice.v1.CallRequest
+	(*MadeCall)(nil),                // 16: sluice.v1.MadeCall
+	(*CallResponse)(nil),            // 17: sluice.v1.CallResponse
+	(*Answer)(nil),                  // 18: sluice.v1.Answer
+	(*ServiceWait)(nil),             // 19: sluice.v1.ServiceWait
+	(*CommitRequest)(nil),           // 20: sluice.v1.CommitRequest
+	(*CommitResponse)(nil),          // 21: sluice.v1.CommitResponse
+	(*Repair)(nil),                  // 22: sluice.v1.Repair
+	(*Change)(nil),                  // 23: sluice.v1.Change
+	(*AbortRequest)(nil),            // 24: sluice.v1.AbortRequest
+	(*GetOutcomeRequest)(nil),       // 25: sluice.v1.GetOutcomeRequest
+	(*Outcome)(nil),                 // 26: sluice.v1.Outcome
+	(*Error)(nil),                   // 27: sluice.v1.Error
+	(*ListToolsRequest)(nil),        // 28: sluice.v1.ListToolsRequest
+	(*ListToolsResponse)(nil),       // 29: sluice.v1.ListToolsResponse
+	(*Tool)(nil),                    // 30: sluice.v1.Tool
+	(*GetStatusRequest)(nil),        // 31: sluice.v1.GetStatusRequest
+	(*Status)(nil),                  // 32: sluice.v1.Status
+	(*Replica)(nil),                 // 33: sluice.v1.Replica
+	(*Gateway)(nil),                 // 34: sluice.v1.Gateway
+	(*ServiceStatus)(nil),           // 35: sluice.v1.ServiceStatus
+	(*GetActivityRequest)(nil),      // 36: sluice.v1.GetActivityRequest
+	(*Activity)(nil),                // 37: sluice.v1.Activity
+	(*HotResource)(nil),             // 38: sluice.v1.HotResource
+	(*GetTimelineRequest)(nil),      // 39: sluice.v1.GetTimelineRequest
+	(*Timeline)(nil),                // 40: sluice.v1.Timeline
+	(*Event)(nil),                   // 41: sluice.v1.Event
+	(*ListLeasesRequest)(nil),       // 42: sluice.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),      // 43: sluice.v1.ListLeasesResponse
+	(*ListWorkflowsRequest)(nil),    // 44: sluice.v1.ListWorkflowsRequest
+	(*ListWorkflowsResponse)(nil),   // 45: sluice.v1.ListWorkflowsResponse
+	(*Workflow)(nil),                // 46: sluice.v1.Workflow
+	(*Wait)(nil),                    // 47: sluice.v1.Wait
+	(*ListParkedRequest)(nil),       // 48: sluice.v1.ListParkedRequest
+	(*ListParkedResponse)(nil),      // 49: sluice.v1.ListParkedResponse
+	(*Parked)(nil),                  // 50: sluice.v1.Parked
+	(*ResolveRequest)(nil),          // 51: sluice.v1.ResolveRequest
+	(*ResolveResponse)(nil),         // 52: sluice.v1.ResolveResponse
+	(*ListResolutionsRequest)(nil),  // 53: sluice.v1.ListResolutionsRequest
+	(*ListResolutionsResponse)(nil), // 54: sluice.v1.ListResolutionsResponse
+	(*Resolution)(nil),              // 55: sluice.v1.Resolution
+	(*ListApprovalsRequest)(nil),    // 56: sluice.v1.ListApprovalsRequest
+	(*ListApprovalsResponse)(nil),   // 57: sluice.v1.ListApprovalsResponse
+	(*Approval)(nil),                // 58: sluice.v1.Approval
+	(*Preview)(nil),                 // 59: sluice.v1.Preview
+	(*Effect)(nil),                  // 60: sluice.v1.Effect
+	(*Verdict)(nil),                 // 61: sluice.v1.Verdict
+	(*JudgeResponse)(nil),           // 62: sluice.v1.JudgeResponse
 }
 var file_api_sluice_proto_depIdxs = []int32{
-	8,  // 0: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
-	9,  // 1: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
-	10, // 2: sluice.v1.Request.heartbeat:type_name -> sluice.v1.Heartbeat
-	12, // 3: sluice.v1.Request.begin:type_name -> sluice.v1.BeginRequest
-	14, // 4: sluice.v1.Request.call:type_name -> sluice.v1.CallRequest
-	19, // 5: sluice.v1.Request.commit:type_name -> sluice.v1.CommitRequest
-	23, // 6: sluice.v1.Request.abort:type_name -> sluice.v1.AbortRequest
-	11, // 7: sluice.v1.Response.lease:type_name -> sluice.v1.Lease
-	13, // 8: sluice.v1.Response.begin:type_name -> sluice.v1.BeginResponse
-	16, // 9: sluice.v1.Response.call:type_name -> sluice.v1.CallResponse
-	20, // 10: sluice.v1.Response.commit:type_name -> sluice.v1.CommitResponse
-	25, // 11: sluice.v1.Response.abort:type_name -> sluice.v1.Outcome
-	26, // 12: sluice.v1.Response.error:type_name -> sluice.v1.Error
-	25, // 13: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
-	15, // 14: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
-	17, // 15: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
-	25, // 16: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
+	9,  // 0: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
+	10, // 1: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
+	11, // 2: sluice.v1.Request.heartbeat:type_name -> sluice.v1.Heartbeat
+	13, // 3: sluice.v1.Request.begin:type_name -> sluice.v1.BeginRequest
+	15, // 4: sluice.v1.Request.call:type_name -> sluice.v1.CallRequest
+	20, // 5: sluice.v1.Request.commit:type_name -> sluice.v1.CommitRequest
+	24, // 6: sluice.v1.Request.abort:type_name -> sluice.v1.AbortRequest
+	12, // 7: sluice.v1.Response.lease:type_name -> sluice.v1.Lease
+	14, // 8: sluice.v1.Response.begin:type_name -> sluice.v1.BeginResponse
+	17, // 9: sluice.v1.Response.call:type_name -> sluice.v1.CallResponse
+	21, // 10: sluice.v1.Response.commit:type_name -> sluice.v1.CommitResponse
+	26, // 11: sluice.v1.Response.abort:type_name -> sluice.v1.Outcome
+	27, // 12: sluice.v1.Response.error:type_name -> sluice.v1.Error
+	26, // 13: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
+	16, // 14: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
+	18, // 15: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
+	26, // 16: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
 	0,  // 17: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
-	26, // 18: sluice.v1.Answer.error:type_name -> sluice.v1.Error
-	18, // 19: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
-	15, // 20: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
-	25, // 21: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
-	21, // 22: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
-	17, // 23: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
-	22, // 24: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
+	27, // 18: sluice.v1.Answer.error:type_name -> sluice.v1.Error
+	19, // 19: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
+	16, // 20: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
+	26, // 21: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
+	22, // 22: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
+	18, // 23: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
+	23, // 24: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
 	1,  // 25: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
-	26, // 26: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
+	27, // 26: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
 	2,  // 27: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
-	29, // 28: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
-	34, // 29: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
-	32, // 30: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
-	33, // 31: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
+	30, // 28: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
+	35, // 29: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
+	33, // 30: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
+	34, // 31: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
 	3,  // 32: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
-	37, // 33: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
-	40, // 34: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
+	38, // 33: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
+	41, // 34: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
 	4,  // 35: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
-	11, // 36: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
-	45, // 37: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
-	46, // 38: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
-	49, // 39: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
-	5,  // 40: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
-	54, // 41: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
-	5,  // 42: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
-	6,  // 43: sluice.v1.Sluice.Work:input_type -> sluice.v1.WorkRequest
-	12, // 44: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
-	14, // 45: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
-	19, // 46: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
-	23, // 47: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
-	24, // 48: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
-	27, // 49: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
-	30, // 50: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
-	35, // 51: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
-	38, // 52: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
-	41, // 53: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
-	43, // 54: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
-	47, // 55: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
-	50, // 56: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
-	52, // 57: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
-	7,  // 58: sluice.v1.Sluice.Work:output_type -> sluice.v1.WorkResponse
-	13, // 59: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
-	16, // 60: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
-	20, // 61: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
-	25, // 62: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
-	25, // 63: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
-	28, // 64: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
-	31, // 65: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
-	36, // 66: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
-	39, // 67: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
-	42, // 68: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
-	44, // 69: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
-	48, // 70: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
-	51, // 71: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
-	53, // 72: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
-	58, // [58:73] is the sub-list for method output_type
-	43, // [43:58] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	12, // 36: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
+	46, // 37: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
+	47, // 38: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
+	58, // 39: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
+	50, // 40: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
+	5,  // 41: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
+	55, // 42: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
+	5,  // 43: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
+	58, // 44: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
+	61, // 45: sluice.v1.ListApprovalsResponse.verdicts:type_name -> sluice.v1.Verdict
+	59, // 46: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
+	60, // 47: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
+	6,  // 48: sluice.v1.Verdict.kind:type_name -> sluice.v1.Verdict.Kind
+	7,  // 49: sluice.v1.Sluice.Work:input_type -> sluice.v1.WorkRequest
+	13, // 50: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
+	15, // 51: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
+	20, // 52: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
+	24, // 53: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
+	25, // 54: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
+	28, // 55: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
+	31, // 56: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
+	36, // 57: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
+	39, // 58: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
+	42, // 59: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
+	44, // 60: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
+	48, // 61: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
+	51, // 62: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
+	53, // 63: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
+	56, // 64: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
+	61, // 65: sluice.v1.Admin.Judge:input_type -> sluice.v1.Verdict
+	8,  // 66: sluice.v1.Sluice.Work:output_type -> sluice.v1.WorkResponse
+	14, // 67: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
+	17, // 68: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
+	21, // 69: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
+	26, // 70: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
+	26, // 71: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
+	29, // 72: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
+	32, // 73: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
+	37, // 74: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
+	40, // 75: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
+	43, // 76: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
+	45, // 77: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
+	49, // 78: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
+	52, // 79: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
+	54, // 80: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
+	57, // 81: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
+	62, // 82: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
+	66, // [66:83] is the sub-list for method output_type
+	49, // [49:66] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_api_sluice_proto_init() }
@@ -4341,8 +4936,8 @@ func file_api_sluice_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_sluice_proto_rawDesc), len(file_api_sluice_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   49,
+			NumEnums:      7,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

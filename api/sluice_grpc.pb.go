@@ -373,6 +373,8 @@ const (
 	Admin_ListParked_FullMethodName      = "/sluice.v1.Admin/ListParked"
 	Admin_Resolve_FullMethodName         = "/sluice.v1.Admin/Resolve"
 	Admin_ListResolutions_FullMethodName = "/sluice.v1.Admin/ListResolutions"
+	Admin_ListApprovals_FullMethodName   = "/sluice.v1.Admin/ListApprovals"
+	Admin_Judge_FullMethodName           = "/sluice.v1.Admin/Judge"
 )
 
 // AdminClient is the client API for Admin service.
@@ -389,6 +391,8 @@ type AdminClient interface {
 	ListParked(ctx context.Context, in *ListParkedRequest, opts ...grpc.CallOption) (*ListParkedResponse, error)
 	Resolve(ctx context.Context, in *ResolveRequest, opts ...grpc.CallOption) (*ResolveResponse, error)
 	ListResolutions(ctx context.Context, in *ListResolutionsRequest, opts ...grpc.CallOption) (*ListResolutionsResponse, error)
+	ListApprovals(ctx context.Context, in *ListApprovalsRequest, opts ...grpc.CallOption) (*ListApprovalsResponse, error)
+	Judge(ctx context.Context, in *Verdict, opts ...grpc.CallOption) (*JudgeResponse, error)
 }
 
 type adminClient struct {
@@ -479,6 +483,26 @@ func (c *adminClient) ListResolutions(ctx context.Context, in *ListResolutionsRe
 	return out, nil
 }
 
+func (c *adminClient) ListApprovals(ctx context.Context, in *ListApprovalsRequest, opts ...grpc.CallOption) (*ListApprovalsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListApprovalsResponse)
+	err := c.cc.Invoke(ctx, Admin_ListApprovals_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Judge(ctx context.Context, in *Verdict, opts ...grpc.CallOption) (*JudgeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(JudgeResponse)
+	err := c.cc.Invoke(ctx, Admin_Judge_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -493,6 +517,8 @@ type AdminServer interface {
 	ListParked(context.Context, *ListParkedRequest) (*ListParkedResponse, error)
 	Resolve(context.Context, *ResolveRequest) (*ResolveResponse, error)
 	ListResolutions(context.Context, *ListResolutionsRequest) (*ListResolutionsResponse, error)
+	ListApprovals(context.Context, *ListApprovalsRequest) (*ListApprovalsResponse, error)
+	Judge(context.Context, *Verdict) (*JudgeResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -526,6 +552,12 @@ func (UnimplementedAdminServer) Resolve(context.Context, *ResolveRequest) (*Reso
 }
 func (UnimplementedAdminServer) ListResolutions(context.Context, *ListResolutionsRequest) (*ListResolutionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListResolutions not implemented")
+}
+func (UnimplementedAdminServer) ListApprovals(context.Context, *ListApprovalsRequest) (*ListApprovalsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListApprovals not implemented")
+}
+func (UnimplementedAdminServer) Judge(context.Context, *Verdict) (*JudgeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Judge not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -692,6 +724,42 @@ func _Admin_ListResolutions_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ListApprovals_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListApprovalsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListApprovals(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListApprovals_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListApprovals(ctx, req.(*ListApprovalsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Judge_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Verdict)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Judge(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Judge_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Judge(ctx, req.(*Verdict))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -730,6 +798,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListResolutions",
 			Handler:    _Admin_ListResolutions_Handler,
+		},
+		{
+			MethodName: "ListApprovals",
+			Handler:    _Admin_ListApprovals_Handler,
+		},
+		{
+			MethodName: "Judge",
+			Handler:    _Admin_Judge_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

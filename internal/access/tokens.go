@@ -34,11 +34,11 @@ const (
 // methods lists what each role may call. A method that is added to the API is nobody's until it is here.
 var methods = func() map[Role][]string {
 	view := []string{"ListTools", "GetOutcome", "GetStatus", "ListLeases", "ListWorkflows", "ListParked", "ListResolutions",
-		"GetActivity", "GetTimeline", "metrics"}
+		"ListApprovals", "GetActivity", "GetTimeline", "metrics"}
 	return map[Role][]string{
 		Worker:   {"ListTools", "GetOutcome", "Work", "Begin", "Call", "Commit", "Abort"},
 		Viewer:   view,
-		Operator: slices.Concat(view, []string{"Abort", "Resolve"}),
+		Operator: slices.Concat(view, []string{"Abort", "Resolve", "Judge"}),
 	}
 }()
 

@@ -35,6 +35,7 @@ type Runtime struct {
 
 	// As in wire.Settings.
 	MaxClusterOpen int
+	MaxApprovals   int
 	Lease          time.Duration
 	CourierLease   time.Duration
 	Idle           time.Duration
@@ -136,6 +137,8 @@ type Tool struct {
 	Ordered bool
 	// Retired says that workflows may no longer call it, though what is owed is delivered and undone.
 	Retired bool
+	// Approval is how long a run that uses it may wait for a person's yes, or 0 if it needs none.
+	Approval time.Duration
 
 	Dedupe  Dedupe
 	Request *Request // nil for a record tool, except an account's add
@@ -172,6 +175,7 @@ func (c *Catalog) Settings() *wire.Settings {
 		RecordMemoryUs:  c.Runtime.RecordMemory.Microseconds(),
 		OutcomeMemoryUs: c.Runtime.OutcomeMemory.Microseconds(),
 		MaxOpen:         uint32(c.Runtime.MaxClusterOpen),
+		MaxApprovals:    uint32(c.Runtime.MaxApprovals),
 		Duties:          c.duties(),
 	}
 	for _, service := range inOrder(c.Services) {
@@ -212,12 +216,13 @@ func (c *Catalog) List() []*api.Tool {
 	var tools []*api.Tool
 	for _, tool := range inOrder(c.Tools) {
 		tools = append(tools, &api.Tool{
-			Name:        tool.Name,
-			Description: tool.Description,
-			Tier:        tool.Tier.String(),
-			SchemaJson:  tool.schema.source,
-			Blind:       tool.Blind(),
-			Held:        tool.Held(),
+			Name:          tool.Name,
+			Description:   tool.Description,
+			Tier:          tool.Tier.String(),
+			SchemaJson:    tool.schema.source,
+			Blind:         tool.Blind(),
+			Held:          tool.Held(),
+			NeedsApproval: tool.Approval > 0,
 		})
 	}
 	return tools

@@ -42,7 +42,7 @@ func TestExampleListsItsTools(t *testing.T) {
 func TestSettingsHaveDefaultsAndAnOrder(t *testing.T) {
 	want := &wire.Settings{
 		LeaseUs: 3e6, CourierLeaseUs: 2e6, IdleUs: 30e6, BudgetUs: 250e3, QueueUs: 3e6,
-		RecordMemoryUs: 30e6, OutcomeMemoryUs: 86400e6, MaxOpen: 500_000,
+		RecordMemoryUs: 30e6, OutcomeMemoryUs: 86400e6, MaxOpen: 500_000, MaxApprovals: 1000,
 	}
 	for _, name := range []string{"carrier", "email", "inventory", "ledger"} {
 		want.Services = append(want.Services, &wire.ServiceLimits{Name: name, Concurrency: 16384, MaxBacklog: 5e6})

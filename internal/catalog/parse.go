@@ -60,6 +60,7 @@ func parseRuntime(t *table) Runtime {
 		MaxCalls:       t.integer("max_calls", 256, 1, 1<<16),
 		MaxOpen:        t.integer("max_open", 100_000, 1, 100_000_000),
 		MaxClusterOpen: t.integer("max_cluster_open", 500_000, 1, 100_000_000),
+		MaxApprovals:   t.integer("max_approvals", 1000, 1, 100_000),
 		Lease:          t.duration("lease", 3*time.Second, 500*time.Millisecond, time.Hour),
 		CourierLease:   t.duration("courier_lease", 2*time.Second, 500*time.Millisecond, time.Hour),
 		Idle:           t.duration("idle", 30*time.Second, time.Millisecond, 30*day),

@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"sluice/internal/template"
 	"sluice/internal/wire"
@@ -66,6 +68,11 @@ func (c *Catalog) parseTool(name string, t *table) *Tool {
 		c.parseRecordTool(tool, t)
 	} else {
 		c.parseOpaqueTool(tool, t)
+	}
+	if t.has("approval") {
+		if tool.Approval = t.duration("approval", day, time.Second, 30*day); tool.Tier == Read {
+			t.failf("approval", "is for tools that change something, and this one only reads")
+		}
 	}
 	return tool
 }
@@ -174,6 +181,9 @@ func (c *Catalog) relate(tool *Tool, t *table) {
 	if tool.Held() {
 		if name := t.text("hold", ""); name != "" {
 			tool.Hold = c.opaqueReversible(t, "hold", name)
+		}
+		if tool.Hold != nil { // or the hold's effect could be had without a yes
+			tool.Approval = cmp.Or(tool.Approval, tool.Hold.Approval)
 		}
 	}
 	for _, name := range list[string](t, "commutes_with", nil, "a list of tools") {

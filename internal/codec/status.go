@@ -26,6 +26,7 @@ var statusCodes = map[api.Error_Code]codes.Code{
 	api.Error_DEADLINE:       codes.DeadlineExceeded,
 	api.Error_DEADLOCK:       codes.Aborted,
 	api.Error_REQUESTED:      codes.Aborted,
+	api.Error_DENIED:         codes.Aborted,
 	api.Error_FOREIGN_WRITE:  codes.Aborted,
 	api.Error_UNAVAILABLE:    codes.Unavailable,
 }

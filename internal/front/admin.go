@@ -59,7 +59,7 @@ func describeParked(e *wire.Effect) *api.Parked {
 	return &api.Parked{
 		Effect: e.Id, Workflow: e.Workflow, Service: e.Service, Tool: payload.Tool, ArgumentsJson: string(payload.Arguments),
 		Compensation: e.Undo, InDoubt: e.Parked.Kind == wire.Result_IN_DOUBT,
-		Reason: strings.ToValidUTF8(e.Parked.Reason, "?"), Followers: e.Links.GetFollowers(), Round: e.Generation + 1,
+		Reason: validText(e.Parked.Reason), Followers: e.Links.GetFollowers(), Round: e.Generation + 1,
 	}
 }
 
@@ -81,7 +81,7 @@ func (a admin) Resolve(ctx context.Context, r *api.ResolveRequest) (*api.Resolve
 	if limit := a.gateway.Catalog.Runtime.MaxArguments; len(r.ResultJson) > limit || r.ResultJson != "" && !json.Valid([]byte(r.ResultJson)) {
 		return nil, api.Errorf(api.Error_INVALID, "result must be JSON of at most %d bytes", limit)
 	}
-	r.By = fmt.Sprintf("%s:%.100s", callerOf(ctx).Name, strings.ToValidUTF8(r.By, "?"))
+	r.By = signed(ctx, r.By)
 	// The command may be applied twice, and a second RETRY must not meet the effect parked again.
 	if r.Round == 0 {
 		page := &api.ListParkedRequest{After: r.Effect - 1, Limit: 1}
@@ -103,3 +103,10 @@ func (a admin) Resolve(ctx context.Context, r *api.ResolveRequest) (*api.Resolve
 	}
 	return typed(&api.ResolveResponse{}, err)
 }
+
+// signed puts the token's name before an operator's own word for who they are.
+func signed(ctx context.Context, by string) string {
+	return fmt.Sprintf("%s:%.100s", callerOf(ctx).Name, validText(by))
+}
+
+func validText(text string) string { return strings.ToValidUTF8(text, "?") }

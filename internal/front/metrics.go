@@ -44,6 +44,7 @@ func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
 	m.gauge("open_tries", "Open tries that the log knows of.", s.Open)
 	m.gauge("waiting", "Seals and calls that wait for another try or a service.", s.Waiting)
 	m.gauge("parked_effects", "Effects that wait for an operator.", s.Parked)
+	m.gauge("pending_approvals", "Tries that wait for a person's yes.", s.Approvals)
 	m.gauge("workers", "Workers with a lease.", uint64(s.Workers))
 	m.gauge("gateways", "Gateways with a courier's lease.", uint64(s.Gateways))
 	for _, service := range s.Services {

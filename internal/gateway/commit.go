@@ -96,7 +96,7 @@ func (t *Try) decide(ctx context.Context, r *api.CommitRequest) (err error) {
 		if size := seal.SizeVT(); size > maxSealBytes {
 			return api.Errorf(api.Error_TOO_LARGE, "the workflow's effects take %d bytes, and the limit is %d", size, maxSealBytes)
 		}
-		reply, err := t.log(ctx, &wire.Command{Body: &wire.Command_Seal{Seal: seal}})
+		reply, err := t.submit(ctx, seal)
 		if err != nil {
 			return err
 		}
@@ -107,6 +107,11 @@ func (t *Try) decide(ctx context.Context, r *api.CommitRequest) (err error) {
 		}
 		for _, i := range reply.Stale.Looks {
 			delete(t.looks, looks[i])
+		}
+		if reply.Stale.Undone {
+			if err := t.withdraw(ctx, func(*wire.Posting) bool { return true }); err != nil {
+				return err
+			}
 		}
 	}
 }
@@ -203,7 +208,7 @@ func (c *Call) change(answer *api.Answer) *api.Change {
 
 // footprint returns the seal of a run that has just passed its review, and the names of the seal's looks.
 func (t *Try) footprint() (seal *wire.Seal, looks []uint64) {
-	seal = &wire.Seal{}
+	seal = &wire.Seal{Ask: t.approval()}
 	for _, c := range t.calls {
 		if c.invalid != nil || c.told.kind() == failedTag {
 			continue

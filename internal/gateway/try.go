@@ -9,6 +9,7 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -26,6 +27,10 @@ type Try struct {
 	gateway *Gateway
 	id      *wire.Try
 	tools   map[string]*catalog.Tool // no call of another is made or sealed, whatever a transcript says
+
+	// Under the default time-out, the time that it waits for approval moves its deadline by graceUs.
+	patient bool
+	graceUs atomic.Int64
 
 	// mu is held except while waiting for the leader, a service or another call.
 	mu       sync.Mutex
@@ -90,7 +95,7 @@ func (g *Gateway) newTry(r *api.BeginRequest) (t *Try, scope []string, err error
 	if scope, err = g.scopeOf(r); err != nil {
 		return nil, nil, err
 	}
-	t = &Try{gateway: g, bases: map[string]*base{}, id: &wire.Try{
+	t = &Try{gateway: g, patient: r.TimeoutMs == 0, bases: map[string]*base{}, id: &wire.Try{
 		Workflow: r.Workflow, Try: r.Try, Hop: r.Hop, Lease: r.Lease,
 		DeadlineUs: g.clockUs.Load() + timeout.Microseconds(), Digest: digestOf(r.InputJson),
 	}}
@@ -182,7 +187,7 @@ func (t *Try) Overdue() bool { return t.Remaining() <= 0 }
 
 // Remaining is how far off the try's deadline is, by the log's clock as last heard.
 func (t *Try) Remaining() time.Duration {
-	return time.Duration(t.id.DeadlineUs-t.gateway.clockUs.Load()) * time.Microsecond
+	return time.Duration(t.id.DeadlineUs+t.graceUs.Load()-t.gateway.clockUs.Load()) * time.Microsecond
 }
 
 // Expire has the log decide an overdue try, which it may never have heard of.

@@ -109,6 +109,7 @@ var httpStatuses = map[api.Error_Code]int{
 	api.Error_DEADLINE:       http.StatusGatewayTimeout,
 	api.Error_DEADLOCK:       http.StatusConflict,
 	api.Error_REQUESTED:      http.StatusConflict,
+	api.Error_DENIED:         http.StatusConflict,
 	api.Error_FOREIGN_WRITE:  http.StatusConflict,
 	api.Error_UNAVAILABLE:    http.StatusServiceUnavailable,
 }

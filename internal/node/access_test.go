@@ -92,9 +92,9 @@ func heartbeat(lease uint64) *api.Request {
 
 func TestEachRoleMayCallItsOwnMethodsAndNoOthers(t *testing.T) {
 	as := guarded(t)
-	view := []string{"ListTools", "GetOutcome", "GetStatus", "ListLeases", "ListWorkflows", "ListParked", "ListResolutions", "GetActivity", "GetTimeline"}
+	view := []string{"ListTools", "GetOutcome", "GetStatus", "ListLeases", "ListWorkflows", "ListParked", "ListResolutions", "ListApprovals", "GetActivity", "GetTimeline"}
 	for holder, allowed := range map[string][]string{
-		"nobody": nil, "guesser": nil, "viewer": view, "operator": slices.Concat(view, []string{"Abort", "Resolve"}),
+		"nobody": nil, "guesser": nil, "viewer": view, "operator": slices.Concat(view, []string{"Abort", "Resolve", "Judge"}),
 		"ann": {"Work", "Begin", "Call", "Commit", "Abort", "GetOutcome", "ListTools"},
 	} {
 		c, wantCode, wantStatus := as[holder], codes.PermissionDenied, http.StatusForbidden

@@ -8,7 +8,8 @@
 // (claim.go). The commit and the effects that it owes are one step (commit.go).
 // Reversible calls are logged before they are sent (posting.go), and balances are
 // worked out net of them (account.go). A command that cannot be answered yet
-// becomes a wait, which always says for whom (wait.go).
+// becomes a wait, which always says for whom (wait.go). A valid seal may have to
+// wait for a person too (approval.go).
 //
 // Two rules keep a restarted replica identical to one that never stopped:
 //

@@ -90,6 +90,7 @@ func (f *flow) step(verb string, a arguments) {
 			}
 		}
 	case "seal":
+		f.run.Ask = f.ask(a)
 		f.seal(f.duration(a.named["budget"]))
 	case "touch":
 		f.do(&wire.Command{Body: &wire.Command_Touch{Touch: &wire.Touch{}}}, func(*wire.Reply) {})
@@ -153,6 +154,10 @@ func (f *flow) showWait(command uint64) {
 	t := f.machine.lookUp(f.id)
 	i := slices.IndexFunc(t.Waits, func(w *wire.Wait) bool { return w.Command.Id == command })
 	wait := f.machine.describe(t).Waits[i]
+	if wait.Resource == person {
+		f.say("waits for a person")
+		return
+	}
 	f.say("waits for %s, on %s", cmp.Or(wait.Holder, "a service"), wait.Resource)
 }
 
@@ -171,6 +176,9 @@ func describeOutcome(o *api.Outcome, try uint32) string {
 	text := strings.ToLower(o.State.String())
 	if o.Try != try {
 		text = fmt.Sprintf("try %d %s", o.Try, text)
+	}
+	if o.ApprovedBy != "" {
+		text += ", approved by " + o.ApprovedBy
 	}
 	if o.Error != nil {
 		text += ", " + describeError(o.Error)
@@ -323,6 +331,9 @@ func (f *flow) seal(budget time.Duration) {
 		}
 		for _, i := range r.Stale.Looks {
 			news["the look at "+seal.Looks[i].Resources[0]+" must be repeated"] = true
+		}
+		if r.Stale.Undone {
+			news["its reversible calls must be made again"] = true
 		}
 		f.say("repair: %s", strings.Join(slices.Sorted(maps.Keys(news)), ", "))
 	})

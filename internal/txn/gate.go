@@ -33,6 +33,9 @@ func (m *Machine) submitSeal(t *try, w *wire.Wait, seal *wire.Seal) *wire.Reply 
 	if len(t.Waits) > 0 {
 		m.endWaits(t, sealed(t)) // second copies of commands that have had their answers
 	}
+	if t.Question != nil {
+		m.withdrawQuestion(t, seal)
+	}
 	t.Waits = append(t.Waits, w)
 	m.takeTicket(t)
 	m.narrowScope(t, seal)
@@ -145,6 +148,12 @@ func modeOf(a *wire.Access) frontier.Mode {
 // Whoever has no claim on the footprint can only get a later epoch. So once no
 // older claim conflicts, no earlier conflicting workflow can still arrive.
 func (m *Machine) decide(t *try, gateway uint64, seal *wire.Seal, mayRepair bool) (*wire.Reply, *obstacle) {
+	switch {
+	case t.Question != nil:
+		return nil, m.standAside(t)
+	case t.undone(seal):
+		return m.redo(t, seal), nil
+	}
 	if reason := m.doomed(t, seal); reason != nil {
 		m.abort(t, reason)
 		return nil, nil
@@ -159,6 +168,8 @@ func (m *Machine) decide(t *try, gateway uint64, seal *wire.Seal, mayRepair bool
 	}
 	reply, valid := m.validate(t, seal)
 	switch {
+	case valid && !t.approved(seal):
+		return nil, m.ask(t, seal.Ask)
 	case valid:
 		m.commit(t, gateway, seal)
 	case mayRepair:
@@ -249,7 +260,7 @@ func (m *Machine) obstructed(t *try, held *wire.Held) *obstacle {
 // validate reports whether everything a run saw is still true, and returns what it needs for a repair.
 func (m *Machine) validate(t *try, seal *wire.Seal) (repair *wire.Reply, valid bool) {
 	repair, valid = m.blank(), true
-	repair.Stale = &wire.Stale{}
+	repair.Stale = &wire.Stale{Undone: t.undone(seal)}
 	for _, a := range seal.Records {
 		if a.Base == nil || a.Account && record.Unconditional(a.Ops) {
 			continue

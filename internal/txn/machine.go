@@ -31,6 +31,7 @@ type Machine struct {
 	holdWaits  int                              // waits for another try's reversible effect
 	lines      map[string]*btree.BTreeG[caller] // by service; none is empty
 	subtrees   map[string]*subtree
+	asking     map[*try]bool  // those with a question
 	idle       []idleResource // in the order they fell quiet
 
 	// Empty between commands.
@@ -67,6 +68,7 @@ func Load(store table.Store) *Machine {
 		waiters:    map[waitKey]map[*wire.Wait]*try{},
 		lines:      map[string]*btree.BTreeG[caller]{},
 		subtrees:   map[string]*subtree{},
+		asking:     map[*try]bool{},
 	}
 	m.outbox = outbox.Load(set, courierDesk{m})
 	if m.cluster = m.clusters.Get(0); m.cluster == nil {
@@ -117,6 +119,8 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 		return m.blank()
 	case *wire.Command_Resolve:
 		return m.resolve(body.Resolve)
+	case *wire.Command_Verdict:
+		return m.judge(body.Verdict)
 	case *wire.Command_Query:
 		if command.Try == nil {
 			return m.Query(body.Query)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"sluice/api"
+	"sluice/internal/record"
 	"sluice/internal/wire"
 )
 
@@ -48,6 +49,14 @@ func (m *Machine) stranded(next []*wire.Duty) []*wire.Duty {
 	for t := range m.tries.All() {
 		for _, p := range t.Postings {
 			need(p.Payload)
+		}
+		for _, held := range t.seal().GetHeld() { // which may wait a long time for approval
+			need(held.Payload)
+		}
+		for _, a := range t.seal().GetRecords() {
+			if slices.ContainsFunc(a.Ops, record.Writes) {
+				records[root(a.Base.Resource)] = true
+			}
 		}
 	}
 	return slices.DeleteFunc(dropped, func(d *wire.Duty) bool { return !tools[d.Tool] && !records[d.Records] })

@@ -47,6 +47,8 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 		r.Parked = cut(m.outbox.ListParked(body.Parked.After, page(body.Parked.Limit)))
 	case *wire.Query_Resolutions:
 		r.Resolutions = m.listResolutions(body.Resolutions.Limit)
+	case *wire.Query_Approvals:
+		r.Approvals = m.listApprovals(body.Approvals)
 	case *wire.Query_Stranded:
 		r.Stranded = m.stranded(body.Stranded.GetDuties())
 	default:
@@ -96,7 +98,7 @@ func (m *Machine) summary() *api.Status {
 		Epoch: m.cluster.Position, ClockUs: m.now(), Commands: m.cluster.Commands,
 		Committed: m.cluster.Committed, Aborted: m.cluster.Aborted, Repairs: m.cluster.Repairs,
 		Open: uint64(m.tries.Len()), Parked: uint64(m.outbox.CountParked()),
-		Workers: uint32(m.leases.Len()), Gateways: uint32(m.outbox.Couriers()),
+		Workers: uint32(m.leases.Len()), Gateways: uint32(m.outbox.Couriers()), Approvals: uint64(len(m.asking)),
 	}
 	for _, name := range m.outbox.Services() {
 		s.Services = append(s.Services, &api.ServiceStatus{Name: name, Owed: m.outbox.Owed(name), InFlight: uint64(m.outbox.InFlight(name))})
@@ -162,7 +164,7 @@ func (m *Machine) waitedFor(limit int) (list []*api.HotResource) {
 	counts := map[string]uint32{}
 	for _, waits := range m.waiters {
 		for w, t := range waits {
-			if w.Holder != t.Born { // or it waits for its own call, and the resource is a service's name
+			if w.Holder != t.Born && w.Resource != person { // its own call has a service's name for a resource
 				counts[w.Resource]++
 			}
 		}
@@ -185,7 +187,7 @@ func (m *Machine) frontierOf(resource string) string {
 func (m *Machine) describe(t *try) *api.Workflow {
 	w := &api.Workflow{
 		Workflow: t.Id.Workflow, Try: t.Id.Try, Worker: m.leases.Get(t.Id.Lease).GetWorker(), Ticket: t.Ticket,
-		AgeMs: (m.now() - t.BornUs) / 1000, Sealed: t.seal() != nil, Repairs: t.Repairs,
+		AgeMs: (m.now() - t.BornUs) / 1000, Sealed: t.seal() != nil, Repairs: t.Repairs, Approval: m.describeQuestion(t),
 	}
 	for _, claim := range slices.Concat(t.Scope, t.Claims) {
 		w.Claims = append(w.Claims, cmp.Or(claim.Resource, "(everything)"))
@@ -195,7 +197,7 @@ func (m *Machine) describe(t *try) *api.Workflow {
 		if holder := m.tries.Get(wait.Holder); holder != nil && holder != t {
 			shown.Holder = holder.Id.Workflow
 		}
-		if wait.Holder != t.Born {
+		if wait.Holder != t.Born && wait.Resource != person {
 			shown.Frontier = m.frontierOf(wait.Resource)
 		}
 		w.Waits = append(w.Waits, shown)

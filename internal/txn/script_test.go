@@ -53,7 +53,7 @@ func (w *world) step(line string) {
 	if name, ok := strings.CutSuffix(verb, ":"); ok {
 		verb, a.words = a.words[0], a.words[1:]
 		w.flow(name).step(verb, a)
-	} else if !w.stepCluster(verb, a) && !w.stepCourier(verb, a) && !w.stepOperator(verb, a) {
+	} else if !w.stepCluster(verb, a) && !w.stepCourier(verb, a) && !w.stepOperator(verb, a) && !w.stepPerson(verb, a) {
 		w.t.Fatalf("cannot play %q", line)
 	}
 }
@@ -93,6 +93,7 @@ func (w *world) stepCluster(verb string, a arguments) bool {
 func (w *world) limit(a arguments) {
 	s := w.settings
 	s.MaxOpen = cmp.Or(uint32(w.number(a.named["open"])), s.MaxOpen)
+	s.MaxApprovals = cmp.Or(uint32(w.number(a.named["approvals"])), s.MaxApprovals)
 	if len(a.words) > 0 {
 		s.Services = []*wire.ServiceLimits{{
 			Name:        a.words[0],

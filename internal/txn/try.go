@@ -21,6 +21,9 @@ func byBirth(a, b *try) int { return cmp.Compare(a.Born, b.Born) }
 func (m *Machine) indexTries() {
 	for _, t := range slices.SortedFunc(m.tries.All(), byBirth) {
 		m.indexTry(t)
+		if t.Question != nil {
+			m.asking[t] = true
+		}
 		for _, claim := range slices.Concat(t.Scope, t.Claims) {
 			m.claims.Add(t.claim(claim))
 		}
@@ -55,6 +58,9 @@ func (m *Machine) unindexTry(t *try) {
 	}
 	if delete(m.byLease[t.Id.Lease], t); len(m.byLease[t.Id.Lease]) == 0 {
 		delete(m.byLease, t.Id.Lease)
+	}
+	if t.Question != nil {
+		delete(m.asking, t)
 	}
 	delete(m.byTicket, t.ticket())
 	m.timers.Delete(timer{t.dueUs, t.Born})
@@ -110,7 +116,7 @@ func (m *Machine) find(id *wire.Try) (*try, *wire.Reply) {
 		return nil, nil
 	case differ(row.Digest, id.Digest):
 		return nil, reused(id)
-	case row.Outcome.State != api.Outcome_COMMITTED && row.Outcome.Try != id.Try:
+	case row.Outcome.State != api.Outcome_COMMITTED && row.Outcome.Try != id.Try && !denied(row.Outcome):
 		if row = m.outcome(tryKey(id.Workflow, id.Try)); row == nil {
 			return nil, nil
 		}
@@ -155,6 +161,9 @@ func (m *Machine) tooMany() *api.Error {
 }
 
 func tooLate(t *try) *api.Error {
+	if t.Question != nil {
+		return api.Errorf(api.Error_DEADLINE, "workflow %q was not approved in time", t.Id.Workflow)
+	}
 	return api.Errorf(api.Error_DEADLINE, "workflow %q passed its deadline", t.Id.Workflow)
 }
 

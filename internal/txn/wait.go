@@ -116,6 +116,10 @@ func (m *Machine) block(t *try, w *wire.Wait, o *obstacle) {
 		w.Holder = o.holder.Born
 	}
 	m.indexWait(t, w)
+	if o.holder != nil && o.holder.awaitsPerson() {
+		m.yield(o.holder)
+		return
+	}
 	// Waits at the gate all point from younger to older, so alone they close no cycle.
 	if m.holdWaits == 0 || o.holder == nil || o.holder == t {
 		return

@@ -64,7 +64,7 @@ func newWorld(t testing.TB) *world {
 		flows: map[string]*flow{}, workers: map[string]uint64{}, service: map[string]*stored{}, serial: map[string][]byte{},
 		settings: &wire.Settings{
 			LeaseUs: 3e6, CourierLeaseUs: 2e6, IdleUs: 30e6, BudgetUs: 250e3, QueueUs: 3e6,
-			RecordMemoryUs: 30e6, OutcomeMemoryUs: 3600e6, MaxOpen: 100,
+			RecordMemoryUs: 30e6, OutcomeMemoryUs: 3600e6, MaxOpen: 100, MaxApprovals: 100,
 		},
 	}
 	w.twin = Load(w.twinStore)
@@ -293,7 +293,7 @@ func (w *world) finish() {
 
 func (w *world) checkNothingIsLeft() {
 	m, image := w.machine, table.Memory{}
-	if n := len(m.byWorkflow) + len(m.byLease) + len(m.byTicket) + m.timers.Len() + len(m.waiters) + m.holdWaits + len(m.subtrees) + len(m.idle); n != 0 {
+	if n := len(m.byWorkflow) + len(m.byLease) + len(m.byTicket) + m.timers.Len() + len(m.waiters) + m.holdWaits + len(m.subtrees) + len(m.idle) + len(m.asking); n != 0 {
 		w.t.Errorf("the indexes still have entries: %+v", m)
 	}
 	checkpoint(m, image)

@@ -125,7 +125,7 @@ func (x Op_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Op_Kind.Descriptor instead.
 func (Op_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type Result_Kind int32
@@ -177,7 +177,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{38, 0}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{39, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -321,6 +321,7 @@ type Command struct {
 	//	*Command_Resolve
 	//	*Command_Query
 	//	*Command_Leave
+	//	*Command_Verdict
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -521,6 +522,15 @@ func (x *Command) GetLeave() *Leave {
 	return nil
 }
 
+func (x *Command) GetVerdict() *api.Verdict {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Verdict); ok {
+			return x.Verdict
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -589,6 +599,10 @@ type Command_Leave struct {
 	Leave *Leave `protobuf:"bytes,18,opt,name=leave,proto3,oneof"`
 }
 
+type Command_Verdict struct {
+	Verdict *api.Verdict `protobuf:"bytes,30,opt,name=verdict,proto3,oneof"`
+}
+
 func (*Command_Begin) isCommand_Body() {}
 
 func (*Command_Read) isCommand_Body() {}
@@ -621,6 +635,8 @@ func (*Command_Query) isCommand_Body() {}
 
 func (*Command_Leave) isCommand_Body() {}
 
+func (*Command_Verdict) isCommand_Body() {}
+
 // Query changes nothing. Unless it is logged, the leader answers from what it
 // has applied, which is on a majority but may be old.
 type Query struct {
@@ -640,6 +656,7 @@ type Query struct {
 	//	*Query_Parked
 	//	*Query_Resolutions
 	//	*Query_Stranded
+	//	*Query_Approvals
 	Body          isQuery_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -797,6 +814,15 @@ func (x *Query) GetStranded() *Settings {
 	return nil
 }
 
+func (x *Query) GetApprovals() *api.ListApprovalsRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Query_Approvals); ok {
+			return x.Approvals
+		}
+	}
+	return nil
+}
+
 type isQuery_Body interface {
 	isQuery_Body()
 }
@@ -849,6 +875,10 @@ type Query_Stranded struct {
 	Stranded *Settings `protobuf:"bytes,12,opt,name=stranded,proto3,oneof"` // the duties that these would drop while something is owed under them
 }
 
+type Query_Approvals struct {
+	Approvals *api.ListApprovalsRequest `protobuf:"bytes,30,opt,name=approvals,proto3,oneof"`
+}
+
 func (*Query_Peek) isQuery_Body() {}
 
 func (*Query_Probe) isQuery_Body() {}
@@ -873,6 +903,8 @@ func (*Query_Resolutions) isQuery_Body() {}
 
 func (*Query_Stranded) isQuery_Body() {}
 
+func (*Query_Approvals) isQuery_Body() {}
+
 type Reply struct {
 	state         protoimpl.MessageState       `protogen:"open.v1"`
 	Id            uint64                       `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // 0 for jobs that are pushed to a courier
@@ -896,6 +928,7 @@ type Reply struct {
 	Resolutions   *api.ListResolutionsResponse `protobuf:"bytes,17,opt,name=resolutions,proto3" json:"resolutions,omitempty"`
 	JobsLeft      uint32                       `protobuf:"varint,18,opt,name=jobs_left,json=jobsLeft,proto3" json:"jobs_left,omitempty"`
 	Stranded      []*Duty                      `protobuf:"bytes,19,rep,name=stranded,proto3" json:"stranded,omitempty"`
+	Approvals     *api.ListApprovalsResponse   `protobuf:"bytes,23,opt,name=approvals,proto3" json:"approvals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1073,6 +1106,13 @@ func (x *Reply) GetJobsLeft() uint32 {
 func (x *Reply) GetStranded() []*Duty {
 	if x != nil {
 		return x.Stranded
+	}
+	return nil
+}
+
+func (x *Reply) GetApprovals() *api.ListApprovalsResponse {
+	if x != nil {
+		return x.Approvals
 	}
 	return nil
 }
@@ -1665,6 +1705,7 @@ type Seal struct {
 	Result        []byte                 `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
 	BudgetMs      uint32                 `protobuf:"varint,7,opt,name=budget_ms,json=budgetMs,proto3" json:"budget_ms,omitempty"` // how long a repair may need
 	Refusals      []uint64               `protobuf:"varint,8,rep,packed,name=refusals,proto3" json:"refusals,omitempty"`          // opaque postings whose refusal it acted on
+	Ask           *Ask                   `protobuf:"bytes,9,opt,name=ask,proto3" json:"ask,omitempty"`                            // set if it may commit only after a person's yes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1755,6 +1796,82 @@ func (x *Seal) GetRefusals() []uint64 {
 	return nil
 }
 
+func (x *Seal) GetAsk() *Ask {
+	if x != nil {
+		return x.Ask
+	}
+	return nil
+}
+
+// Ask is what a person must say yes to.
+type Ask struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Preview       *api.Preview           `protobuf:"bytes,1,opt,name=preview,proto3" json:"preview,omitempty"`
+	Digest        string                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`                            // as in Approval
+	WaitUs        int64                  `protobuf:"varint,3,opt,name=wait_us,json=waitUs,proto3" json:"wait_us,omitempty"`             // how long they may take
+	StopsClock    bool                   `protobuf:"varint,4,opt,name=stops_clock,json=stopsClock,proto3" json:"stops_clock,omitempty"` // that time does not count towards the try's deadline
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ask) Reset() {
+	*x = Ask{}
+	mi := &file_internal_wire_log_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ask) ProtoMessage() {}
+
+func (x *Ask) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ask.ProtoReflect.Descriptor instead.
+func (*Ask) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Ask) GetPreview() *api.Preview {
+	if x != nil {
+		return x.Preview
+	}
+	return nil
+}
+
+func (x *Ask) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
+func (x *Ask) GetWaitUs() int64 {
+	if x != nil {
+		return x.WaitUs
+	}
+	return 0
+}
+
+func (x *Ask) GetStopsClock() bool {
+	if x != nil {
+		return x.StopsClock
+	}
+	return false
+}
+
 // Access is all that a run did to one record, in order.
 type Access struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1769,7 +1886,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_internal_wire_log_proto_msgTypes[15]
+	mi := &file_internal_wire_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1898,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[15]
+	mi := &file_internal_wire_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1911,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Access) GetBase() *Base {
@@ -1847,7 +1964,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_internal_wire_log_proto_msgTypes[16]
+	mi := &file_internal_wire_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1976,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[16]
+	mi := &file_internal_wire_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1989,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Op) GetKind() Op_Kind {
@@ -1942,7 +2059,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_wire_log_proto_msgTypes[17]
+	mi := &file_internal_wire_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2071,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[17]
+	mi := &file_internal_wire_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2084,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Held) GetService() string {
@@ -2037,13 +2154,14 @@ func (x *Held) GetAtomic() bool {
 type Stale struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Looks         []uint32               `protobuf:"varint,1,rep,packed,name=looks,proto3" json:"looks,omitempty"` // which must be repeated
+	Undone        bool                   `protobuf:"varint,2,opt,name=undone,proto3" json:"undone,omitempty"`      // its postings were in others' way while it waited for approval, and must be made again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stale) Reset() {
 	*x = Stale{}
-	mi := &file_internal_wire_log_proto_msgTypes[18]
+	mi := &file_internal_wire_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2173,7 @@ func (x *Stale) String() string {
 func (*Stale) ProtoMessage() {}
 
 func (x *Stale) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[18]
+	mi := &file_internal_wire_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2186,7 @@ func (x *Stale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stale.ProtoReflect.Descriptor instead.
 func (*Stale) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Stale) GetLooks() []uint32 {
@@ -2076,6 +2194,13 @@ func (x *Stale) GetLooks() []uint32 {
 		return x.Looks
 	}
 	return nil
+}
+
+func (x *Stale) GetUndone() bool {
+	if x != nil {
+		return x.Undone
+	}
+	return false
 }
 
 // Touch says that a try is making calls that need no logging.
@@ -2087,7 +2212,7 @@ type Touch struct {
 
 func (x *Touch) Reset() {
 	*x = Touch{}
-	mi := &file_internal_wire_log_proto_msgTypes[19]
+	mi := &file_internal_wire_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2224,7 @@ func (x *Touch) String() string {
 func (*Touch) ProtoMessage() {}
 
 func (x *Touch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[19]
+	mi := &file_internal_wire_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2237,7 @@ func (x *Touch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Touch.ProtoReflect.Descriptor instead.
 func (*Touch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{20}
 }
 
 type Abort struct {
@@ -2124,7 +2249,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_wire_log_proto_msgTypes[20]
+	mi := &file_internal_wire_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2261,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[20]
+	mi := &file_internal_wire_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2274,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Abort) GetReason() *api.Error {
@@ -2170,7 +2295,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_wire_log_proto_msgTypes[21]
+	mi := &file_internal_wire_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2307,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[21]
+	mi := &file_internal_wire_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2320,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Join) GetSettings() *Settings {
@@ -2221,7 +2346,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_wire_log_proto_msgTypes[22]
+	mi := &file_internal_wire_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2358,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[22]
+	mi := &file_internal_wire_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2371,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{23}
 }
 
 type Identity struct {
@@ -2259,7 +2384,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_wire_log_proto_msgTypes[23]
+	mi := &file_internal_wire_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2396,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[23]
+	mi := &file_internal_wire_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2409,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Identity) GetCluster() string {
@@ -2313,13 +2438,14 @@ type Settings struct {
 	MaxOpen         uint32                 `protobuf:"varint,8,opt,name=max_open,json=maxOpen,proto3" json:"max_open,omitempty"`
 	Services        []*ServiceLimits       `protobuf:"bytes,9,rep,name=services,proto3" json:"services,omitempty"`
 	Duties          []*Duty                `protobuf:"bytes,10,rep,name=duties,proto3" json:"duties,omitempty"`
+	MaxApprovals    uint32                 `protobuf:"varint,11,opt,name=max_approvals,json=maxApprovals,proto3" json:"max_approvals,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_wire_log_proto_msgTypes[24]
+	mi := &file_internal_wire_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2457,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[24]
+	mi := &file_internal_wire_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2470,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -2417,6 +2543,13 @@ func (x *Settings) GetDuties() []*Duty {
 	return nil
 }
 
+func (x *Settings) GetMaxApprovals() uint32 {
+	if x != nil {
+		return x.MaxApprovals
+	}
+	return 0
+}
+
 // Duty is a kind of effect that a configuration can deliver: a tool's, or the writes to a collection.
 type Duty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2429,7 +2562,7 @@ type Duty struct {
 
 func (x *Duty) Reset() {
 	*x = Duty{}
-	mi := &file_internal_wire_log_proto_msgTypes[25]
+	mi := &file_internal_wire_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2574,7 @@ func (x *Duty) String() string {
 func (*Duty) ProtoMessage() {}
 
 func (x *Duty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[25]
+	mi := &file_internal_wire_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2587,7 @@ func (x *Duty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duty.ProtoReflect.Descriptor instead.
 func (*Duty) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Duty) GetTool() string {
@@ -2489,7 +2622,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_wire_log_proto_msgTypes[26]
+	mi := &file_internal_wire_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2634,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[26]
+	mi := &file_internal_wire_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2647,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -2551,7 +2684,7 @@ type Pulse struct {
 
 func (x *Pulse) Reset() {
 	*x = Pulse{}
-	mi := &file_internal_wire_log_proto_msgTypes[27]
+	mi := &file_internal_wire_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2563,7 +2696,7 @@ func (x *Pulse) String() string {
 func (*Pulse) ProtoMessage() {}
 
 func (x *Pulse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[27]
+	mi := &file_internal_wire_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2576,7 +2709,7 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
 func (*Pulse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Pulse) GetLeases() []uint64 {
@@ -2611,7 +2744,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_wire_log_proto_msgTypes[28]
+	mi := &file_internal_wire_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2756,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[28]
+	mi := &file_internal_wire_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2769,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Grant) GetWorker() string {
@@ -2665,7 +2798,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_wire_log_proto_msgTypes[29]
+	mi := &file_internal_wire_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2810,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[29]
+	mi := &file_internal_wire_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2823,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Payload) GetTool() string {
@@ -2737,7 +2870,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_wire_log_proto_msgTypes[30]
+	mi := &file_internal_wire_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2882,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[30]
+	mi := &file_internal_wire_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2895,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -2887,7 +3020,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_wire_log_proto_msgTypes[31]
+	mi := &file_internal_wire_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +3032,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[31]
+	mi := &file_internal_wire_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +3045,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Links) GetLanes() []string {
@@ -3033,7 +3166,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_wire_log_proto_msgTypes[32]
+	mi := &file_internal_wire_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3045,7 +3178,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[32]
+	mi := &file_internal_wire_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3058,7 +3191,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Write) GetResource() string {
@@ -3099,7 +3232,7 @@ type Quote struct {
 
 func (x *Quote) Reset() {
 	*x = Quote{}
-	mi := &file_internal_wire_log_proto_msgTypes[33]
+	mi := &file_internal_wire_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3111,7 +3244,7 @@ func (x *Quote) String() string {
 func (*Quote) ProtoMessage() {}
 
 func (x *Quote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[33]
+	mi := &file_internal_wire_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3124,7 +3257,7 @@ func (x *Quote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quote.ProtoReflect.Descriptor instead.
 func (*Quote) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Quote) GetIndex() uint32 {
@@ -3154,7 +3287,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_wire_log_proto_msgTypes[34]
+	mi := &file_internal_wire_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3299,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[34]
+	mi := &file_internal_wire_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3179,7 +3312,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -3214,7 +3347,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_wire_log_proto_msgTypes[35]
+	mi := &file_internal_wire_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3359,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[35]
+	mi := &file_internal_wire_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3372,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -3270,7 +3403,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_wire_log_proto_msgTypes[36]
+	mi := &file_internal_wire_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3415,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[36]
+	mi := &file_internal_wire_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3428,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Attempt) GetEffect() uint64 {
@@ -3339,7 +3472,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_wire_log_proto_msgTypes[37]
+	mi := &file_internal_wire_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3351,7 +3484,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[37]
+	mi := &file_internal_wire_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3364,7 +3497,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -3409,7 +3542,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_wire_log_proto_msgTypes[38]
+	mi := &file_internal_wire_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3554,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[38]
+	mi := &file_internal_wire_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3567,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -3492,7 +3625,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_wire_log_proto_msgTypes[39]
+	mi := &file_internal_wire_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3504,7 +3637,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[39]
+	mi := &file_internal_wire_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3517,7 +3650,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{39}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -3560,7 +3693,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\abatches\x18\x03 \x03(\v2\x12.sluice.wire.BatchR\abatches\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\x87\x06\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xb7\x06\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x03try\x18\x02 \x01(\v2\x10.sluice.wire.TryR\x03try\x12*\n" +
@@ -3580,8 +3713,9 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x06report\x18\x0f \x01(\v2\x13.sluice.wire.ReportH\x00R\x06report\x125\n" +
 	"\aresolve\x18\x10 \x01(\v2\x19.sluice.v1.ResolveRequestH\x00R\aresolve\x12*\n" +
 	"\x05query\x18\x11 \x01(\v2\x12.sluice.wire.QueryH\x00R\x05query\x12*\n" +
-	"\x05leave\x18\x12 \x01(\v2\x12.sluice.wire.LeaveH\x00R\x05leaveB\x06\n" +
-	"\x04body\"\xb1\x05\n" +
+	"\x05leave\x18\x12 \x01(\v2\x12.sluice.wire.LeaveH\x00R\x05leave\x12.\n" +
+	"\averdict\x18\x1e \x01(\v2\x12.sluice.v1.VerdictH\x00R\averdictB\x06\n" +
+	"\x04body\"\xf2\x05\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04peek\x18\x02 \x01(\v2\x10.sluice.wire.TryH\x00R\x04peek\x12*\n" +
@@ -3597,8 +3731,9 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x06parked\x18\n" +
 	" \x01(\v2\x1c.sluice.v1.ListParkedRequestH\x00R\x06parked\x12E\n" +
 	"\vresolutions\x18\v \x01(\v2!.sluice.v1.ListResolutionsRequestH\x00R\vresolutions\x123\n" +
-	"\bstranded\x18\f \x01(\v2\x15.sluice.wire.SettingsH\x00R\bstrandedB\x06\n" +
-	"\x04body\"\xef\x06\n" +
+	"\bstranded\x18\f \x01(\v2\x15.sluice.wire.SettingsH\x00R\bstranded\x12?\n" +
+	"\tapprovals\x18\x1e \x01(\v2\x1f.sluice.v1.ListApprovalsRequestH\x00R\tapprovalsB\x06\n" +
+	"\x04body\"\xaf\a\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.sluice.v1.ErrorR\x05error\x12,\n" +
@@ -3623,7 +3758,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x06parked\x18\x10 \x03(\v2\x13.sluice.wire.EffectR\x06parked\x12D\n" +
 	"\vresolutions\x18\x11 \x01(\v2\".sluice.v1.ListResolutionsResponseR\vresolutions\x12\x1b\n" +
 	"\tjobs_left\x18\x12 \x01(\rR\bjobsLeft\x12-\n" +
-	"\bstranded\x18\x13 \x03(\v2\x11.sluice.wire.DutyR\bstranded\"\x94\x01\n" +
+	"\bstranded\x18\x13 \x03(\v2\x11.sluice.wire.DutyR\bstranded\x12>\n" +
+	"\tapprovals\x18\x17 \x01(\v2 .sluice.v1.ListApprovalsResponseR\tapprovals\"\x94\x01\n" +
 	"\x03Try\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\aR\x03try\x12\x10\n" +
@@ -3668,7 +3804,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x06result\x18\n" +
 	" \x01(\v2\x13.sluice.wire.ResultR\x06result\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\x8a\x02\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xae\x02\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12-\n" +
 	"\arecords\x18\x02 \x03(\v2\x13.sluice.wire.AccessR\arecords\x12'\n" +
@@ -3677,7 +3813,14 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x04held\x18\x05 \x03(\v2\x11.sluice.wire.HeldR\x04held\x12\x16\n" +
 	"\x06result\x18\x06 \x01(\fR\x06result\x12\x1b\n" +
 	"\tbudget_ms\x18\a \x01(\rR\bbudgetMs\x12\x1a\n" +
-	"\brefusals\x18\b \x03(\x04R\brefusals\"\x9e\x01\n" +
+	"\brefusals\x18\b \x03(\x04R\brefusals\x12\"\n" +
+	"\x03ask\x18\t \x01(\v2\x10.sluice.wire.AskR\x03ask\"\x85\x01\n" +
+	"\x03Ask\x12,\n" +
+	"\apreview\x18\x01 \x01(\v2\x12.sluice.v1.PreviewR\apreview\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x17\n" +
+	"\await_us\x18\x03 \x01(\x03R\x06waitUs\x12\x1f\n" +
+	"\vstops_clock\x18\x04 \x01(\bR\n" +
+	"stopsClock\"\x9e\x01\n" +
 	"\x06Access\x12%\n" +
 	"\x04base\x18\x01 \x01(\v2\x11.sluice.wire.BaseR\x04base\x12!\n" +
 	"\x03ops\x18\x02 \x03(\v2\x0f.sluice.wire.OpR\x03ops\x12\x18\n" +
@@ -3710,9 +3853,10 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\achained\x18\x06 \x01(\bR\achained\x12\x16\n" +
 	"\x06quoted\x18\a \x01(\bR\x06quoted\x12\x14\n" +
 	"\x05index\x18\b \x01(\rR\x05index\x12\x16\n" +
-	"\x06atomic\x18\t \x01(\bR\x06atomic\"\x1d\n" +
+	"\x06atomic\x18\t \x01(\bR\x06atomic\"5\n" +
 	"\x05Stale\x12\x14\n" +
-	"\x05looks\x18\x01 \x03(\rR\x05looks\"\a\n" +
+	"\x05looks\x18\x01 \x03(\rR\x05looks\x12\x16\n" +
+	"\x06undone\x18\x02 \x01(\bR\x06undone\"\a\n" +
 	"\x05Touch\"1\n" +
 	"\x05Abort\x12(\n" +
 	"\x06reason\x18\x01 \x01(\v2\x10.sluice.v1.ErrorR\x06reason\"l\n" +
@@ -3722,7 +3866,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05Leave\"<\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\fR\x06secret\"\xf4\x02\n" +
+	"\x06secret\x18\x02 \x01(\fR\x06secret\"\x99\x03\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_us\x18\x01 \x01(\x03R\aleaseUs\x12(\n" +
 	"\x10courier_lease_us\x18\x02 \x01(\x03R\x0ecourierLeaseUs\x12\x17\n" +
@@ -3734,7 +3878,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\bmax_open\x18\b \x01(\rR\amaxOpen\x126\n" +
 	"\bservices\x18\t \x03(\v2\x1a.sluice.wire.ServiceLimitsR\bservices\x12)\n" +
 	"\x06duties\x18\n" +
-	" \x03(\v2\x11.sluice.wire.DutyR\x06duties\"J\n" +
+	" \x03(\v2\x11.sluice.wire.DutyR\x06duties\x12#\n" +
+	"\rmax_approvals\x18\v \x01(\rR\fmaxApprovals\"J\n" +
 	"\x04Duty\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\tR\arecords\x12\x14\n" +
@@ -3850,7 +3995,7 @@ func file_internal_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_internal_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
@@ -3870,46 +4015,51 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*Posting)(nil),                     // 15: sluice.wire.Posting
 	(*Undo)(nil),                        // 16: sluice.wire.Undo
 	(*Seal)(nil),                        // 17: sluice.wire.Seal
-	(*Access)(nil),                      // 18: sluice.wire.Access
-	(*Op)(nil),                          // 19: sluice.wire.Op
-	(*Held)(nil),                        // 20: sluice.wire.Held
-	(*Stale)(nil),                       // 21: sluice.wire.Stale
-	(*Touch)(nil),                       // 22: sluice.wire.Touch
-	(*Abort)(nil),                       // 23: sluice.wire.Abort
-	(*Join)(nil),                        // 24: sluice.wire.Join
-	(*Leave)(nil),                       // 25: sluice.wire.Leave
-	(*Identity)(nil),                    // 26: sluice.wire.Identity
-	(*Settings)(nil),                    // 27: sluice.wire.Settings
-	(*Duty)(nil),                        // 28: sluice.wire.Duty
-	(*ServiceLimits)(nil),               // 29: sluice.wire.ServiceLimits
-	(*Pulse)(nil),                       // 30: sluice.wire.Pulse
-	(*Grant)(nil),                       // 31: sluice.wire.Grant
-	(*Payload)(nil),                     // 32: sluice.wire.Payload
-	(*Effect)(nil),                      // 33: sluice.wire.Effect
-	(*Links)(nil),                       // 34: sluice.wire.Links
-	(*Write)(nil),                       // 35: sluice.wire.Write
-	(*Quote)(nil),                       // 36: sluice.wire.Quote
-	(*Job)(nil),                         // 37: sluice.wire.Job
-	(*Assigned)(nil),                    // 38: sluice.wire.Assigned
-	(*Attempt)(nil),                     // 39: sluice.wire.Attempt
-	(*Report)(nil),                      // 40: sluice.wire.Report
-	(*Result)(nil),                      // 41: sluice.wire.Result
-	(*Receipt)(nil),                     // 42: sluice.wire.Receipt
-	(*api.ResolveRequest)(nil),          // 43: sluice.v1.ResolveRequest
-	(*api.GetOutcomeRequest)(nil),       // 44: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 45: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 46: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 47: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 48: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 49: sluice.v1.ListParkedRequest
-	(*api.ListResolutionsRequest)(nil),  // 50: sluice.v1.ListResolutionsRequest
-	(*api.Error)(nil),                   // 51: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 52: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 53: sluice.v1.Status
-	(*api.HotResource)(nil),             // 54: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 55: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 56: sluice.v1.ListWorkflowsResponse
-	(*api.ListResolutionsResponse)(nil), // 57: sluice.v1.ListResolutionsResponse
+	(*Ask)(nil),                         // 18: sluice.wire.Ask
+	(*Access)(nil),                      // 19: sluice.wire.Access
+	(*Op)(nil),                          // 20: sluice.wire.Op
+	(*Held)(nil),                        // 21: sluice.wire.Held
+	(*Stale)(nil),                       // 22: sluice.wire.Stale
+	(*Touch)(nil),                       // 23: sluice.wire.Touch
+	(*Abort)(nil),                       // 24: sluice.wire.Abort
+	(*Join)(nil),                        // 25: sluice.wire.Join
+	(*Leave)(nil),                       // 26: sluice.wire.Leave
+	(*Identity)(nil),                    // 27: sluice.wire.Identity
+	(*Settings)(nil),                    // 28: sluice.wire.Settings
+	(*Duty)(nil),                        // 29: sluice.wire.Duty
+	(*ServiceLimits)(nil),               // 30: sluice.wire.ServiceLimits
+	(*Pulse)(nil),                       // 31: sluice.wire.Pulse
+	(*Grant)(nil),                       // 32: sluice.wire.Grant
+	(*Payload)(nil),                     // 33: sluice.wire.Payload
+	(*Effect)(nil),                      // 34: sluice.wire.Effect
+	(*Links)(nil),                       // 35: sluice.wire.Links
+	(*Write)(nil),                       // 36: sluice.wire.Write
+	(*Quote)(nil),                       // 37: sluice.wire.Quote
+	(*Job)(nil),                         // 38: sluice.wire.Job
+	(*Assigned)(nil),                    // 39: sluice.wire.Assigned
+	(*Attempt)(nil),                     // 40: sluice.wire.Attempt
+	(*Report)(nil),                      // 41: sluice.wire.Report
+	(*Result)(nil),                      // 42: sluice.wire.Result
+	(*Receipt)(nil),                     // 43: sluice.wire.Receipt
+	(*api.ResolveRequest)(nil),          // 44: sluice.v1.ResolveRequest
+	(*api.Verdict)(nil),                 // 45: sluice.v1.Verdict
+	(*api.GetOutcomeRequest)(nil),       // 46: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 47: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 48: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 49: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 50: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 51: sluice.v1.ListParkedRequest
+	(*api.ListResolutionsRequest)(nil),  // 52: sluice.v1.ListResolutionsRequest
+	(*api.ListApprovalsRequest)(nil),    // 53: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 54: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 55: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 56: sluice.v1.Status
+	(*api.HotResource)(nil),             // 57: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 58: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 59: sluice.v1.ListWorkflowsResponse
+	(*api.ListResolutionsResponse)(nil), // 60: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 61: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 62: sluice.v1.Preview
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	4,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
@@ -3921,75 +4071,80 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	14, // 6: sluice.wire.Command.post:type_name -> sluice.wire.Post
 	16, // 7: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
 	17, // 8: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	22, // 9: sluice.wire.Command.touch:type_name -> sluice.wire.Touch
-	23, // 10: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	24, // 11: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	30, // 12: sluice.wire.Command.pulse:type_name -> sluice.wire.Pulse
-	31, // 13: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	39, // 14: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
-	40, // 15: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	43, // 16: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	23, // 9: sluice.wire.Command.touch:type_name -> sluice.wire.Touch
+	24, // 10: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	25, // 11: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	31, // 12: sluice.wire.Command.pulse:type_name -> sluice.wire.Pulse
+	32, // 13: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	40, // 14: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
+	41, // 15: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	44, // 16: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
 	6,  // 17: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	25, // 18: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	8,  // 19: sluice.wire.Query.peek:type_name -> sluice.wire.Try
-	11, // 20: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	13, // 21: sluice.wire.Query.quiet:type_name -> sluice.wire.Look
-	38, // 22: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	44, // 23: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	45, // 24: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	46, // 25: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	47, // 26: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	48, // 27: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	49, // 28: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	50, // 29: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	27, // 30: sluice.wire.Query.stranded:type_name -> sluice.wire.Settings
-	51, // 31: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	52, // 32: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	10, // 33: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	15, // 34: sluice.wire.Reply.postings:type_name -> sluice.wire.Posting
-	37, // 35: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	21, // 36: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	26, // 37: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	53, // 38: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	54, // 39: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	55, // 40: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	56, // 41: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	33, // 42: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	57, // 43: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	28, // 44: sluice.wire.Reply.stranded:type_name -> sluice.wire.Duty
-	0,  // 45: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	10, // 46: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	10, // 47: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	19, // 48: sluice.wire.Read.debit:type_name -> sluice.wire.Op
-	8,  // 49: sluice.wire.Look.try:type_name -> sluice.wire.Try
-	15, // 50: sluice.wire.Post.posting:type_name -> sluice.wire.Posting
-	41, // 51: sluice.wire.Posting.result:type_name -> sluice.wire.Result
-	18, // 52: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	13, // 53: sluice.wire.Seal.looks:type_name -> sluice.wire.Look
-	20, // 54: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	10, // 55: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	19, // 56: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,  // 57: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	51, // 58: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	27, // 59: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	26, // 60: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	29, // 61: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	28, // 62: sluice.wire.Settings.duties:type_name -> sluice.wire.Duty
-	35, // 63: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	36, // 64: sluice.wire.Effect.quotes:type_name -> sluice.wire.Quote
-	41, // 65: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	34, // 66: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	33, // 67: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	41, // 68: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	2,  // 69: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	10, // 70: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	13, // 71: sluice.wire.Receipt.look:type_name -> sluice.wire.Look
-	41, // 72: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	26, // 18: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	45, // 19: sluice.wire.Command.verdict:type_name -> sluice.v1.Verdict
+	8,  // 20: sluice.wire.Query.peek:type_name -> sluice.wire.Try
+	11, // 21: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	13, // 22: sluice.wire.Query.quiet:type_name -> sluice.wire.Look
+	39, // 23: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	46, // 24: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	47, // 25: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	48, // 26: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	49, // 27: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	50, // 28: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	51, // 29: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	52, // 30: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	28, // 31: sluice.wire.Query.stranded:type_name -> sluice.wire.Settings
+	53, // 32: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	54, // 33: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	55, // 34: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	10, // 35: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	15, // 36: sluice.wire.Reply.postings:type_name -> sluice.wire.Posting
+	38, // 37: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	22, // 38: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	27, // 39: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	56, // 40: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	57, // 41: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	58, // 42: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	59, // 43: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	34, // 44: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	60, // 45: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	29, // 46: sluice.wire.Reply.stranded:type_name -> sluice.wire.Duty
+	61, // 47: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	0,  // 48: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	10, // 49: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	10, // 50: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	20, // 51: sluice.wire.Read.debit:type_name -> sluice.wire.Op
+	8,  // 52: sluice.wire.Look.try:type_name -> sluice.wire.Try
+	15, // 53: sluice.wire.Post.posting:type_name -> sluice.wire.Posting
+	42, // 54: sluice.wire.Posting.result:type_name -> sluice.wire.Result
+	19, // 55: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	13, // 56: sluice.wire.Seal.looks:type_name -> sluice.wire.Look
+	21, // 57: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	18, // 58: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	62, // 59: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	10, // 60: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	20, // 61: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	1,  // 62: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	54, // 63: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	28, // 64: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	27, // 65: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	30, // 66: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	29, // 67: sluice.wire.Settings.duties:type_name -> sluice.wire.Duty
+	36, // 68: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	37, // 69: sluice.wire.Effect.quotes:type_name -> sluice.wire.Quote
+	42, // 70: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	35, // 71: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	34, // 72: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	42, // 73: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	2,  // 74: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	10, // 75: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	13, // 76: sluice.wire.Receipt.look:type_name -> sluice.wire.Look
+	42, // 77: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -4014,6 +4169,7 @@ func file_internal_wire_log_proto_init() {
 		(*Command_Resolve)(nil),
 		(*Command_Query)(nil),
 		(*Command_Leave)(nil),
+		(*Command_Verdict)(nil),
 	}
 	file_internal_wire_log_proto_msgTypes[3].OneofWrappers = []any{
 		(*Query_Peek)(nil),
@@ -4028,16 +4184,17 @@ func file_internal_wire_log_proto_init() {
 		(*Query_Parked)(nil),
 		(*Query_Resolutions)(nil),
 		(*Query_Stranded)(nil),
+		(*Query_Approvals)(nil),
 	}
-	file_internal_wire_log_proto_msgTypes[16].OneofWrappers = []any{}
-	file_internal_wire_log_proto_msgTypes[38].OneofWrappers = []any{}
+	file_internal_wire_log_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_wire_log_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_log_proto_rawDesc), len(file_internal_wire_log_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,6 +39,7 @@ type ClusterRow struct {
 	Repairs       uint64                 `protobuf:"varint,10,opt,name=repairs,proto3" json:"repairs,omitempty"`
 	Commands      uint64                 `protobuf:"varint,11,opt,name=commands,proto3" json:"commands,omitempty"`
 	Resolutions   []*api.Resolution      `protobuf:"bytes,12,rep,name=resolutions,proto3" json:"resolutions,omitempty"` // the latest, oldest first
+	Verdicts      []*api.Verdict         `protobuf:"bytes,13,rep,name=verdicts,proto3" json:"verdicts,omitempty"`       // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +158,13 @@ func (x *ClusterRow) GetResolutions() []*api.Resolution {
 	return nil
 }
 
+func (x *ClusterRow) GetVerdicts() []*api.Verdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
 type LeaseRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -246,6 +254,9 @@ type TryRow struct {
 	LastUndo       uint64                 `protobuf:"varint,17,opt,name=last_undo,json=lastUndo,proto3" json:"last_undo,omitempty"`                    // the compensation that its next one must follow
 	RefusedGateway uint64                 `protobuf:"fixed64,18,opt,name=refused_gateway,json=refusedGateway,proto3" json:"refused_gateway,omitempty"` // the last Post that was turned down, by its gateway and
 	RefusedCommand uint64                 `protobuf:"varint,19,opt,name=refused_command,json=refusedCommand,proto3" json:"refused_command,omitempty"`  // its id
+	Question       *Question              `protobuf:"bytes,20,opt,name=question,proto3" json:"question,omitempty"`                                     // while that has no answer
+	Yes            *api.Verdict           `protobuf:"bytes,21,opt,name=yes,proto3" json:"yes,omitempty"`                                               // to its last question
+	UnansweredUs   int64                  `protobuf:"varint,22,opt,name=unanswered_us,json=unansweredUs,proto3" json:"unanswered_us,omitempty"`        // how long the questions that it has withdrawn since its last yes were open
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -413,6 +424,96 @@ func (x *TryRow) GetRefusedCommand() uint64 {
 	return 0
 }
 
+func (x *TryRow) GetQuestion() *Question {
+	if x != nil {
+		return x.Question
+	}
+	return nil
+}
+
+func (x *TryRow) GetYes() *api.Verdict {
+	if x != nil {
+		return x.Yes
+	}
+	return nil
+}
+
+func (x *TryRow) GetUnansweredUs() int64 {
+	if x != nil {
+		return x.UnansweredUs
+	}
+	return 0
+}
+
+// Question is an Ask that has been put. Until it is closed, its try's deadline is when it expires.
+type Question struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ask           *Ask                   `protobuf:"bytes,1,opt,name=ask,proto3" json:"ask,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	SinceUs       int64                  `protobuf:"varint,3,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
+	DeadlineUs    int64                  `protobuf:"varint,4,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"` // the try's own
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Question) Reset() {
+	*x = Question{}
+	mi := &file_internal_wire_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Question) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Question) ProtoMessage() {}
+
+func (x *Question) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Question.ProtoReflect.Descriptor instead.
+func (*Question) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Question) GetAsk() *Ask {
+	if x != nil {
+		return x.Ask
+	}
+	return nil
+}
+
+func (x *Question) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Question) GetSinceUs() int64 {
+	if x != nil {
+		return x.SinceUs
+	}
+	return 0
+}
+
+func (x *Question) GetDeadlineUs() int64 {
+	if x != nil {
+		return x.DeadlineUs
+	}
+	return 0
+}
+
 type Claim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Resource      string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
@@ -423,7 +524,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_wire_state_proto_msgTypes[3]
+	mi := &file_internal_wire_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +536,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[3]
+	mi := &file_internal_wire_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +549,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Claim) GetResource() string {
@@ -481,7 +582,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_internal_wire_state_proto_msgTypes[4]
+	mi := &file_internal_wire_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +594,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[4]
+	mi := &file_internal_wire_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +607,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Wait) GetGateway() uint64 {
@@ -578,7 +679,7 @@ type ResourceRow struct {
 
 func (x *ResourceRow) Reset() {
 	*x = ResourceRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[5]
+	mi := &file_internal_wire_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +691,7 @@ func (x *ResourceRow) String() string {
 func (*ResourceRow) ProtoMessage() {}
 
 func (x *ResourceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[5]
+	mi := &file_internal_wire_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +704,7 @@ func (x *ResourceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceRow.ProtoReflect.Descriptor instead.
 func (*ResourceRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ResourceRow) GetName() string {
@@ -704,7 +805,7 @@ type Reckoning struct {
 
 func (x *Reckoning) Reset() {
 	*x = Reckoning{}
-	mi := &file_internal_wire_state_proto_msgTypes[6]
+	mi := &file_internal_wire_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +817,7 @@ func (x *Reckoning) String() string {
 func (*Reckoning) ProtoMessage() {}
 
 func (x *Reckoning) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[6]
+	mi := &file_internal_wire_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +830,7 @@ func (x *Reckoning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reckoning.ProtoReflect.Descriptor instead.
 func (*Reckoning) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reckoning) GetCommitted() int64 {
@@ -778,7 +879,7 @@ type OutcomeRow struct {
 
 func (x *OutcomeRow) Reset() {
 	*x = OutcomeRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[7]
+	mi := &file_internal_wire_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +891,7 @@ func (x *OutcomeRow) String() string {
 func (*OutcomeRow) ProtoMessage() {}
 
 func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[7]
+	mi := &file_internal_wire_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +904,7 @@ func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRow.ProtoReflect.Descriptor instead.
 func (*OutcomeRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OutcomeRow) GetOutcome() *api.Outcome {
@@ -837,7 +938,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +950,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +963,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Pointer) GetEffect() uint64 {
@@ -885,7 +986,7 @@ type ServiceRow struct {
 
 func (x *ServiceRow) Reset() {
 	*x = ServiceRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +998,7 @@ func (x *ServiceRow) String() string {
 func (*ServiceRow) ProtoMessage() {}
 
 func (x *ServiceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1011,7 @@ func (x *ServiceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRow.ProtoReflect.Descriptor instead.
 func (*ServiceRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ServiceRow) GetName() string {
@@ -962,7 +1063,7 @@ type JobRow struct {
 
 func (x *JobRow) Reset() {
 	*x = JobRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1075,7 @@ func (x *JobRow) String() string {
 func (*JobRow) ProtoMessage() {}
 
 func (x *JobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1088,7 @@ func (x *JobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRow.ProtoReflect.Descriptor instead.
 func (*JobRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JobRow) GetEffect() uint64 {
@@ -1043,7 +1144,7 @@ type CourierRow struct {
 
 func (x *CourierRow) Reset() {
 	*x = CourierRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1156,7 @@ func (x *CourierRow) String() string {
 func (*CourierRow) ProtoMessage() {}
 
 func (x *CourierRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1169,7 @@ func (x *CourierRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CourierRow.ProtoReflect.Descriptor instead.
 func (*CourierRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CourierRow) GetGateway() uint64 {
@@ -1096,7 +1197,7 @@ var File_internal_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a\x17internal/wire/log.proto\"\x9f\x03\n" +
+	"\x19internal/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a\x17internal/wire/log.proto\"\xcf\x03\n" +
 	"\n" +
 	"ClusterRow\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x121\n" +
@@ -1111,13 +1212,14 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\arepairs\x18\n" +
 	" \x01(\x04R\arepairs\x12\x1a\n" +
 	"\bcommands\x18\v \x01(\x04R\bcommands\x127\n" +
-	"\vresolutions\x18\f \x03(\v2\x15.sluice.v1.ResolutionR\vresolutions\"g\n" +
+	"\vresolutions\x18\f \x03(\v2\x15.sluice.v1.ResolutionR\vresolutions\x12.\n" +
+	"\bverdicts\x18\r \x03(\v2\x12.sluice.v1.VerdictR\bverdicts\"g\n" +
 	"\bLeaseRow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xf2\x04\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xf0\x05\n" +
 	"\x06TryRow\x12 \n" +
 	"\x02id\x18\x01 \x01(\v2\x10.sluice.wire.TryR\x02id\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x04R\x04born\x12\x17\n" +
@@ -1139,7 +1241,16 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x03hop\x18\x10 \x01(\rR\x03hop\x12\x1b\n" +
 	"\tlast_undo\x18\x11 \x01(\x04R\blastUndo\x12'\n" +
 	"\x0frefused_gateway\x18\x12 \x01(\x06R\x0erefusedGateway\x12'\n" +
-	"\x0frefused_command\x18\x13 \x01(\x04R\x0erefusedCommand\"7\n" +
+	"\x0frefused_command\x18\x13 \x01(\x04R\x0erefusedCommand\x121\n" +
+	"\bquestion\x18\x14 \x01(\v2\x15.sluice.wire.QuestionR\bquestion\x12$\n" +
+	"\x03yes\x18\x15 \x01(\v2\x12.sluice.v1.VerdictR\x03yes\x12#\n" +
+	"\runanswered_us\x18\x16 \x01(\x03R\funansweredUs\"\x86\x01\n" +
+	"\bQuestion\x12\"\n" +
+	"\x03ask\x18\x01 \x01(\v2\x10.sluice.wire.AskR\x03ask\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +
+	"\bsince_us\x18\x03 \x01(\x03R\asinceUs\x12\x1f\n" +
+	"\vdeadline_us\x18\x04 \x01(\x03R\n" +
+	"deadlineUs\"7\n" +
 	"\x05Claim\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\"\xd1\x01\n" +
@@ -1216,45 +1327,52 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*ClusterRow)(nil),     // 0: sluice.wire.ClusterRow
 	(*LeaseRow)(nil),       // 1: sluice.wire.LeaseRow
 	(*TryRow)(nil),         // 2: sluice.wire.TryRow
-	(*Claim)(nil),          // 3: sluice.wire.Claim
-	(*Wait)(nil),           // 4: sluice.wire.Wait
-	(*ResourceRow)(nil),    // 5: sluice.wire.ResourceRow
-	(*Reckoning)(nil),      // 6: sluice.wire.Reckoning
-	(*OutcomeRow)(nil),     // 7: sluice.wire.OutcomeRow
-	(*Pointer)(nil),        // 8: sluice.wire.Pointer
-	(*ServiceRow)(nil),     // 9: sluice.wire.ServiceRow
-	(*JobRow)(nil),         // 10: sluice.wire.JobRow
-	(*CourierRow)(nil),     // 11: sluice.wire.CourierRow
-	(*Identity)(nil),       // 12: sluice.wire.Identity
-	(*Settings)(nil),       // 13: sluice.wire.Settings
-	(*api.Resolution)(nil), // 14: sluice.v1.Resolution
-	(*Try)(nil),            // 15: sluice.wire.Try
-	(*Posting)(nil),        // 16: sluice.wire.Posting
-	(*Command)(nil),        // 17: sluice.wire.Command
-	(*api.Outcome)(nil),    // 18: sluice.v1.Outcome
+	(*Question)(nil),       // 3: sluice.wire.Question
+	(*Claim)(nil),          // 4: sluice.wire.Claim
+	(*Wait)(nil),           // 5: sluice.wire.Wait
+	(*ResourceRow)(nil),    // 6: sluice.wire.ResourceRow
+	(*Reckoning)(nil),      // 7: sluice.wire.Reckoning
+	(*OutcomeRow)(nil),     // 8: sluice.wire.OutcomeRow
+	(*Pointer)(nil),        // 9: sluice.wire.Pointer
+	(*ServiceRow)(nil),     // 10: sluice.wire.ServiceRow
+	(*JobRow)(nil),         // 11: sluice.wire.JobRow
+	(*CourierRow)(nil),     // 12: sluice.wire.CourierRow
+	(*Identity)(nil),       // 13: sluice.wire.Identity
+	(*Settings)(nil),       // 14: sluice.wire.Settings
+	(*api.Resolution)(nil), // 15: sluice.v1.Resolution
+	(*api.Verdict)(nil),    // 16: sluice.v1.Verdict
+	(*Try)(nil),            // 17: sluice.wire.Try
+	(*Posting)(nil),        // 18: sluice.wire.Posting
+	(*Ask)(nil),            // 19: sluice.wire.Ask
+	(*Command)(nil),        // 20: sluice.wire.Command
+	(*api.Outcome)(nil),    // 21: sluice.v1.Outcome
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
-	12, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	13, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	14, // 2: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	15, // 3: sluice.wire.TryRow.id:type_name -> sluice.wire.Try
-	3,  // 4: sluice.wire.TryRow.scope:type_name -> sluice.wire.Claim
-	3,  // 5: sluice.wire.TryRow.claims:type_name -> sluice.wire.Claim
-	16, // 6: sluice.wire.TryRow.postings:type_name -> sluice.wire.Posting
-	4,  // 7: sluice.wire.TryRow.waits:type_name -> sluice.wire.Wait
-	17, // 8: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	6,  // 9: sluice.wire.ResourceRow.reckoning:type_name -> sluice.wire.Reckoning
-	18, // 10: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	14, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	15, // 2: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	16, // 3: sluice.wire.ClusterRow.verdicts:type_name -> sluice.v1.Verdict
+	17, // 4: sluice.wire.TryRow.id:type_name -> sluice.wire.Try
+	4,  // 5: sluice.wire.TryRow.scope:type_name -> sluice.wire.Claim
+	4,  // 6: sluice.wire.TryRow.claims:type_name -> sluice.wire.Claim
+	18, // 7: sluice.wire.TryRow.postings:type_name -> sluice.wire.Posting
+	5,  // 8: sluice.wire.TryRow.waits:type_name -> sluice.wire.Wait
+	3,  // 9: sluice.wire.TryRow.question:type_name -> sluice.wire.Question
+	16, // 10: sluice.wire.TryRow.yes:type_name -> sluice.v1.Verdict
+	19, // 11: sluice.wire.Question.ask:type_name -> sluice.wire.Ask
+	20, // 12: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	7,  // 13: sluice.wire.ResourceRow.reckoning:type_name -> sluice.wire.Reckoning
+	21, // 14: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -1269,7 +1387,7 @@ func file_internal_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

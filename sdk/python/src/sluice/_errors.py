@@ -24,6 +24,7 @@ class Code(IntEnum):
     REQUESTED = pb.Error.REQUESTED
     FOREIGN_WRITE = pb.Error.FOREIGN_WRITE
     UNAVAILABLE = pb.Error.UNAVAILABLE
+    DENIED = pb.Error.DENIED
 
     @classmethod
     def _missing_(cls, value: object) -> "Code":

@@ -238,7 +238,7 @@ class GetOutcomeRequest(_message.Message):
     def __init__(self, workflow: _Optional[str] = ...) -> None: ...
 
 class Outcome(_message.Message):
-    __slots__ = ("state", "epoch", "result_json", "error")
+    __slots__ = ("state", "epoch", "result_json", "error", "approved_by")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         UNKNOWN: _ClassVar[Outcome.State]
@@ -254,11 +254,13 @@ class Outcome(_message.Message):
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
+    APPROVED_BY_FIELD_NUMBER: _ClassVar[int]
     state: Outcome.State
     epoch: int
     result_json: str
     error: Error
-    def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., epoch: _Optional[int] = ..., result_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., **kwargs) -> None: ...
+    approved_by: str
+    def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., epoch: _Optional[int] = ..., result_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., approved_by: _Optional[str] = ..., **kwargs) -> None: ...
 
 class Error(_message.Message):
     __slots__ = ("code", "message", "retryable", "retry_after_ms")
@@ -280,6 +282,7 @@ class Error(_message.Message):
         REQUESTED: _ClassVar[Error.Code]
         FOREIGN_WRITE: _ClassVar[Error.Code]
         UNAVAILABLE: _ClassVar[Error.Code]
+        DENIED: _ClassVar[Error.Code]
     CODE_UNSPECIFIED: Error.Code
     INVALID: Error.Code
     UNKNOWN_TOOL: Error.Code
@@ -296,6 +299,7 @@ class Error(_message.Message):
     REQUESTED: Error.Code
     FOREIGN_WRITE: Error.Code
     UNAVAILABLE: Error.Code
+    DENIED: Error.Code
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRYABLE_FIELD_NUMBER: _ClassVar[int]
@@ -317,20 +321,22 @@ class ListToolsResponse(_message.Message):
     def __init__(self, tools: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ...) -> None: ...
 
 class Tool(_message.Message):
-    __slots__ = ("name", "description", "tier", "schema_json", "blind", "held")
+    __slots__ = ("name", "description", "tier", "schema_json", "blind", "held", "needs_approval")
     NAME_FIELD_NUMBER: _ClassVar[int]
     DESCRIPTION_FIELD_NUMBER: _ClassVar[int]
     TIER_FIELD_NUMBER: _ClassVar[int]
     SCHEMA_JSON_FIELD_NUMBER: _ClassVar[int]
     BLIND_FIELD_NUMBER: _ClassVar[int]
     HELD_FIELD_NUMBER: _ClassVar[int]
+    NEEDS_APPROVAL_FIELD_NUMBER: _ClassVar[int]
     name: str
     description: str
     tier: str
     schema_json: str
     blind: bool
     held: bool
-    def __init__(self, name: _Optional[str] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., blind: bool = ..., held: bool = ...) -> None: ...
+    needs_approval: bool
+    def __init__(self, name: _Optional[str] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., blind: bool = ..., held: bool = ..., needs_approval: bool = ...) -> None: ...
 
 class GetStatusRequest(_message.Message):
     __slots__ = ("members",)
@@ -339,7 +345,7 @@ class GetStatusRequest(_message.Message):
     def __init__(self, members: bool = ...) -> None: ...
 
 class Status(_message.Message):
-    __slots__ = ("leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected")
+    __slots__ = ("leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals")
     LEADER_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
@@ -356,6 +362,7 @@ class Status(_message.Message):
     COMMANDS_FIELD_NUMBER: _ClassVar[int]
     REPLICAS_FIELD_NUMBER: _ClassVar[int]
     CONNECTED_FIELD_NUMBER: _ClassVar[int]
+    APPROVALS_FIELD_NUMBER: _ClassVar[int]
     leader: int
     epoch: int
     clock_us: int
@@ -372,7 +379,8 @@ class Status(_message.Message):
     commands: int
     replicas: _containers.RepeatedCompositeFieldContainer[Replica]
     connected: _containers.RepeatedCompositeFieldContainer[Gateway]
-    def __init__(self, leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ...) -> None: ...
+    approvals: int
+    def __init__(self, leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ...) -> None: ...
 
 class Replica(_message.Message):
     __slots__ = ("id", "address", "state", "reason", "term", "applied")
@@ -538,7 +546,7 @@ class ListWorkflowsResponse(_message.Message):
     def __init__(self, workflows: _Optional[_Iterable[_Union[Workflow, _Mapping]]] = ...) -> None: ...
 
 class Workflow(_message.Message):
-    __slots__ = ("workflow", "worker", "ticket", "age_ms", "sealed", "repairs", "claims", "waits")
+    __slots__ = ("workflow", "worker", "ticket", "age_ms", "sealed", "repairs", "claims", "waits", "approval")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     TRY_FIELD_NUMBER: _ClassVar[int]
     WORKER_FIELD_NUMBER: _ClassVar[int]
@@ -548,6 +556,7 @@ class Workflow(_message.Message):
     REPAIRS_FIELD_NUMBER: _ClassVar[int]
     CLAIMS_FIELD_NUMBER: _ClassVar[int]
     WAITS_FIELD_NUMBER: _ClassVar[int]
+    APPROVAL_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     worker: str
     ticket: int
@@ -556,7 +565,8 @@ class Workflow(_message.Message):
     repairs: int
     claims: _containers.RepeatedScalarFieldContainer[str]
     waits: _containers.RepeatedCompositeFieldContainer[Wait]
-    def __init__(self, workflow: _Optional[str] = ..., worker: _Optional[str] = ..., ticket: _Optional[int] = ..., age_ms: _Optional[int] = ..., sealed: bool = ..., repairs: _Optional[int] = ..., claims: _Optional[_Iterable[str]] = ..., waits: _Optional[_Iterable[_Union[Wait, _Mapping]]] = ..., **kwargs) -> None: ...
+    approval: Approval
+    def __init__(self, workflow: _Optional[str] = ..., worker: _Optional[str] = ..., ticket: _Optional[int] = ..., age_ms: _Optional[int] = ..., sealed: bool = ..., repairs: _Optional[int] = ..., claims: _Optional[_Iterable[str]] = ..., waits: _Optional[_Iterable[_Union[Wait, _Mapping]]] = ..., approval: _Optional[_Union[Approval, _Mapping]] = ..., **kwargs) -> None: ...
 
 class Wait(_message.Message):
     __slots__ = ("resource", "holder", "for_ms", "frontier")
@@ -663,3 +673,86 @@ class Resolution(_message.Message):
     by: str
     wall_ms: int
     def __init__(self, effect: _Optional[int] = ..., workflow: _Optional[str] = ..., service: _Optional[str] = ..., action: _Optional[_Union[ResolveRequest.Action, str]] = ..., by: _Optional[str] = ..., wall_ms: _Optional[int] = ...) -> None: ...
+
+class ListApprovalsRequest(_message.Message):
+    __slots__ = ("after", "limit")
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    after: int
+    limit: int
+    def __init__(self, after: _Optional[int] = ..., limit: _Optional[int] = ...) -> None: ...
+
+class ListApprovalsResponse(_message.Message):
+    __slots__ = ("pending", "verdicts")
+    PENDING_FIELD_NUMBER: _ClassVar[int]
+    VERDICTS_FIELD_NUMBER: _ClassVar[int]
+    pending: _containers.RepeatedCompositeFieldContainer[Approval]
+    verdicts: _containers.RepeatedCompositeFieldContainer[Verdict]
+    def __init__(self, pending: _Optional[_Iterable[_Union[Approval, _Mapping]]] = ..., verdicts: _Optional[_Iterable[_Union[Verdict, _Mapping]]] = ...) -> None: ...
+
+class Approval(_message.Message):
+    __slots__ = ("workflow", "preview", "digest", "position", "age_ms", "left_ms")
+    WORKFLOW_FIELD_NUMBER: _ClassVar[int]
+    TRY_FIELD_NUMBER: _ClassVar[int]
+    PREVIEW_FIELD_NUMBER: _ClassVar[int]
+    DIGEST_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    AGE_MS_FIELD_NUMBER: _ClassVar[int]
+    LEFT_MS_FIELD_NUMBER: _ClassVar[int]
+    workflow: str
+    preview: Preview
+    digest: str
+    position: int
+    age_ms: int
+    left_ms: int
+    def __init__(self, workflow: _Optional[str] = ..., preview: _Optional[_Union[Preview, _Mapping]] = ..., digest: _Optional[str] = ..., position: _Optional[int] = ..., age_ms: _Optional[int] = ..., left_ms: _Optional[int] = ..., **kwargs) -> None: ...
+
+class Preview(_message.Message):
+    __slots__ = ("effects",)
+    EFFECTS_FIELD_NUMBER: _ClassVar[int]
+    effects: _containers.RepeatedCompositeFieldContainer[Effect]
+    def __init__(self, effects: _Optional[_Iterable[_Union[Effect, _Mapping]]] = ...) -> None: ...
+
+class Effect(_message.Message):
+    __slots__ = ("tool", "arguments_json", "tier", "hold", "quoted_as", "needs_approval")
+    TOOL_FIELD_NUMBER: _ClassVar[int]
+    ARGUMENTS_JSON_FIELD_NUMBER: _ClassVar[int]
+    TIER_FIELD_NUMBER: _ClassVar[int]
+    HOLD_FIELD_NUMBER: _ClassVar[int]
+    QUOTED_AS_FIELD_NUMBER: _ClassVar[int]
+    NEEDS_APPROVAL_FIELD_NUMBER: _ClassVar[int]
+    tool: str
+    arguments_json: str
+    tier: str
+    hold: str
+    quoted_as: str
+    needs_approval: bool
+    def __init__(self, tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., tier: _Optional[str] = ..., hold: _Optional[str] = ..., quoted_as: _Optional[str] = ..., needs_approval: bool = ...) -> None: ...
+
+class Verdict(_message.Message):
+    __slots__ = ("workflow", "digest", "kind", "reason", "by", "wall_ms")
+    class Kind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        KIND_UNSPECIFIED: _ClassVar[Verdict.Kind]
+        APPROVE: _ClassVar[Verdict.Kind]
+        DENY: _ClassVar[Verdict.Kind]
+    KIND_UNSPECIFIED: Verdict.Kind
+    APPROVE: Verdict.Kind
+    DENY: Verdict.Kind
+    WORKFLOW_FIELD_NUMBER: _ClassVar[int]
+    DIGEST_FIELD_NUMBER: _ClassVar[int]
+    KIND_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    BY_FIELD_NUMBER: _ClassVar[int]
+    WALL_MS_FIELD_NUMBER: _ClassVar[int]
+    workflow: str
+    digest: str
+    kind: Verdict.Kind
+    reason: str
+    by: str
+    wall_ms: int
+    def __init__(self, workflow: _Optional[str] = ..., digest: _Optional[str] = ..., kind: _Optional[_Union[Verdict.Kind, str]] = ..., reason: _Optional[str] = ..., by: _Optional[str] = ..., wall_ms: _Optional[int] = ...) -> None: ...
+
+class JudgeResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...

@@ -15,7 +15,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sluice.proto.
  */
 export const file_sluice: GenFile = /*@__PURE__*/
-  fileDesc("CgxzbHVpY2UucHJvdG8SCXNsdWljZS52MSIzCgtXb3JrUmVxdWVzdBIkCghyZXF1ZXN0cxgBIAMoCzISLnNsdWljZS52MS5SZXF1ZXN0IjYKDFdvcmtSZXNwb25zZRImCglyZXNwb25zZXMYASADKAsyEy5zbHVpY2UudjEuUmVzcG9uc2Ui8AEKB1JlcXVlc3QSCgoCaWQYASABKAQSKQoJaGVhcnRiZWF0GAIgASgLMhQuc2x1aWNlLnYxLkhlYXJ0YmVhdEgAEigKBWJlZ2luGAMgASgLMhcuc2x1aWNlLnYxLkJlZ2luUmVxdWVzdEgAEiYKBGNhbGwYBCABKAsyFi5zbHVpY2UudjEuQ2FsbFJlcXVlc3RIABIqCgZjb21taXQYBSABKAsyGC5zbHVpY2UudjEuQ29tbWl0UmVxdWVzdEgAEigKBWFib3J0GAYgASgLMhcuc2x1aWNlLnYxLkFib3J0UmVxdWVzdEgAQgYKBGJvZHkiigIKCFJlc3BvbnNlEgoKAmlkGAEgASgEEiEKBWxlYXNlGAIgASgLMhAuc2x1aWNlLnYxLkxlYXNlSAASKQoFYmVnaW4YAyABKAsyGC5zbHVpY2UudjEuQmVnaW5SZXNwb25zZUgAEicKBGNhbGwYBCABKAsyFy5zbHVpY2UudjEuQ2FsbFJlc3BvbnNlSAASKwoGY29tbWl0GAUgASgLMhkuc2x1aWNlLnYxLkNvbW1pdFJlc3BvbnNlSAASIwoFYWJvcnQYBiABKAsyEi5zbHVpY2UudjEuT3V0Y29tZUgAEiEKBWVycm9yGAcgASgLMhAuc2x1aWNlLnYxLkVycm9ySABCBgoEYm9keSI8CglIZWFydGJlYXQSDQoFbGVhc2UYASABKAQSDgoGd29ya2VyGAIgASgJEhAKCGNsb2NrX3VzGAMgASgDIjUKBUxlYXNlEgoKAmlkGAEgASgEEhAKCGNsb2NrX3VzGAIgASgDEg4KBndvcmtlchgDIAEoCSKnAQoMQmVnaW5SZXF1ZXN0EhAKCHdvcmtmbG93GAEgASgJEgsKA3RyeRgCIAEoDRISCgppbnB1dF9qc29uGAMgASgJEg0KBXNjb3BlGAQgAygJEhIKCnRpbWVvdXRfbXMYBSABKA0SDQoFbGVhc2UYBiABKAQSCwoDaG9wGAcgASgNEhAKCHJlY2VpcHRzGAggAygMEhMKC3RyYWNlcGFyZW50GAkgASgJIkEKDUJlZ2luUmVzcG9uc2USCwoDdHJ5GAEgASgNEiMKB291dGNvbWUYAiABKAsyEi5zbHVpY2UudjEuT3V0Y29tZSKRAQoLQ2FsbFJlcXVlc3QSEAoId29ya2Zsb3cYASABKAkSCwoDdHJ5GAIgASgNEgwKBHRvb2wYAyABKAkSFgoOYXJndW1lbnRzX2pzb24YBCABKAkSCwoDcnVuGAUgASgNEg0KBWluZGV4GAYgASgNEiEKBG1hZGUYByADKAsyEy5zbHVpY2UudjEuTWFkZUNhbGwiTAoITWFkZUNhbGwSDQoFaW5kZXgYASABKA0SDAoEdG9vbBgCIAEoCRIWCg5hcmd1bWVudHNfanNvbhgDIAEoCRILCgN0YWcYBCABKAYiVgoMQ2FsbFJlc3BvbnNlEiEKBmFuc3dlchgBIAEoCzIRLnNsdWljZS52MS5BbnN3ZXISIwoHb3V0Y29tZRgCIAEoCzISLnNsdWljZS52MS5PdXRjb21lIoECCgZBbnN3ZXISJAoEa2luZBgBIAEoDjIWLnNsdWljZS52MS5BbnN3ZXIuS2luZBISCgp2YWx1ZV9qc29uGAIgASgJEh8KBWVycm9yGAMgASgLMhAuc2x1aWNlLnYxLkVycm9yEgsKA3RhZxgEIAEoBhIOCgZzdGVhZHkYBSABKAgSDwoHcmVjZWlwdBgGIAEoDBIlCgV3YWl0cxgHIAMoCzIWLnNsdWljZS52MS5TZXJ2aWNlV2FpdCJHCgRLaW5kEhQKEEtJTkRfVU5TUEVDSUZJRUQQABIGCgJPSxABEgsKB1JFRlVTRUQQAhIICgRIRUxEEAMSCgoGRkFJTEVEEAQiRwoLU2VydmljZVdhaXQSEAoIYW5zd2VyZWQYASABKAgSEgoKZWxhcHNlZF91cxgCIAEoDRISCgpzZXJ2aWNlX3VzGAMgASgNIpsBCg1Db21taXRSZXF1ZXN0EhAKCHdvcmtmbG93GAEgASgJEgsKA3RyeRgCIAEoDRITCgtyZXN1bHRfanNvbhgDIAEoCRILCgNydW4YBCABKA0SDQoFY2FsbHMYBSABKA0SIQoEbWFkZRgGIAMoCzITLnNsdWljZS52MS5NYWRlQ2FsbBIXCg9zbG93ZXN0X3N0ZXBfbXMYByABKA0iWAoOQ29tbWl0UmVzcG9uc2USIwoHb3V0Y29tZRgBIAEoCzISLnNsdWljZS52MS5PdXRjb21lEiEKBnJlcGFpchgCIAEoCzIRLnNsdWljZS52MS5SZXBhaXIiUAoGUmVwYWlyEiIKB2Fuc3dlcnMYASADKAsyES5zbHVpY2UudjEuQW5zd2VyEiIKB2NoYW5nZXMYAiADKAsyES5zbHVpY2UudjEuQ2hhbmdlIlIKBkNoYW5nZRINCgVpbmRleBgBIAEoDRIMCgR0b29sGAIgASgJEhYKDmFyZ3VtZW50c19qc29uGAMgASgJEhMKC2Rlc2NyaXB0aW9uGAQgASgJIj0KDEFib3J0UmVxdWVzdBIQCgh3b3JrZmxvdxgBIAEoCRILCgN0cnkYAiABKA0SDgoGcmVhc29uGAMgASgJIiUKEUdldE91dGNvbWVSZXF1ZXN0EhAKCHdvcmtmbG93GAEgASgJIsABCgdPdXRjb21lEicKBXN0YXRlGAEgASgOMhguc2x1aWNlLnYxLk91dGNvbWUuU3RhdGUSCwoDdHJ5GAIgASgNEg0KBWVwb2NoGAMgASgEEhMKC3Jlc3VsdF9qc29uGAQgASgJEh8KBWVycm9yGAUgASgLMhAuc2x1aWNlLnYxLkVycm9yIjoKBVN0YXRlEgsKB1VOS05PV04QABIICgRPUEVOEAESDQoJQ09NTUlUVEVEEAISCwoHQUJPUlRFRBADIu8CCgVFcnJvchIjCgRjb2RlGAEgASgOMhUuc2x1aWNlLnYxLkVycm9yLkNvZGUSDwoHbWVzc2FnZRgCIAEoCRIRCglyZXRyeWFibGUYAyABKAgSFgoOcmV0cnlfYWZ0ZXJfbXMYBCABKA0ihAIKBENvZGUSFAoQQ09ERV9VTlNQRUNJRklFRBAAEgsKB0lOVkFMSUQQARIQCgxVTktOT1dOX1RPT0wQAhINCglUT09fTEFSR0UQAxINCglJRF9SRVVTRUQQBBINCglOT1RfRk9VTkQQBRIKCgZTRUFMRUQQBhILCgdSRUZVU0VEEAcSEgoOU0VSVklDRV9GQUlMRUQQCBIOCgpPVkVSTE9BREVEEAkSDgoKTEVBU0VfTE9TVBAKEgwKCERFQURMSU5FEAsSDAoIREVBRExPQ0sQDBINCglSRVFVRVNURUQQDRIRCg1GT1JFSUdOX1dSSVRFEA4SDwoLVU5BVkFJTEFCTEUQDyISChBMaXN0VG9vbHNSZXF1ZXN0IjMKEUxpc3RUb29sc1Jlc3BvbnNlEh4KBXRvb2xzGAEgAygLMg8uc2x1aWNlLnYxLlRvb2wiaQoEVG9vbBIMCgRuYW1lGAEgASgJEhMKC2Rlc2NyaXB0aW9uGAIgASgJEgwKBHRpZXIYAyABKAkSEwoLc2NoZW1hX2pzb24YBCABKAkSDQoFYmxpbmQYBSABKAgSDAoEaGVsZBgGIAEoCCIjChBHZXRTdGF0dXNSZXF1ZXN0Eg8KB21lbWJlcnMYASABKAgi4QIKBlN0YXR1cxIOCgZsZWFkZXIYASABKAQSDQoFZXBvY2gYAiABKAQSEAoIY2xvY2tfdXMYAyABKAMSEQoJY29tbWl0dGVkGAQgASgEEg8KB2Fib3J0ZWQYBSABKAQSDwoHcmVwYWlycxgGIAEoBBIMCgRvcGVuGAcgASgEEg8KB3dhaXRpbmcYCCABKAQSFAoMaGVsZF9lZmZlY3RzGAkgASgEEg4KBnBhcmtlZBgKIAEoBBIPCgd3b3JrZXJzGAsgASgNEhAKCGdhdGV3YXlzGAwgASgNEioKCHNlcnZpY2VzGA0gAygLMhguc2x1aWNlLnYxLlNlcnZpY2VTdGF0dXMSEAoIY29tbWFuZHMYDiABKAQSJAoIcmVwbGljYXMYDyADKAsyEi5zbHVpY2UudjEuUmVwbGljYRIlCgljb25uZWN0ZWQYECADKAsyEi5zbHVpY2UudjEuR2F0ZXdheSK+AQoHUmVwbGljYRIKCgJpZBgBIAEoBBIPCgdhZGRyZXNzGAIgASgJEicKBXN0YXRlGAMgASgOMhguc2x1aWNlLnYxLlJlcGxpY2EuU3RhdGUSDgoGcmVhc29uGAQgASgJEgwKBHRlcm0YBSABKAQSDwoHYXBwbGllZBgGIAEoBCI+CgVTdGF0ZRIPCgtVTlJFQUNIQUJMRRAAEgoKBkJFSElORBABEgwKCEZPTExPV0VSEAISCgoGTEVBREVSEAMiLQoHR2F0ZXdheRIMCgRuYW1lGAEgASgJEhQKDGNvbm5lY3RlZF9tcxgCIAEoAyI+Cg1TZXJ2aWNlU3RhdHVzEgwKBG5hbWUYASABKAkSDAoEb3dlZBgCIAEoBBIRCglpbl9mbGlnaHQYAyABKAQiNgoSR2V0QWN0aXZpdHlSZXF1ZXN0EhEKCXdpbmRvd19tcxgBIAEoDRINCgVsaW1pdBgCIAEoDSKYAQoIQWN0aXZpdHkSEQoJd2luZG93X21zGAEgASgDEg8KB2NvbW1pdHMYAiABKA0SEwoLd2FpdF9wNTBfdXMYAyABKAMSEwoLd2FpdF9wOTlfdXMYBCABKAMSEwoLd2FpdF9tYXhfdXMYBSABKAMSKQoJcmVzb3VyY2VzGAYgAygLMhYuc2x1aWNlLnYxLkhvdFJlc291cmNlImIKC0hvdFJlc291cmNlEhAKCHJlc291cmNlGAEgASgJEg8KB3dhaXRpbmcYAiABKA0SEAoIZnJvbnRpZXIYAyABKAkSDwoHcmVwYWlycxgEIAEoDRINCgVjYWxscxgFIAEoDSImChJHZXRUaW1lbGluZVJlcXVlc3QSEAoId29ya2Zsb3cYASABKAkiPQoIVGltZWxpbmUSIAoGZXZlbnRzGAEgAygLMhAuc2x1aWNlLnYxLkV2ZW50Eg8KB2tlcHRfbXMYAiABKAMiowIKBUV2ZW50EiMKBGtpbmQYASABKA4yFS5zbHVpY2UudjEuRXZlbnQuS2luZBILCgN0cnkYAiABKA0SDgoGYWdvX3VzGAMgASgDEg8KB3Rvb2tfdXMYBCABKAMSEgoKc2VydmljZV91cxgFIAEoAxIMCgRuYW1lGAYgASgJEgwKBHRpZXIYByABKAkSEAoIcmVzb3VyY2UYCCABKAkSDgoGcmVzdWx0GAkgASgJInUKBEtpbmQSFAoQS0lORF9VTlNQRUNJRklFRBAAEgkKBUJFR0lOEAESCAoEQ0FMTBACEggKBFNFQUwQAxIKCgZSRVBBSVIQBBIKCgZDT01NSVQQBRIJCgVBQk9SVBAGEgsKB1JFTEVBU0UQBxIICgRVTkRPEAgiEwoRTGlzdExlYXNlc1JlcXVlc3QiNgoSTGlzdExlYXNlc1Jlc3BvbnNlEiAKBmxlYXNlcxgBIAMoCzIQLnNsdWljZS52MS5MZWFzZSJIChRMaXN0V29ya2Zsb3dzUmVxdWVzdBIQCgh3b3JrZmxvdxgBIAEoCRINCgVsaW1pdBgCIAEoDRIPCgd3YWl0aW5nGAMgASgIIj8KFUxpc3RXb3JrZmxvd3NSZXNwb25zZRImCgl3b3JrZmxvd3MYASADKAsyEy5zbHVpY2UudjEuV29ya2Zsb3ciqgEKCFdvcmtmbG93EhAKCHdvcmtmbG93GAEgASgJEgsKA3RyeRgCIAEoDRIOCgZ3b3JrZXIYAyABKAkSDgoGdGlja2V0GAQgASgEEg4KBmFnZV9tcxgFIAEoAxIOCgZzZWFsZWQYBiABKAgSDwoHcmVwYWlycxgHIAEoDRIOCgZjbGFpbXMYCCADKAkSHgoFd2FpdHMYCSADKAsyDy5zbHVpY2UudjEuV2FpdCJKCgRXYWl0EhAKCHJlc291cmNlGAEgASgJEg4KBmhvbGRlchgCIAEoCRIOCgZmb3JfbXMYAyABKAMSEAoIZnJvbnRpZXIYBCABKAkiMQoRTGlzdFBhcmtlZFJlcXVlc3QSDQoFYWZ0ZXIYASABKAQSDQoFbGltaXQYAiABKA0iNwoSTGlzdFBhcmtlZFJlc3BvbnNlEiEKBnBhcmtlZBgBIAMoCzIRLnNsdWljZS52MS5QYXJrZWQiuwEKBlBhcmtlZBIOCgZlZmZlY3QYASABKAQSEAoId29ya2Zsb3cYAiABKAkSDwoHc2VydmljZRgDIAEoCRIMCgR0b29sGAQgASgJEhYKDmFyZ3VtZW50c19qc29uGAUgASgJEhQKDGNvbXBlbnNhdGlvbhgGIAEoCBIQCghpbl9kb3VidBgHIAEoCBIOCgZyZWFzb24YCCABKAkSEQoJZm9sbG93ZXJzGAkgAygEEg0KBXJvdW5kGAogASgNIsYBCg5SZXNvbHZlUmVxdWVzdBIOCgZlZmZlY3QYASABKAQSMAoGYWN0aW9uGAIgASgOMiAuc2x1aWNlLnYxLlJlc29sdmVSZXF1ZXN0LkFjdGlvbhITCgtyZXN1bHRfanNvbhgDIAEoCRINCgVyb3VuZBgEIAEoDRIKCgJieRgFIAEoCSJCCgZBY3Rpb24SFgoSQUNUSU9OX1VOU1BFQ0lGSUVEEAASCQoFUkVUUlkQARIICgRET05FEAISCwoHR0lWRV9VUBADIhEKD1Jlc29sdmVSZXNwb25zZSInChZMaXN0UmVzb2x1dGlvbnNSZXF1ZXN0Eg0KBWxpbWl0GAEgASgNIkUKF0xpc3RSZXNvbHV0aW9uc1Jlc3BvbnNlEioKC3Jlc29sdXRpb25zGAEgAygLMhUuc2x1aWNlLnYxLlJlc29sdXRpb24ijgEKClJlc29sdXRpb24SDgoGZWZmZWN0GAEgASgEEhAKCHdvcmtmbG93GAIgASgJEg8KB3NlcnZpY2UYAyABKAkSMAoGYWN0aW9uGAQgASgOMiAuc2x1aWNlLnYxLlJlc29sdmVSZXF1ZXN0LkFjdGlvbhIKCgJieRgFIAEoCRIPCgd3YWxsX21zGAYgASgDMrcDCgZTbHVpY2USOwoEV29yaxIWLnNsdWljZS52MS5Xb3JrUmVxdWVzdBoXLnNsdWljZS52MS5Xb3JrUmVzcG9uc2UoATABEjoKBUJlZ2luEhcuc2x1aWNlLnYxLkJlZ2luUmVxdWVzdBoYLnNsdWljZS52MS5CZWdpblJlc3BvbnNlEjcKBENhbGwSFi5zbHVpY2UudjEuQ2FsbFJlcXVlc3QaFy5zbHVpY2UudjEuQ2FsbFJlc3BvbnNlEj0KBkNvbW1pdBIYLnNsdWljZS52MS5Db21taXRSZXF1ZXN0Ghkuc2x1aWNlLnYxLkNvbW1pdFJlc3BvbnNlEjQKBUFib3J0Ehcuc2x1aWNlLnYxLkFib3J0UmVxdWVzdBoSLnNsdWljZS52MS5PdXRjb21lEj4KCkdldE91dGNvbWUSHC5zbHVpY2UudjEuR2V0T3V0Y29tZVJlcXVlc3QaEi5zbHVpY2UudjEuT3V0Y29tZRJGCglMaXN0VG9vbHMSGy5zbHVpY2UudjEuTGlzdFRvb2xzUmVxdWVzdBocLnNsdWljZS52MS5MaXN0VG9vbHNSZXNwb25zZTLQBAoFQWRtaW4SOwoJR2V0U3RhdHVzEhsuc2x1aWNlLnYxLkdldFN0YXR1c1JlcXVlc3QaES5zbHVpY2UudjEuU3RhdHVzEkEKC0dldEFjdGl2aXR5Eh0uc2x1aWNlLnYxLkdldEFjdGl2aXR5UmVxdWVzdBoTLnNsdWljZS52MS5BY3Rpdml0eRJBCgtHZXRUaW1lbGluZRIdLnNsdWljZS52MS5HZXRUaW1lbGluZVJlcXVlc3QaEy5zbHVpY2UudjEuVGltZWxpbmUSSQoKTGlzdExlYXNlcxIcLnNsdWljZS52MS5MaXN0TGVhc2VzUmVxdWVzdBodLnNsdWljZS52MS5MaXN0TGVhc2VzUmVzcG9uc2USUgoNTGlzdFdvcmtmbG93cxIfLnNsdWljZS52MS5MaXN0V29ya2Zsb3dzUmVxdWVzdBogLnNsdWljZS52MS5MaXN0V29ya2Zsb3dzUmVzcG9uc2USSQoKTGlzdFBhcmtlZBIcLnNsdWljZS52MS5MaXN0UGFya2VkUmVxdWVzdBodLnNsdWljZS52MS5MaXN0UGFya2VkUmVzcG9uc2USQAoHUmVzb2x2ZRIZLnNsdWljZS52MS5SZXNvbHZlUmVxdWVzdBoaLnNsdWljZS52MS5SZXNvbHZlUmVzcG9uc2USWAoPTGlzdFJlc29sdXRpb25zEiEuc2x1aWNlLnYxLkxpc3RSZXNvbHV0aW9uc1JlcXVlc3QaIi5zbHVpY2UudjEuTGlzdFJlc29sdXRpb25zUmVzcG9uc2VCDFoKc2x1aWNlL2FwaWIGcHJvdG8z");
+  fileDesc("CgxzbHVpY2UucHJvdG8SCXNsdWljZS52MSIzCgtXb3JrUmVxdWVzdBIkCghyZXF1ZXN0cxgBIAMoCzISLnNsdWljZS52MS5SZXF1ZXN0IjYKDFdvcmtSZXNwb25zZRImCglyZXNwb25zZXMYASADKAsyEy5zbHVpY2UudjEuUmVzcG9uc2Ui8AEKB1JlcXVlc3QSCgoCaWQYASABKAQSKQoJaGVhcnRiZWF0GAIgASgLMhQuc2x1aWNlLnYxLkhlYXJ0YmVhdEgAEigKBWJlZ2luGAMgASgLMhcuc2x1aWNlLnYxLkJlZ2luUmVxdWVzdEgAEiYKBGNhbGwYBCABKAsyFi5zbHVpY2UudjEuQ2FsbFJlcXVlc3RIABIqCgZjb21taXQYBSABKAsyGC5zbHVpY2UudjEuQ29tbWl0UmVxdWVzdEgAEigKBWFib3J0GAYgASgLMhcuc2x1aWNlLnYxLkFib3J0UmVxdWVzdEgAQgYKBGJvZHkiigIKCFJlc3BvbnNlEgoKAmlkGAEgASgEEiEKBWxlYXNlGAIgASgLMhAuc2x1aWNlLnYxLkxlYXNlSAASKQoFYmVnaW4YAyABKAsyGC5zbHVpY2UudjEuQmVnaW5SZXNwb25zZUgAEicKBGNhbGwYBCABKAsyFy5zbHVpY2UudjEuQ2FsbFJlc3BvbnNlSAASKwoGY29tbWl0GAUgASgLMhkuc2x1aWNlLnYxLkNvbW1pdFJlc3BvbnNlSAASIwoFYWJvcnQYBiABKAsyEi5zbHVpY2UudjEuT3V0Y29tZUgAEiEKBWVycm9yGAcgASgLMhAuc2x1aWNlLnYxLkVycm9ySABCBgoEYm9keSI8CglIZWFydGJlYXQSDQoFbGVhc2UYASABKAQSDgoGd29ya2VyGAIgASgJEhAKCGNsb2NrX3VzGAMgASgDIjUKBUxlYXNlEgoKAmlkGAEgASgEEhAKCGNsb2NrX3VzGAIgASgDEg4KBndvcmtlchgDIAEoCSKnAQoMQmVnaW5SZXF1ZXN0EhAKCHdvcmtmbG93GAEgASgJEgsKA3RyeRgCIAEoDRISCgppbnB1dF9qc29uGAMgASgJEg0KBXNjb3BlGAQgAygJEhIKCnRpbWVvdXRfbXMYBSABKA0SDQoFbGVhc2UYBiABKAQSCwoDaG9wGAcgASgNEhAKCHJlY2VpcHRzGAggAygMEhMKC3RyYWNlcGFyZW50GAkgASgJIkEKDUJlZ2luUmVzcG9uc2USCwoDdHJ5GAEgASgNEiMKB291dGNvbWUYAiABKAsyEi5zbHVpY2UudjEuT3V0Y29tZSKRAQoLQ2FsbFJlcXVlc3QSEAoId29ya2Zsb3cYASABKAkSCwoDdHJ5GAIgASgNEgwKBHRvb2wYAyABKAkSFgoOYXJndW1lbnRzX2pzb24YBCABKAkSCwoDcnVuGAUgASgNEg0KBWluZGV4GAYgASgNEiEKBG1hZGUYByADKAsyEy5zbHVpY2UudjEuTWFkZUNhbGwiTAoITWFkZUNhbGwSDQoFaW5kZXgYASABKA0SDAoEdG9vbBgCIAEoCRIWCg5hcmd1bWVudHNfanNvbhgDIAEoCRILCgN0YWcYBCABKAYiVgoMQ2FsbFJlc3BvbnNlEiEKBmFuc3dlchgBIAEoCzIRLnNsdWljZS52MS5BbnN3ZXISIwoHb3V0Y29tZRgCIAEoCzISLnNsdWljZS52MS5PdXRjb21lIoECCgZBbnN3ZXISJAoEa2luZBgBIAEoDjIWLnNsdWljZS52MS5BbnN3ZXIuS2luZBISCgp2YWx1ZV9qc29uGAIgASgJEh8KBWVycm9yGAMgASgLMhAuc2x1aWNlLnYxLkVycm9yEgsKA3RhZxgEIAEoBhIOCgZzdGVhZHkYBSABKAgSDwoHcmVjZWlwdBgGIAEoDBIlCgV3YWl0cxgHIAMoCzIWLnNsdWljZS52MS5TZXJ2aWNlV2FpdCJHCgRLaW5kEhQKEEtJTkRfVU5TUEVDSUZJRUQQABIGCgJPSxABEgsKB1JFRlVTRUQQAhIICgRIRUxEEAMSCgoGRkFJTEVEEAQiRwoLU2VydmljZVdhaXQSEAoIYW5zd2VyZWQYASABKAgSEgoKZWxhcHNlZF91cxgCIAEoDRISCgpzZXJ2aWNlX3VzGAMgASgNIpsBCg1Db21taXRSZXF1ZXN0EhAKCHdvcmtmbG93GAEgASgJEgsKA3RyeRgCIAEoDRITCgtyZXN1bHRfanNvbhgDIAEoCRILCgNydW4YBCABKA0SDQoFY2FsbHMYBSABKA0SIQoEbWFkZRgGIAMoCzITLnNsdWljZS52MS5NYWRlQ2FsbBIXCg9zbG93ZXN0X3N0ZXBfbXMYByABKA0iWAoOQ29tbWl0UmVzcG9uc2USIwoHb3V0Y29tZRgBIAEoCzISLnNsdWljZS52MS5PdXRjb21lEiEKBnJlcGFpchgCIAEoCzIRLnNsdWljZS52MS5SZXBhaXIiUAoGUmVwYWlyEiIKB2Fuc3dlcnMYASADKAsyES5zbHVpY2UudjEuQW5zd2VyEiIKB2NoYW5nZXMYAiADKAsyES5zbHVpY2UudjEuQ2hhbmdlIlIKBkNoYW5nZRINCgVpbmRleBgBIAEoDRIMCgR0b29sGAIgASgJEhYKDmFyZ3VtZW50c19qc29uGAMgASgJEhMKC2Rlc2NyaXB0aW9uGAQgASgJIj0KDEFib3J0UmVxdWVzdBIQCgh3b3JrZmxvdxgBIAEoCRILCgN0cnkYAiABKA0SDgoGcmVhc29uGAMgASgJIiUKEUdldE91dGNvbWVSZXF1ZXN0EhAKCHdvcmtmbG93GAEgASgJItUBCgdPdXRjb21lEicKBXN0YXRlGAEgASgOMhguc2x1aWNlLnYxLk91dGNvbWUuU3RhdGUSCwoDdHJ5GAIgASgNEg0KBWVwb2NoGAMgASgEEhMKC3Jlc3VsdF9qc29uGAQgASgJEh8KBWVycm9yGAUgASgLMhAuc2x1aWNlLnYxLkVycm9yEhMKC2FwcHJvdmVkX2J5GAYgASgJIjoKBVN0YXRlEgsKB1VOS05PV04QABIICgRPUEVOEAESDQoJQ09NTUlUVEVEEAISCwoHQUJPUlRFRBADIvsCCgVFcnJvchIjCgRjb2RlGAEgASgOMhUuc2x1aWNlLnYxLkVycm9yLkNvZGUSDwoHbWVzc2FnZRgCIAEoCRIRCglyZXRyeWFibGUYAyABKAgSFgoOcmV0cnlfYWZ0ZXJfbXMYBCABKA0ikAIKBENvZGUSFAoQQ09ERV9VTlNQRUNJRklFRBAAEgsKB0lOVkFMSUQQARIQCgxVTktOT1dOX1RPT0wQAhINCglUT09fTEFSR0UQAxINCglJRF9SRVVTRUQQBBINCglOT1RfRk9VTkQQBRIKCgZTRUFMRUQQBhILCgdSRUZVU0VEEAcSEgoOU0VSVklDRV9GQUlMRUQQCBIOCgpPVkVSTE9BREVEEAkSDgoKTEVBU0VfTE9TVBAKEgwKCERFQURMSU5FEAsSDAoIREVBRExPQ0sQDBINCglSRVFVRVNURUQQDRIRCg1GT1JFSUdOX1dSSVRFEA4SDwoLVU5BVkFJTEFCTEUQDxIKCgZERU5JRUQQECISChBMaXN0VG9vbHNSZXF1ZXN0IjMKEUxpc3RUb29sc1Jlc3BvbnNlEh4KBXRvb2xzGAEgAygLMg8uc2x1aWNlLnYxLlRvb2wigQEKBFRvb2wSDAoEbmFtZRgBIAEoCRITCgtkZXNjcmlwdGlvbhgCIAEoCRIMCgR0aWVyGAMgASgJEhMKC3NjaGVtYV9qc29uGAQgASgJEg0KBWJsaW5kGAUgASgIEgwKBGhlbGQYBiABKAgSFgoObmVlZHNfYXBwcm92YWwYByABKAgiIwoQR2V0U3RhdHVzUmVxdWVzdBIPCgdtZW1iZXJzGAEgASgIIvQCCgZTdGF0dXMSDgoGbGVhZGVyGAEgASgEEg0KBWVwb2NoGAIgASgEEhAKCGNsb2NrX3VzGAMgASgDEhEKCWNvbW1pdHRlZBgEIAEoBBIPCgdhYm9ydGVkGAUgASgEEg8KB3JlcGFpcnMYBiABKAQSDAoEb3BlbhgHIAEoBBIPCgd3YWl0aW5nGAggASgEEhQKDGhlbGRfZWZmZWN0cxgJIAEoBBIOCgZwYXJrZWQYCiABKAQSDwoHd29ya2VycxgLIAEoDRIQCghnYXRld2F5cxgMIAEoDRIqCghzZXJ2aWNlcxgNIAMoCzIYLnNsdWljZS52MS5TZXJ2aWNlU3RhdHVzEhAKCGNvbW1hbmRzGA4gASgEEiQKCHJlcGxpY2FzGA8gAygLMhIuc2x1aWNlLnYxLlJlcGxpY2ESJQoJY29ubmVjdGVkGBAgAygLMhIuc2x1aWNlLnYxLkdhdGV3YXkSEQoJYXBwcm92YWxzGBEgASgEIr4BCgdSZXBsaWNhEgoKAmlkGAEgASgEEg8KB2FkZHJlc3MYAiABKAkSJwoFc3RhdGUYAyABKA4yGC5zbHVpY2UudjEuUmVwbGljYS5TdGF0ZRIOCgZyZWFzb24YBCABKAkSDAoEdGVybRgFIAEoBBIPCgdhcHBsaWVkGAYgASgEIj4KBVN0YXRlEg8KC1VOUkVBQ0hBQkxFEAASCgoGQkVISU5EEAESDAoIRk9MTE9XRVIQAhIKCgZMRUFERVIQAyItCgdHYXRld2F5EgwKBG5hbWUYASABKAkSFAoMY29ubmVjdGVkX21zGAIgASgDIj4KDVNlcnZpY2VTdGF0dXMSDAoEbmFtZRgBIAEoCRIMCgRvd2VkGAIgASgEEhEKCWluX2ZsaWdodBgDIAEoBCI2ChJHZXRBY3Rpdml0eVJlcXVlc3QSEQoJd2luZG93X21zGAEgASgNEg0KBWxpbWl0GAIgASgNIpgBCghBY3Rpdml0eRIRCgl3aW5kb3dfbXMYASABKAMSDwoHY29tbWl0cxgCIAEoDRITCgt3YWl0X3A1MF91cxgDIAEoAxITCgt3YWl0X3A5OV91cxgEIAEoAxITCgt3YWl0X21heF91cxgFIAEoAxIpCglyZXNvdXJjZXMYBiADKAsyFi5zbHVpY2UudjEuSG90UmVzb3VyY2UiYgoLSG90UmVzb3VyY2USEAoIcmVzb3VyY2UYASABKAkSDwoHd2FpdGluZxgCIAEoDRIQCghmcm9udGllchgDIAEoCRIPCgdyZXBhaXJzGAQgASgNEg0KBWNhbGxzGAUgASgNIiYKEkdldFRpbWVsaW5lUmVxdWVzdBIQCgh3b3JrZmxvdxgBIAEoCSI9CghUaW1lbGluZRIgCgZldmVudHMYASADKAsyEC5zbHVpY2UudjEuRXZlbnQSDwoHa2VwdF9tcxgCIAEoAyKjAgoFRXZlbnQSIwoEa2luZBgBIAEoDjIVLnNsdWljZS52MS5FdmVudC5LaW5kEgsKA3RyeRgCIAEoDRIOCgZhZ29fdXMYAyABKAMSDwoHdG9va191cxgEIAEoAxISCgpzZXJ2aWNlX3VzGAUgASgDEgwKBG5hbWUYBiABKAkSDAoEdGllchgHIAEoCRIQCghyZXNvdXJjZRgIIAEoCRIOCgZyZXN1bHQYCSABKAkidQoES2luZBIUChBLSU5EX1VOU1BFQ0lGSUVEEAASCQoFQkVHSU4QARIICgRDQUxMEAISCAoEU0VBTBADEgoKBlJFUEFJUhAEEgoKBkNPTU1JVBAFEgkKBUFCT1JUEAYSCwoHUkVMRUFTRRAHEggKBFVORE8QCCITChFMaXN0TGVhc2VzUmVxdWVzdCI2ChJMaXN0TGVhc2VzUmVzcG9uc2USIAoGbGVhc2VzGAEgAygLMhAuc2x1aWNlLnYxLkxlYXNlIkgKFExpc3RXb3JrZmxvd3NSZXF1ZXN0EhAKCHdvcmtmbG93GAEgASgJEg0KBWxpbWl0GAIgASgNEg8KB3dhaXRpbmcYAyABKAgiPwoVTGlzdFdvcmtmbG93c1Jlc3BvbnNlEiYKCXdvcmtmbG93cxgBIAMoCzITLnNsdWljZS52MS5Xb3JrZmxvdyLRAQoIV29ya2Zsb3cSEAoId29ya2Zsb3cYASABKAkSCwoDdHJ5GAIgASgNEg4KBndvcmtlchgDIAEoCRIOCgZ0aWNrZXQYBCABKAQSDgoGYWdlX21zGAUgASgDEg4KBnNlYWxlZBgGIAEoCBIPCgdyZXBhaXJzGAcgASgNEg4KBmNsYWltcxgIIAMoCRIeCgV3YWl0cxgJIAMoCzIPLnNsdWljZS52MS5XYWl0EiUKCGFwcHJvdmFsGAogASgLMhMuc2x1aWNlLnYxLkFwcHJvdmFsIkoKBFdhaXQSEAoIcmVzb3VyY2UYASABKAkSDgoGaG9sZGVyGAIgASgJEg4KBmZvcl9tcxgDIAEoAxIQCghmcm9udGllchgEIAEoCSIxChFMaXN0UGFya2VkUmVxdWVzdBINCgVhZnRlchgBIAEoBBINCgVsaW1pdBgCIAEoDSI3ChJMaXN0UGFya2VkUmVzcG9uc2USIQoGcGFya2VkGAEgAygLMhEuc2x1aWNlLnYxLlBhcmtlZCK7AQoGUGFya2VkEg4KBmVmZmVjdBgBIAEoBBIQCgh3b3JrZmxvdxgCIAEoCRIPCgdzZXJ2aWNlGAMgASgJEgwKBHRvb2wYBCABKAkSFgoOYXJndW1lbnRzX2pzb24YBSABKAkSFAoMY29tcGVuc2F0aW9uGAYgASgIEhAKCGluX2RvdWJ0GAcgASgIEg4KBnJlYXNvbhgIIAEoCRIRCglmb2xsb3dlcnMYCSADKAQSDQoFcm91bmQYCiABKA0ixgEKDlJlc29sdmVSZXF1ZXN0Eg4KBmVmZmVjdBgBIAEoBBIwCgZhY3Rpb24YAiABKA4yIC5zbHVpY2UudjEuUmVzb2x2ZVJlcXVlc3QuQWN0aW9uEhMKC3Jlc3VsdF9qc29uGAMgASgJEg0KBXJvdW5kGAQgASgNEgoKAmJ5GAUgASgJIkIKBkFjdGlvbhIWChJBQ1RJT05fVU5TUEVDSUZJRUQQABIJCgVSRVRSWRABEggKBERPTkUQAhILCgdHSVZFX1VQEAMiEQoPUmVzb2x2ZVJlc3BvbnNlIicKFkxpc3RSZXNvbHV0aW9uc1JlcXVlc3QSDQoFbGltaXQYASABKA0iRQoXTGlzdFJlc29sdXRpb25zUmVzcG9uc2USKgoLcmVzb2x1dGlvbnMYASADKAsyFS5zbHVpY2UudjEuUmVzb2x1dGlvbiKOAQoKUmVzb2x1dGlvbhIOCgZlZmZlY3QYASABKAQSEAoId29ya2Zsb3cYAiABKAkSDwoHc2VydmljZRgDIAEoCRIwCgZhY3Rpb24YBCABKA4yIC5zbHVpY2UudjEuUmVzb2x2ZVJlcXVlc3QuQWN0aW9uEgoKAmJ5GAUgASgJEg8KB3dhbGxfbXMYBiABKAMiNAoUTGlzdEFwcHJvdmFsc1JlcXVlc3QSDQoFYWZ0ZXIYASABKAQSDQoFbGltaXQYAiABKA0iYwoVTGlzdEFwcHJvdmFsc1Jlc3BvbnNlEiQKB3BlbmRpbmcYASADKAsyEy5zbHVpY2UudjEuQXBwcm92YWwSJAoIdmVyZGljdHMYAiADKAsyEi5zbHVpY2UudjEuVmVyZGljdCKRAQoIQXBwcm92YWwSEAoId29ya2Zsb3cYASABKAkSCwoDdHJ5GAIgASgNEiMKB3ByZXZpZXcYAyABKAsyEi5zbHVpY2UudjEuUHJldmlldxIOCgZkaWdlc3QYBCABKAkSEAoIcG9zaXRpb24YBSABKAQSDgoGYWdlX21zGAYgASgDEg8KB2xlZnRfbXMYByABKAMiLQoHUHJldmlldxIiCgdlZmZlY3RzGAEgAygLMhEuc2x1aWNlLnYxLkVmZmVjdCJ1CgZFZmZlY3QSDAoEdG9vbBgBIAEoCRIWCg5hcmd1bWVudHNfanNvbhgCIAEoCRIMCgR0aWVyGAMgASgJEgwKBGhvbGQYBCABKAkSEQoJcXVvdGVkX2FzGAUgASgJEhYKDm5lZWRzX2FwcHJvdmFsGAYgASgIIrQBCgdWZXJkaWN0EhAKCHdvcmtmbG93GAEgASgJEg4KBmRpZ2VzdBgCIAEoCRIlCgRraW5kGAMgASgOMhcuc2x1aWNlLnYxLlZlcmRpY3QuS2luZBIOCgZyZWFzb24YBCABKAkSCgoCYnkYBSABKAkSDwoHd2FsbF9tcxgGIAEoAyIzCgRLaW5kEhQKEEtJTkRfVU5TUEVDSUZJRUQQABILCgdBUFBST1ZFEAESCAoEREVOWRACIg8KDUp1ZGdlUmVzcG9uc2UytwMKBlNsdWljZRI7CgRXb3JrEhYuc2x1aWNlLnYxLldvcmtSZXF1ZXN0Ghcuc2x1aWNlLnYxLldvcmtSZXNwb25zZSgBMAESOgoFQmVnaW4SFy5zbHVpY2UudjEuQmVnaW5SZXF1ZXN0Ghguc2x1aWNlLnYxLkJlZ2luUmVzcG9uc2USNwoEQ2FsbBIWLnNsdWljZS52MS5DYWxsUmVxdWVzdBoXLnNsdWljZS52MS5DYWxsUmVzcG9uc2USPQoGQ29tbWl0Ehguc2x1aWNlLnYxLkNvbW1pdFJlcXVlc3QaGS5zbHVpY2UudjEuQ29tbWl0UmVzcG9uc2USNAoFQWJvcnQSFy5zbHVpY2UudjEuQWJvcnRSZXF1ZXN0GhIuc2x1aWNlLnYxLk91dGNvbWUSPgoKR2V0T3V0Y29tZRIcLnNsdWljZS52MS5HZXRPdXRjb21lUmVxdWVzdBoSLnNsdWljZS52MS5PdXRjb21lEkYKCUxpc3RUb29scxIbLnNsdWljZS52MS5MaXN0VG9vbHNSZXF1ZXN0Ghwuc2x1aWNlLnYxLkxpc3RUb29sc1Jlc3BvbnNlMtsFCgVBZG1pbhI7CglHZXRTdGF0dXMSGy5zbHVpY2UudjEuR2V0U3RhdHVzUmVxdWVzdBoRLnNsdWljZS52MS5TdGF0dXMSQQoLR2V0QWN0aXZpdHkSHS5zbHVpY2UudjEuR2V0QWN0aXZpdHlSZXF1ZXN0GhMuc2x1aWNlLnYxLkFjdGl2aXR5EkEKC0dldFRpbWVsaW5lEh0uc2x1aWNlLnYxLkdldFRpbWVsaW5lUmVxdWVzdBoTLnNsdWljZS52MS5UaW1lbGluZRJJCgpMaXN0TGVhc2VzEhwuc2x1aWNlLnYxLkxpc3RMZWFzZXNSZXF1ZXN0Gh0uc2x1aWNlLnYxLkxpc3RMZWFzZXNSZXNwb25zZRJSCg1MaXN0V29ya2Zsb3dzEh8uc2x1aWNlLnYxLkxpc3RXb3JrZmxvd3NSZXF1ZXN0GiAuc2x1aWNlLnYxLkxpc3RXb3JrZmxvd3NSZXNwb25zZRJJCgpMaXN0UGFya2VkEhwuc2x1aWNlLnYxLkxpc3RQYXJrZWRSZXF1ZXN0Gh0uc2x1aWNlLnYxLkxpc3RQYXJrZWRSZXNwb25zZRJACgdSZXNvbHZlEhkuc2x1aWNlLnYxLlJlc29sdmVSZXF1ZXN0Ghouc2x1aWNlLnYxLlJlc29sdmVSZXNwb25zZRJYCg9MaXN0UmVzb2x1dGlvbnMSIS5zbHVpY2UudjEuTGlzdFJlc29sdXRpb25zUmVxdWVzdBoiLnNsdWljZS52MS5MaXN0UmVzb2x1dGlvbnNSZXNwb25zZRJSCg1MaXN0QXBwcm92YWxzEh8uc2x1aWNlLnYxLkxpc3RBcHByb3ZhbHNSZXF1ZXN0GiAuc2x1aWNlLnYxLkxpc3RBcHByb3ZhbHNSZXNwb25zZRI1CgVKdWRnZRISLnNsdWljZS52MS5WZXJkaWN0Ghguc2x1aWNlLnYxLkp1ZGdlUmVzcG9uc2VCDFoKc2x1aWNlL2FwaWIGcHJvdG8z");
 
 /**
  * @generated from message sluice.v1.WorkRequest
@@ -270,7 +270,7 @@ export type BeginRequest = Message<"sluice.v1.BeginRequest"> & {
   scope: string[];
 
   /**
-   * from now; 0 means the configured default
+   * From now. 0 means the configured default, which leaves out the time spent waiting for approval.
    *
    * @generated from field: uint32 timeout_ms = 5;
    */
@@ -824,6 +824,13 @@ export type Outcome = Message<"sluice.v1.Outcome"> & {
    * @generated from field: sluice.v1.Error error = 5;
    */
   error?: Error | undefined;
+
+  /**
+   * if it committed with a tool that needs approval
+   *
+   * @generated from field: string approved_by = 6;
+   */
+  approvedBy: string;
 };
 
 /**
@@ -856,7 +863,7 @@ export enum Outcome_State {
   COMMITTED = 2,
 
   /**
-   * this try; another try of the id may still commit
+   * this try; another try of the id may still commit, unless it is DENIED
    *
    * @generated from enum value: ABORTED = 3;
    */
@@ -1000,6 +1007,13 @@ export enum Error_Code {
    * @generated from enum value: UNAVAILABLE = 15;
    */
   UNAVAILABLE = 15,
+
+  /**
+   * a person said no, which ends every try of the id
+   *
+   * @generated from enum value: DENIED = 16;
+   */
+  DENIED = 16,
 }
 
 /**
@@ -1077,6 +1091,13 @@ export type Tool = Message<"sluice.v1.Tool"> & {
    * @generated from field: bool held = 6;
    */
   held: boolean;
+
+  /**
+   * a run that uses it commits only after a person's yes
+   *
+   * @generated from field: bool needs_approval = 7;
+   */
+  needsApproval: boolean;
 };
 
 /**
@@ -1199,6 +1220,13 @@ export type Status = Message<"sluice.v1.Status"> & {
    * @generated from field: repeated sluice.v1.Gateway connected = 16;
    */
   connected: Gateway[];
+
+  /**
+   * that wait for a person
+   *
+   * @generated from field: uint64 approvals = 17;
+   */
+  approvals: bigint;
 };
 
 /**
@@ -1771,6 +1799,13 @@ export type Workflow = Message<"sluice.v1.Workflow"> & {
    * @generated from field: repeated sluice.v1.Wait waits = 9;
    */
   waits: Wait[];
+
+  /**
+   * if it has asked for one, and has no answer yet
+   *
+   * @generated from field: sluice.v1.Approval approval = 10;
+   */
+  approval?: Approval | undefined;
 };
 
 /**
@@ -2104,6 +2139,267 @@ export const ResolutionSchema: GenMessage<Resolution> = /*@__PURE__*/
   messageDesc(file_sluice, 48);
 
 /**
+ * @generated from message sluice.v1.ListApprovalsRequest
+ */
+export type ListApprovalsRequest = Message<"sluice.v1.ListApprovalsRequest"> & {
+  /**
+   * an Approval.position, to page on
+   *
+   * @generated from field: uint64 after = 1;
+   */
+  after: bigint;
+
+  /**
+   * on each list; 0 means 100
+   *
+   * @generated from field: uint32 limit = 2;
+   */
+  limit: number;
+};
+
+/**
+ * Describes the message sluice.v1.ListApprovalsRequest.
+ * Use `create(ListApprovalsRequestSchema)` to create a new message.
+ */
+export const ListApprovalsRequestSchema: GenMessage<ListApprovalsRequest> = /*@__PURE__*/
+  messageDesc(file_sluice, 49);
+
+/**
+ * @generated from message sluice.v1.ListApprovalsResponse
+ */
+export type ListApprovalsResponse = Message<"sluice.v1.ListApprovalsResponse"> & {
+  /**
+   * the oldest first
+   *
+   * @generated from field: repeated sluice.v1.Approval pending = 1;
+   */
+  pending: Approval[];
+
+  /**
+   * the newest first
+   *
+   * @generated from field: repeated sluice.v1.Verdict verdicts = 2;
+   */
+  verdicts: Verdict[];
+};
+
+/**
+ * Describes the message sluice.v1.ListApprovalsResponse.
+ * Use `create(ListApprovalsResponseSchema)` to create a new message.
+ */
+export const ListApprovalsResponseSchema: GenMessage<ListApprovalsResponse> = /*@__PURE__*/
+  messageDesc(file_sluice, 50);
+
+/**
+ * Approval is a sealed run's request for a person's yes.
+ *
+ * @generated from message sluice.v1.Approval
+ */
+export type Approval = Message<"sluice.v1.Approval"> & {
+  /**
+   * @generated from field: string workflow = 1;
+   */
+  workflow: string;
+
+  /**
+   * @generated from field: uint32 try = 2;
+   */
+  try: number;
+
+  /**
+   * @generated from field: sluice.v1.Preview preview = 3;
+   */
+  preview?: Preview | undefined;
+
+  /**
+   * SHA-256 of the three above, in hex
+   *
+   * @generated from field: string digest = 4;
+   */
+  digest: string;
+
+  /**
+   * @generated from field: uint64 position = 5;
+   */
+  position: bigint;
+
+  /**
+   * @generated from field: int64 age_ms = 6;
+   */
+  ageMs: bigint;
+
+  /**
+   * until the try aborts for want of an answer
+   *
+   * @generated from field: int64 left_ms = 7;
+   */
+  leftMs: bigint;
+};
+
+/**
+ * Describes the message sluice.v1.Approval.
+ * Use `create(ApprovalSchema)` to create a new message.
+ */
+export const ApprovalSchema: GenMessage<Approval> = /*@__PURE__*/
+  messageDesc(file_sluice, 51);
+
+/**
+ * Preview is all that a run changes, in the order of its calls.
+ *
+ * @generated from message sluice.v1.Preview
+ */
+export type Preview = Message<"sluice.v1.Preview"> & {
+  /**
+   * @generated from field: repeated sluice.v1.Effect effects = 1;
+   */
+  effects: Effect[];
+};
+
+/**
+ * Describes the message sluice.v1.Preview.
+ * Use `create(PreviewSchema)` to create a new message.
+ */
+export const PreviewSchema: GenMessage<Preview> = /*@__PURE__*/
+  messageDesc(file_sluice, 52);
+
+/**
+ * @generated from message sluice.v1.Effect
+ */
+export type Effect = Message<"sluice.v1.Effect"> & {
+  /**
+   * @generated from field: string tool = 1;
+   */
+  tool: string;
+
+  /**
+   * @generated from field: string arguments_json = 2;
+   */
+  argumentsJson: string;
+
+  /**
+   * a reversible call has been made already, and a no undoes it
+   *
+   * @generated from field: string tier = 3;
+   */
+  tier: string;
+
+  /**
+   * the reversible tool that has been called for it, if any
+   *
+   * @generated from field: string hold = 4;
+   */
+  hold: string;
+
+  /**
+   * the placeholder by which later effects use its result
+   *
+   * @generated from field: string quoted_as = 5;
+   */
+  quotedAs: string;
+
+  /**
+   * @generated from field: bool needs_approval = 6;
+   */
+  needsApproval: boolean;
+};
+
+/**
+ * Describes the message sluice.v1.Effect.
+ * Use `create(EffectSchema)` to create a new message.
+ */
+export const EffectSchema: GenMessage<Effect> = /*@__PURE__*/
+  messageDesc(file_sluice, 53);
+
+/**
+ * Verdict answers an Approval. It is NOT_FOUND unless that very preview is waiting.
+ *
+ * @generated from message sluice.v1.Verdict
+ */
+export type Verdict = Message<"sluice.v1.Verdict"> & {
+  /**
+   * @generated from field: string workflow = 1;
+   */
+  workflow: string;
+
+  /**
+   * @generated from field: string digest = 2;
+   */
+  digest: string;
+
+  /**
+   * @generated from field: sluice.v1.Verdict.Kind kind = 3;
+   */
+  kind: Verdict_Kind;
+
+  /**
+   * the workflow is told that of a DENY
+   *
+   * @generated from field: string reason = 4;
+   */
+  reason: string;
+
+  /**
+   * as in ResolveRequest
+   *
+   * @generated from field: string by = 5;
+   */
+  by: string;
+
+  /**
+   * as in Resolution; set by the cluster
+   *
+   * @generated from field: int64 wall_ms = 6;
+   */
+  wallMs: bigint;
+};
+
+/**
+ * Describes the message sluice.v1.Verdict.
+ * Use `create(VerdictSchema)` to create a new message.
+ */
+export const VerdictSchema: GenMessage<Verdict> = /*@__PURE__*/
+  messageDesc(file_sluice, 54);
+
+/**
+ * @generated from enum sluice.v1.Verdict.Kind
+ */
+export enum Verdict_Kind {
+  /**
+   * @generated from enum value: KIND_UNSPECIFIED = 0;
+   */
+  KIND_UNSPECIFIED = 0,
+
+  /**
+   * @generated from enum value: APPROVE = 1;
+   */
+  APPROVE = 1,
+
+  /**
+   * @generated from enum value: DENY = 2;
+   */
+  DENY = 2,
+}
+
+/**
+ * Describes the enum sluice.v1.Verdict.Kind.
+ */
+export const Verdict_KindSchema: GenEnum<Verdict_Kind> = /*@__PURE__*/
+  enumDesc(file_sluice, 54, 0);
+
+/**
+ * @generated from message sluice.v1.JudgeResponse
+ */
+export type JudgeResponse = Message<"sluice.v1.JudgeResponse"> & {
+};
+
+/**
+ * Describes the message sluice.v1.JudgeResponse.
+ * Use `create(JudgeResponseSchema)` to create a new message.
+ */
+export const JudgeResponseSchema: GenMessage<JudgeResponse> = /*@__PURE__*/
+  messageDesc(file_sluice, 55);
+
+/**
  * Sluice runs tool calls as transactions.
  *
  * @generated from service sluice.v1.Sluice
@@ -2246,6 +2542,22 @@ export const Admin: GenService<{
     methodKind: "unary";
     input: typeof ListResolutionsRequestSchema;
     output: typeof ListResolutionsResponseSchema;
+  },
+  /**
+   * @generated from rpc sluice.v1.Admin.ListApprovals
+   */
+  listApprovals: {
+    methodKind: "unary";
+    input: typeof ListApprovalsRequestSchema;
+    output: typeof ListApprovalsResponseSchema;
+  },
+  /**
+   * @generated from rpc sluice.v1.Admin.Judge
+   */
+  judge: {
+    methodKind: "unary";
+    input: typeof VerdictSchema;
+    output: typeof JudgeResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_sluice, 1);

@@ -1,0 +1,161 @@
+package txn
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"sluice/api"
+	"sluice/internal/wire"
+)
+
+// A seal that needs approval goes through the gate like any other, so nobody is
+// asked about a run that is stale already. Where it would commit, it puts a
+// question and stands aside. After a yes it goes through the gate again.
+
+const (
+	// person stands for the resource in a wait for an answer.
+	person = "(approval)"
+	// keptVerdicts is how many of the latest answers are remembered.
+	keptVerdicts = maxPage
+)
+
+// approved reports whether a seal needs no yes, or has one for these very effects.
+func (t *try) approved(seal *wire.Seal) bool {
+	return seal.Ask == nil || t.Yes != nil && t.Yes.Digest == seal.Ask.Digest
+}
+
+// denied reports whether an outcome holds for every try of its id. If a no ended
+// only one try, a branch or a retry would ask again, or commit by another road.
+func denied(outcome *api.Outcome) bool { return outcome.Error.GetCode() == api.Error_DENIED }
+
+// ask puts a valid seal's question. It returns nil if the try has aborted instead.
+func (m *Machine) ask(t *try, ask *wire.Ask) *obstacle {
+	if limit := m.settings().MaxApprovals; len(m.asking) >= int(limit) {
+		m.abort(t, api.Errorf(api.Error_OVERLOADED, "%d workflows are waiting for approval already", limit))
+		return nil
+	}
+	t.Yes, t.Question = nil, &wire.Question{Ask: ask, Position: m.next(), SinceUs: m.now(), DeadlineUs: t.Id.DeadlineUs}
+	m.asking[t] = true
+	// A worker cannot win more time by changing its question.
+	expiresUs := m.now() + ask.WaitUs - t.UnansweredUs
+	if !ask.StopsClock {
+		expiresUs = min(expiresUs, t.Id.DeadlineUs)
+	}
+	m.setDeadline(t, expiresUs)
+	return m.standAside(t)
+}
+
+func (m *Machine) closeQuestion(t *try) {
+	q := t.Question
+	t.Question = nil
+	delete(m.asking, t)
+	if q.Ask.StopsClock {
+		m.setDeadline(t, q.DeadlineUs+m.now()-q.SinceUs)
+	} else {
+		m.setDeadline(t, q.DeadlineUs)
+	}
+}
+
+func (m *Machine) setDeadline(t *try, deadlineUs int64) {
+	t.Id = proto.CloneOf(t.Id) // a waiting command may share it
+	t.Id.DeadlineUs = deadlineUs
+	m.setTimer(t)
+}
+
+// withdrawQuestion closes the open question of a try that has been resumed, unless its new seal asks the same.
+func (m *Machine) withdrawQuestion(t *try, seal *wire.Seal) {
+	if seal.Ask.GetDigest() != t.Question.Ask.Digest {
+		t.UnansweredUs += m.now() - t.Question.SinceUs
+		m.closeQuestion(t)
+	}
+}
+
+// standAside gives up every claim, the scope's for good. Whoever waits for the try's postings finds that it yields them.
+func (m *Machine) standAside(t *try) *obstacle {
+	m.releaseClaims(t)
+	m.releaseScope(t)
+	m.wakeWaiters(waitKey{holder: t.Born})
+	return &obstacle{resource: person}
+}
+
+// awaitsPerson is false while a try with a question is being resumed, when its gateway may be using its postings.
+func (t *try) awaitsPerson() bool { return t.Question != nil && t.seal() != nil }
+
+// yield compensates the postings of a try that waits for a person, because another
+// waits for one of them. All go, since each may have been made on top of the last.
+func (m *Machine) yield(t *try) {
+	m.tries.Edit(t.Born)
+	m.undo(t, func(*wire.Posting) bool { return true })
+}
+
+// undone reports whether a seal has yielded its postings.
+func (t *try) undone(seal *wire.Seal) bool {
+	gone := func(effect uint64) bool { return t.posting(effect) == nil }
+	return seal.Ask != nil && (slices.ContainsFunc(seal.Postings, gone) || slices.ContainsFunc(seal.Refusals, gone))
+}
+
+// redo sends a seal back to make its reversible calls again. Its yes stands if its effects stay the same.
+func (m *Machine) redo(t *try, seal *wire.Seal) *wire.Reply {
+	t.NextSeal = seal.Number + 1
+	reply, _ := m.validate(t, seal)
+	return reply
+}
+
+// judge takes a person's answer.
+func (m *Machine) judge(v *api.Verdict) *wire.Reply {
+	branches := slices.Clone(m.byWorkflow[v.Workflow])
+	i := slices.IndexFunc(branches, func(t *try) bool { return t.Question != nil && t.Question.Ask.Digest == v.Digest })
+	if i < 0 {
+		return m.unasked(v)
+	}
+	v.WallMs = m.wallMs
+	m.cluster.Verdicts = append(m.cluster.Verdicts[max(0, len(m.cluster.Verdicts)+1-keptVerdicts):], v)
+	if v.Kind != api.Verdict_APPROVE {
+		for _, t := range branches {
+			m.abort(t, api.Errorf(api.Error_DENIED, "denied by %s: %s", v.By, cmp.Or(v.Reason, "no reason was given")))
+		}
+		return &wire.Reply{}
+	}
+	t := m.tries.Edit(branches[i].Born)
+	m.closeQuestion(t)
+	t.Yes, t.UnansweredUs = v, 0
+	m.wake(t)
+	return &wire.Reply{}
+}
+
+// unasked answers a verdict that fits no question, which is fine if it is a resend.
+func (m *Machine) unasked(v *api.Verdict) *wire.Reply {
+	if slices.ContainsFunc(m.cluster.Verdicts, func(old *api.Verdict) bool {
+		return old.Digest == v.Digest && old.Workflow == v.Workflow && old.Kind == v.Kind && old.By == v.By
+	}) {
+		return &wire.Reply{}
+	}
+	return failure(api.Error_NOT_FOUND, "workflow %.256q is not waiting with that preview: its effects have changed, or it has been answered or has ended", v.Workflow)
+}
+
+func (m *Machine) listApprovals(r *api.ListApprovalsRequest) *api.ListApprovalsResponse {
+	list := &api.ListApprovalsResponse{Verdicts: slices.Clone(m.cluster.Verdicts[max(0, len(m.cluster.Verdicts)-page(r.Limit)):])}
+	slices.Reverse(list.Verdicts)
+	byPosition := func(a, b *try) int { return cmp.Compare(a.Question.Position, b.Question.Position) }
+	for _, t := range slices.SortedFunc(maps.Keys(m.asking), byPosition) {
+		if t.Question.Position > r.After && len(list.Pending) < page(r.Limit) {
+			list.Pending = append(list.Pending, m.describeQuestion(t))
+		}
+	}
+	list.Pending = cut(list.Pending)
+	return list
+}
+
+func (m *Machine) describeQuestion(t *try) *api.Approval {
+	q := t.Question
+	if q == nil {
+		return nil
+	}
+	return &api.Approval{
+		Workflow: t.Id.Workflow, Try: t.Id.Try, Preview: q.Ask.Preview, Digest: q.Ask.Digest, Position: q.Position,
+		AgeMs: (m.now() - q.SinceUs) / 1000, LeftMs: (t.Id.DeadlineUs - m.now()) / 1000,
+	}
+}

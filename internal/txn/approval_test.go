@@ -1,0 +1,39 @@
+package txn
+
+import (
+	"cmp"
+	"strings"
+
+	"sluice/api"
+	"sluice/internal/wire"
+)
+
+func (f *flow) ask(a arguments) *wire.Ask {
+	if a.named["ask"] == "" {
+		return nil
+	}
+	return &wire.Ask{Digest: a.named["ask"], WaitUs: f.duration(cmp.Or(a.named["wait"], "1h")).Microseconds(), StopsClock: a.named["clock"] != "runs"}
+}
+
+func (w *world) stepPerson(verb string, a arguments) bool {
+	switch verb {
+	case "approve", "deny":
+		v := &api.Verdict{Workflow: a.words[0], Digest: a.words[1], Kind: api.Verdict_Kind(api.Verdict_Kind_value[strings.ToUpper(verb)]), By: "ann", Reason: "too dear"}
+		w.log(1, &wire.Command{Body: &wire.Command_Verdict{Verdict: v}}, func(r *wire.Reply) {
+			if r.Error != nil {
+				w.printf("%s %s %s: %s", verb, v.Workflow, v.Digest, r.Error.Code)
+			}
+		})
+	case "approvals":
+		pending := w.query(&wire.Query{Body: &wire.Query_Approvals{Approvals: &api.ListApprovalsRequest{}}}).Approvals.Pending
+		if len(pending) == 0 {
+			w.printf("nobody asks")
+		}
+		for _, p := range pending {
+			w.printf("%s asks about %s, for %d s now", p.Workflow, p.Digest, p.AgeMs/1000)
+		}
+	default:
+		return false
+	}
+	return true
+}
