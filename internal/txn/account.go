@@ -74,6 +74,9 @@ func (r *resource) balance() int64 {
 func (m *Machine) read(t *try, read *wire.Read, sinceUs int64) (*wire.Reply, *obstacle) {
 	base := m.base(read.Base)
 	r := m.resources.Get(base.Resource)
+	if was := m.committed(base.Resource, r); r == nil && was.known {
+		r = &resource{ResourceRow: wire.ResourceRow{Name: base.Resource, Known: true, Value: was.value}}
+	}
 	switch {
 	case r == nil:
 	case r.Foreign:

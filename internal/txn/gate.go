@@ -187,7 +187,7 @@ func (m *Machine) doomed(t *try, seal *wire.Seal) *api.Error {
 		if r != nil && r.Foreign {
 			return foreign(r)
 		}
-		if copied += copiedBytes(a, r); copied > maxCopiedBytes {
+		if copied += copiedBytes(a, m.committed(a.Base.Resource, r)); copied > maxCopiedBytes {
 			return api.Errorf(api.Error_TOO_LARGE, "with those to %s, the workflow's writes take over %d bytes", a.Base.Resource, maxCopiedBytes)
 		}
 	}
@@ -204,10 +204,10 @@ func (m *Machine) doomed(t *try, seal *wire.Seal) *api.Error {
 const maxCopiedBytes = 8 << 20
 
 // copiedBytes is how much larger a run's writes are than its seal: an add to a field writes the whole record.
-func copiedBytes(a *wire.Access, r *resource) (copied int) {
+func copiedBytes(a *wire.Access, committed shelved) (copied int) {
 	size := len(a.Base.Value)
-	if r != nil && r.Known {
-		size = len(r.Value)
+	if committed.known {
+		size = len(committed.value)
 	}
 	for _, op := range a.Ops {
 		if op.Kind == wire.Op_PUT {

@@ -18,6 +18,7 @@ type Machine struct {
 	tries     *table.Table[uint64, try, *try]
 	resources *table.Table[string, resource, *resource]
 	outcomes  *table.Table[string, wire.OutcomeRow, *wire.OutcomeRow]
+	shelf     *shelf
 	outbox    *outbox.Outbox
 	cluster   *wire.ClusterRow
 
@@ -36,6 +37,8 @@ type Machine struct {
 
 	// Empty between commands.
 	woken, stale queue
+	// Empty between entries.
+	quiet []*resource // may be ready for the shelf
 
 	wallMs int64
 	reply  func(gateway uint64, r *wire.Reply)
@@ -61,6 +64,7 @@ func Load(store table.Store) *Machine {
 		tries:      table.Resident[uint64, try](set, 't'),
 		resources:  table.Resident[string, resource](set, 'r'),
 		outcomes:   table.Cold[string, wire.OutcomeRow](set, outcomePrefix, outcomeGaps),
+		shelf:      loadShelf(set, 's'),
 		byWorkflow: map[string][]*try{},
 		byLease:    map[uint64]map[*try]bool{},
 		byTicket:   map[frontier.Ticket]*try{},
@@ -148,6 +152,7 @@ func (m *Machine) answer(gateway uint64, command *wire.Command, r *wire.Reply) {
 func (m *Machine) passTime() {
 	m.fireTimers()
 	if m.now()-m.cluster.SweptUs < sweepEveryUs {
+		m.shelve()
 		return
 	}
 	m.cluster.SweptUs = m.now()
@@ -155,6 +160,7 @@ func (m *Machine) passTime() {
 	m.expireLeases()
 	m.abortIdlers()
 	m.settle()
+	m.shelve()
 	m.forgetResources()
 }
 

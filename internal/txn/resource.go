@@ -11,12 +11,14 @@ import (
 )
 
 // resource is what is remembered about a name from its first unsettled effect
-// until a while after its last. Whatever has no row has not changed since the
-// horizon and is owed nothing, so its service knows its committed value.
+// until a while after its last: first as a row, and then on the shelf. Whatever is in neither has
+// not changed since the horizon and is owed nothing, so its service knows its committed value.
 type resource struct {
 	wire.ResourceRow
 	holders map[*try]int // postings by try
 	debits  int64        // the sum of those that are debits
+	quiet   bool         // it is in Machine.quiet
+	gone    bool
 }
 
 // subtree sums up the rows strictly below a prefix. Only watched prefixes have one.
@@ -47,8 +49,9 @@ func (m *Machine) indexResources() {
 func (m *Machine) resource(name string) *resource {
 	r := m.resources.Edit(name)
 	if r == nil {
+		was := m.shelf.get(name)
 		r = m.resources.Insert(name)
-		r.Name = name
+		r.Name, r.Known, r.Value, r.Version = name, was.known, was.value, was.version
 		m.indexSubtrees(r)
 	}
 	return r
@@ -61,9 +64,10 @@ func (m *Machine) resource(name string) *resource {
 // and counts only if nothing that changed since has been forgotten.
 func (m *Machine) base(had *wire.Base) *wire.Base {
 	b := &wire.Base{Resource: had.GetResource(), Position: m.cluster.Position}
-	switch r := m.resources.Get(b.Resource); {
-	case r != nil && r.Known:
-		b.Value, b.Version = r.Value, r.Version
+	r := m.resources.Get(b.Resource)
+	switch committed := m.committed(b.Resource, r); {
+	case committed.known:
+		b.Value, b.Version = committed.value, committed.version
 	case r != nil && r.Reckoning != nil:
 		b.State = wire.Base_UNSETTLED
 	case had.GetPosition() != 0 && had.Position >= m.cluster.Horizon:
@@ -72,6 +76,14 @@ func (m *Machine) base(had *wire.Base) *wire.Base {
 		b.State = wire.Base_ASK_SERVICE
 	}
 	return b
+}
+
+// committed returns what is remembered of a record, given its row or nil.
+func (m *Machine) committed(name string, r *resource) shelved {
+	if r == nil {
+		return m.shelf.get(name)
+	}
+	return shelved{r.Known, r.Value, r.Version}
 }
 
 func foreign(r *resource) *api.Error {
@@ -118,13 +130,33 @@ func (m *Machine) eased(r *resource) {
 		r.Changed = m.next()
 		m.forget(r)
 	default:
-		r.QuietUs = m.now()
-		m.idle = append(m.idle, idleResource{r.Name, r.QuietUs})
+		if r.QuietUs = m.now(); !r.quiet {
+			r.quiet, m.quiet = true, append(m.quiet, r)
+		}
 	}
 }
 
+// shelve puts away the rows that have fallen quiet. One stays a row if more
+// than its value matters: when it changed, to a look, or how long its repairs take.
+func (m *Machine) shelve() {
+	for _, r := range m.quiet {
+		switch r.quiet = false; {
+		case r.gone || !r.idle():
+		case m.watched(r.Name) || len(r.HoldsUs) > 0 || r.Foreign || r.Reckoning != nil:
+			m.idle = append(m.idle, idleResource{r.Name, r.QuietUs})
+		default:
+			m.shelf.put(&r.ResourceRow)
+			m.resources.Delete(r.Name)
+		}
+	}
+	clear(m.quiet)
+	m.quiet = m.quiet[:0]
+}
+
 func (m *Machine) forgetResources() {
-	for len(m.idle) > 0 && m.idle[0].quietUs+m.settings().RecordMemoryUs <= m.now() {
+	quietUs := m.now() - m.settings().RecordMemoryUs
+	m.cluster.Horizon = max(m.cluster.Horizon, m.shelf.expire(quietUs))
+	for len(m.idle) > 0 && m.idle[0].quietUs <= quietUs {
 		first := m.idle[0]
 		m.idle[0], m.idle = idleResource{}, m.idle[1:]
 		if r := m.resources.Get(first.name); r != nil && r.idle() && r.QuietUs == first.quietUs {
@@ -136,6 +168,9 @@ func (m *Machine) forgetResources() {
 func (m *Machine) forget(r *resource) {
 	m.cluster.Horizon = max(m.cluster.Horizon, r.Changed)
 	m.resources.Delete(r.Name)
+	if r.gone = true; m.shelf.get(r.Name).known {
+		m.shelf.put(&wire.ResourceRow{Name: r.Name, QuietUs: r.QuietUs}) // or an older value would come back
+	}
 	if !m.watched(r.Name) {
 		return
 	}

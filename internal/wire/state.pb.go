@@ -791,6 +791,91 @@ func (x *ResourceRow) GetOwedUndos() uint32 {
 	return 0
 }
 
+// PageRow is a page of the shelf: resources that fell quiet at about the same time.
+type PageRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	FirstUs       int64                  `protobuf:"varint,2,opt,name=first_us,json=firstUs,proto3" json:"first_us,omitempty"`
+	LastUs        int64                  `protobuf:"varint,3,opt,name=last_us,json=lastUs,proto3" json:"last_us,omitempty"`
+	Changed       uint64                 `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"` // the last change to any of them
+	Count         uint32                 `protobuf:"varint,5,opt,name=count,proto3" json:"count,omitempty"`
+	Records       []byte                 `protobuf:"bytes,6,opt,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PageRow) Reset() {
+	*x = PageRow{}
+	mi := &file_internal_wire_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PageRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PageRow) ProtoMessage() {}
+
+func (x *PageRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PageRow.ProtoReflect.Descriptor instead.
+func (*PageRow) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PageRow) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *PageRow) GetFirstUs() int64 {
+	if x != nil {
+		return x.FirstUs
+	}
+	return 0
+}
+
+func (x *PageRow) GetLastUs() int64 {
+	if x != nil {
+		return x.LastUs
+	}
+	return 0
+}
+
+func (x *PageRow) GetChanged() uint64 {
+	if x != nil {
+		return x.Changed
+	}
+	return 0
+}
+
+func (x *PageRow) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *PageRow) GetRecords() []byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 // Reckoning works out an account's committed balance from the service's answers.
 type Reckoning struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -805,7 +890,7 @@ type Reckoning struct {
 
 func (x *Reckoning) Reset() {
 	*x = Reckoning{}
-	mi := &file_internal_wire_state_proto_msgTypes[7]
+	mi := &file_internal_wire_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +902,7 @@ func (x *Reckoning) String() string {
 func (*Reckoning) ProtoMessage() {}
 
 func (x *Reckoning) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[7]
+	mi := &file_internal_wire_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +915,7 @@ func (x *Reckoning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reckoning.ProtoReflect.Descriptor instead.
 func (*Reckoning) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Reckoning) GetCommitted() int64 {
@@ -879,7 +964,7 @@ type OutcomeRow struct {
 
 func (x *OutcomeRow) Reset() {
 	*x = OutcomeRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +976,7 @@ func (x *OutcomeRow) String() string {
 func (*OutcomeRow) ProtoMessage() {}
 
 func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +989,7 @@ func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRow.ProtoReflect.Descriptor instead.
 func (*OutcomeRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OutcomeRow) GetOutcome() *api.Outcome {
@@ -938,7 +1023,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1035,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1048,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pointer) GetEffect() uint64 {
@@ -986,7 +1071,7 @@ type ServiceRow struct {
 
 func (x *ServiceRow) Reset() {
 	*x = ServiceRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1083,7 @@ func (x *ServiceRow) String() string {
 func (*ServiceRow) ProtoMessage() {}
 
 func (x *ServiceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1096,7 @@ func (x *ServiceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRow.ProtoReflect.Descriptor instead.
 func (*ServiceRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ServiceRow) GetName() string {
@@ -1063,7 +1148,7 @@ type JobRow struct {
 
 func (x *JobRow) Reset() {
 	*x = JobRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1160,7 @@ func (x *JobRow) String() string {
 func (*JobRow) ProtoMessage() {}
 
 func (x *JobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1173,7 @@ func (x *JobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRow.ProtoReflect.Descriptor instead.
 func (*JobRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JobRow) GetEffect() uint64 {
@@ -1144,7 +1229,7 @@ type CourierRow struct {
 
 func (x *CourierRow) Reset() {
 	*x = CourierRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1241,7 @@ func (x *CourierRow) String() string {
 func (*CourierRow) ProtoMessage() {}
 
 func (x *CourierRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1254,7 @@ func (x *CourierRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CourierRow.ProtoReflect.Descriptor instead.
 func (*CourierRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CourierRow) GetGateway() uint64 {
@@ -1277,7 +1362,14 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"owedDebits\x12\x19\n" +
 	"\bholds_us\x18\v \x03(\x03R\aholdsUs\x12\x1d\n" +
 	"\n" +
-	"owed_undos\x18\f \x01(\rR\towedUndos\"\x99\x01\n" +
+	"owed_undos\x18\f \x01(\rR\towedUndos\"\x9f\x01\n" +
+	"\aPageRow\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
+	"\bfirst_us\x18\x02 \x01(\x03R\afirstUs\x12\x17\n" +
+	"\alast_us\x18\x03 \x01(\x03R\x06lastUs\x12\x18\n" +
+	"\achanged\x18\x04 \x01(\x04R\achanged\x12\x14\n" +
+	"\x05count\x18\x05 \x01(\rR\x05count\x12\x18\n" +
+	"\arecords\x18\x06 \x01(\fR\arecords\"\x99\x01\n" +
 	"\tReckoning\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\x12R\tcommitted\x12\x1e\n" +
 	"\n" +
@@ -1327,7 +1419,7 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*ClusterRow)(nil),     // 0: sluice.wire.ClusterRow
 	(*LeaseRow)(nil),       // 1: sluice.wire.LeaseRow
@@ -1336,38 +1428,39 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*Claim)(nil),          // 4: sluice.wire.Claim
 	(*Wait)(nil),           // 5: sluice.wire.Wait
 	(*ResourceRow)(nil),    // 6: sluice.wire.ResourceRow
-	(*Reckoning)(nil),      // 7: sluice.wire.Reckoning
-	(*OutcomeRow)(nil),     // 8: sluice.wire.OutcomeRow
-	(*Pointer)(nil),        // 9: sluice.wire.Pointer
-	(*ServiceRow)(nil),     // 10: sluice.wire.ServiceRow
-	(*JobRow)(nil),         // 11: sluice.wire.JobRow
-	(*CourierRow)(nil),     // 12: sluice.wire.CourierRow
-	(*Identity)(nil),       // 13: sluice.wire.Identity
-	(*Settings)(nil),       // 14: sluice.wire.Settings
-	(*api.Resolution)(nil), // 15: sluice.v1.Resolution
-	(*api.Verdict)(nil),    // 16: sluice.v1.Verdict
-	(*Try)(nil),            // 17: sluice.wire.Try
-	(*Posting)(nil),        // 18: sluice.wire.Posting
-	(*Ask)(nil),            // 19: sluice.wire.Ask
-	(*Command)(nil),        // 20: sluice.wire.Command
-	(*api.Outcome)(nil),    // 21: sluice.v1.Outcome
+	(*PageRow)(nil),        // 7: sluice.wire.PageRow
+	(*Reckoning)(nil),      // 8: sluice.wire.Reckoning
+	(*OutcomeRow)(nil),     // 9: sluice.wire.OutcomeRow
+	(*Pointer)(nil),        // 10: sluice.wire.Pointer
+	(*ServiceRow)(nil),     // 11: sluice.wire.ServiceRow
+	(*JobRow)(nil),         // 12: sluice.wire.JobRow
+	(*CourierRow)(nil),     // 13: sluice.wire.CourierRow
+	(*Identity)(nil),       // 14: sluice.wire.Identity
+	(*Settings)(nil),       // 15: sluice.wire.Settings
+	(*api.Resolution)(nil), // 16: sluice.v1.Resolution
+	(*api.Verdict)(nil),    // 17: sluice.v1.Verdict
+	(*Try)(nil),            // 18: sluice.wire.Try
+	(*Posting)(nil),        // 19: sluice.wire.Posting
+	(*Ask)(nil),            // 20: sluice.wire.Ask
+	(*Command)(nil),        // 21: sluice.wire.Command
+	(*api.Outcome)(nil),    // 22: sluice.v1.Outcome
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
-	13, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	14, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	15, // 2: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	16, // 3: sluice.wire.ClusterRow.verdicts:type_name -> sluice.v1.Verdict
-	17, // 4: sluice.wire.TryRow.id:type_name -> sluice.wire.Try
+	14, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	15, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	16, // 2: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	17, // 3: sluice.wire.ClusterRow.verdicts:type_name -> sluice.v1.Verdict
+	18, // 4: sluice.wire.TryRow.id:type_name -> sluice.wire.Try
 	4,  // 5: sluice.wire.TryRow.scope:type_name -> sluice.wire.Claim
 	4,  // 6: sluice.wire.TryRow.claims:type_name -> sluice.wire.Claim
-	18, // 7: sluice.wire.TryRow.postings:type_name -> sluice.wire.Posting
+	19, // 7: sluice.wire.TryRow.postings:type_name -> sluice.wire.Posting
 	5,  // 8: sluice.wire.TryRow.waits:type_name -> sluice.wire.Wait
 	3,  // 9: sluice.wire.TryRow.question:type_name -> sluice.wire.Question
-	16, // 10: sluice.wire.TryRow.yes:type_name -> sluice.v1.Verdict
-	19, // 11: sluice.wire.Question.ask:type_name -> sluice.wire.Ask
-	20, // 12: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	7,  // 13: sluice.wire.ResourceRow.reckoning:type_name -> sluice.wire.Reckoning
-	21, // 14: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	17, // 10: sluice.wire.TryRow.yes:type_name -> sluice.v1.Verdict
+	20, // 11: sluice.wire.Question.ask:type_name -> sluice.wire.Ask
+	21, // 12: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	8,  // 13: sluice.wire.ResourceRow.reckoning:type_name -> sluice.wire.Reckoning
+	22, // 14: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
@@ -1387,7 +1480,7 @@ func file_internal_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
