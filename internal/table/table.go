@@ -38,9 +38,9 @@ type Set struct {
 	put        func(key, value []byte)
 	generation uint64 // how many checkpoints have started
 	changed    []saver
-	saving     []saver  // the rows of the checkpoint under way
-	encoded    int      // how many of saving have been looked at
-	saved      []saver  // rows of the last one that may still take up memory
+	saving     []saver  // what is left of the checkpoint under way
+	spare      []saver  // slots in it that the store will make needless, and
+	saved      []saver  // those of the last one
 	lengths    []func() // each puts a spilling table's length in the checkpoint
 	key, value []byte
 }
@@ -58,7 +58,7 @@ func NewSet(store Store) *Set {
 
 // StartCheckpoint begins an image of the present. A nil value deletes its key.
 func (s *Set) StartCheckpoint(put func(key, value []byte)) {
-	s.put, s.saving, s.changed, s.encoded = put, s.changed, make([]saver, 0, len(s.changed)), 0
+	s.put, s.saving, s.changed = put, s.changed, make([]saver, 0, len(s.changed))
 	s.generation++
 	for _, putLength := range s.lengths {
 		putLength()
@@ -69,18 +69,18 @@ func (s *Set) StartCheckpoint(put func(key, value []byte)) {
 func (s *Set) StepCheckpoint(rows int) (done bool) {
 	for ; rows > 0 && len(s.saved) > 0; rows-- {
 		s.saved[0].release()
-		s.saved = s.saved[1:]
+		s.saved[0], s.saved = nil, s.saved[1:]
 	}
-	for ; rows > 0 && s.encoded < len(s.saving); rows-- {
-		s.saving[s.encoded].save()
-		s.encoded++
+	for ; rows > 0 && len(s.saving) > 0; rows-- {
+		s.saving[0].save()
+		s.saving[0], s.saving = nil, s.saving[1:]
 	}
-	return len(s.saved) == 0 && s.encoded == len(s.saving)
+	return len(s.saved) == 0 && len(s.saving) == 0
 }
 
 // CheckpointSaved says that the store now shows the image.
 func (s *Set) CheckpointSaved() {
-	s.saved, s.saving, s.put = s.saving, nil, nil
+	s.saved, s.spare, s.saving, s.put = s.spare, nil, nil, nil
 }
 
 // unlist takes out a changed row that no checkpoint needs. Most rows live for a
@@ -102,6 +102,7 @@ type Table[K Key, T any, R Row[T]] struct {
 	keep   int // how many slots it may have before it spills
 	cold   int // at least as many as the rows that are only in the store
 	gaps   int // how many slots it may have and still add one for a key with no row
+	sum uint32
 }
 
 type slot[K Key, T any, R Row[T]] struct {
@@ -217,12 +218,16 @@ func (t *Table[K, T, R]) Delete(key K) {
 		t.cold--
 	}
 	s.touch()
-	s.row = nil
+	s.drop()
 	t.len--
 	if !s.everStored {
-		s.drop()
 		t.set.unlist(int(s.place))
+		return
 	}
+	// A bare slot hides the stored row, so that this one and all that it points to can be freed.
+	bare := &slot[K, T, R]{table: t, key: key, generation: s.generation, place: s.place, unsaved: true, stored: s.stored, everStored: true}
+	t.slots.add(bare)
+	t.set.changed[s.place] = bare
 }
 
 // Len counts the rows of a resident table.
@@ -255,6 +260,8 @@ func (t *Table[K, T, R]) Each(visit func(R)) {
 	})
 }
 
+func (t *Table[K, T, R]) full() bool { return t.spills && t.slots.len > t.keep }
+
 func (t *Table[K, T, R]) fetch(key K) R {
 	if t.cold == 0 {
 		return nil
@@ -281,10 +288,13 @@ func (s *slot[K, T, R]) move(place int) { s.place = int32(place) }
 // save puts the row in the checkpoint under way, if that still lacks it.
 func (s *slot[K, T, R]) save() {
 	set := s.table.set
-	if !s.unsaved || s.generation == set.generation {
+	if !s.unsaved || s.gone || s.generation == set.generation {
 		return
 	}
 	s.unsaved = false
+	if s.row == nil || s.table.full() {
+		set.spare = append(set.spare, s)
+	}
 	switch {
 	case s.row != nil:
 		size := s.row.SizeVT()
@@ -308,7 +318,7 @@ func (s *slot[K, T, R]) release() {
 	case s.gone || s.generation+1 >= t.set.generation:
 	case s.row == nil:
 		s.drop()
-	case t.spills && t.slots.len > t.keep:
+	case t.full():
 		s.drop()
 		t.cold++
 	}
@@ -362,4 +372,40 @@ func decodeKey[K Key](b []byte) (key K) {
 		*k = binary.BigEndian.Uint64(b)
 	}
 	return key
+}
+
+func (t *Table[K, T, R]) Ahead(keys []K, rows []R) []R {
+	x := &t.slots
+	if x.len == 0 {
+		return rows
+	}
+	var hashes [64]uint32
+	var slots [64]*slot[K, T, R]
+	keys = keys[:min(len(keys), 64)]
+	for i := range keys {
+		if s, ok := any(&keys[i]).(*string); ok && len(*s) > 0 {
+			hashes[i] = uint32((*s)[0])
+		}
+	}
+	for i, key := range keys {
+		t.sum += hashes[i]
+		hashes[i] = x.hash(key)
+	}
+	for i := range keys {
+		slots[i] = *x.chain(hashes[i])
+	}
+	for _, s := range slots[:len(keys)] {
+		if s != nil {
+			t.sum += s.hash
+		}
+	}
+	for i, s := range slots[:len(keys)] {
+		for s != nil && s.hash != hashes[i] {
+			s = s.next
+		}
+		if s != nil && s.row != nil {
+			rows = append(rows, s.row)
+		}
+	}
+	return rows
 }
