@@ -102,7 +102,6 @@ type Table[K Key, T any, R Row[T]] struct {
 	keep   int // how many slots it may have before it spills
 	cold   int // at least as many as the rows that are only in the store
 	gaps   int // how many slots it may have and still add one for a key with no row
-	sum uint32
 }
 
 type slot[K Key, T any, R Row[T]] struct {
@@ -372,40 +371,4 @@ func decodeKey[K Key](b []byte) (key K) {
 		*k = binary.BigEndian.Uint64(b)
 	}
 	return key
-}
-
-func (t *Table[K, T, R]) Ahead(keys []K, rows []R) []R {
-	x := &t.slots
-	if x.len == 0 {
-		return rows
-	}
-	var hashes [64]uint32
-	var slots [64]*slot[K, T, R]
-	keys = keys[:min(len(keys), 64)]
-	for i := range keys {
-		if s, ok := any(&keys[i]).(*string); ok && len(*s) > 0 {
-			hashes[i] = uint32((*s)[0])
-		}
-	}
-	for i, key := range keys {
-		t.sum += hashes[i]
-		hashes[i] = x.hash(key)
-	}
-	for i := range keys {
-		slots[i] = *x.chain(hashes[i])
-	}
-	for _, s := range slots[:len(keys)] {
-		if s != nil {
-			t.sum += s.hash
-		}
-	}
-	for i, s := range slots[:len(keys)] {
-		for s != nil && s.hash != hashes[i] {
-			s = s.next
-		}
-		if s != nil && s.row != nil {
-			rows = append(rows, s.row)
-		}
-	}
-	return rows
 }

@@ -39,7 +39,6 @@ type Machine struct {
 	woken, stale queue
 	// Empty between entries.
 	quiet []*resource // may be ready for the shelf
-	ahead ahead
 
 	wallMs int64
 	reply  func(gateway uint64, r *wire.Reply)
@@ -91,11 +90,6 @@ func (m *Machine) Apply(e *wire.Entry, reply func(gateway uint64, r *wire.Reply)
 	m.clusters.Edit(0)
 	m.wallMs, m.reply = e.WallMs, reply
 	m.cluster.ClockUs += max(0, e.ElapsedUs)
-	var all []*wire.Command
-	for _, batch := range e.Batches {
-		all = append(all, batch.Commands...)
-	}
-	m.lookAhead(all)
 	for _, batch := range e.Batches {
 		for _, command := range batch.Commands {
 			m.cluster.Commands++

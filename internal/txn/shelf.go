@@ -146,13 +146,3 @@ func (s *shelf) link(n uint64, it item) {
 	it.older, *head = *head, n
 	*s.item(n) = it
 }
-
-func (s *shelf) peek(name string) uint64 {
-	if s.first == s.next {
-		return 0
-	}
-	if n := *s.head(maphash.String(s.seed, name)); n >= s.first {
-		return s.item(n).hash
-	}
-	return 0
-}
