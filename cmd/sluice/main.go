@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"sluice/internal/heap"
+	"sluice/internal/threads"
 )
 
 // commands builds the subcommands.
@@ -43,7 +44,10 @@ func main() {
 	var ballast [][]byte
 	defer runtime.KeepAlive(&ballast)
 	root := rootCommand()
-	root.PersistentPreRun = func(command *cobra.Command, _ []string) { ballast = prepareHeap(command) }
+	root.PersistentPreRun = func(command *cobra.Command, _ []string) {
+		ballast = prepareHeap(command)
+		fitThreads(command)
+	}
 
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "sluice:", err)
@@ -70,4 +74,11 @@ func prepareHeap(command *cobra.Command) (ballast [][]byte) {
 		return heap.PrepareReplica()
 	}
 	return heap.Prepare()
+}
+
+// fitThreads is for the servers that wait only for the network.
+func fitThreads(command *cobra.Command) {
+	if command.Name() == "stub" || command.Name() == "serve" && !command.Flags().Changed("id") {
+		go threads.Fit(command.Context(), 1)
+	}
 }

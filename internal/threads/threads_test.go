@@ -1,0 +1,46 @@
+package threads
+
+import (
+	"runtime"
+	"testing"
+)
+
+func feed(f *fitter, looks int, r reading) (threads int) {
+	for range looks {
+		threads = f.next(r)
+	}
+	return threads
+}
+
+func TestThreadsFollowTheLoad(t *testing.T) {
+	f := &fitter{least: 1, most: 10, needed: 10}
+	for _, step := range []struct {
+		story string
+		looks int
+		reading
+		want int
+	}{
+		{"a short lull changes nothing", calmLooks - 1, reading{cores: 0.3}, 10},
+		{"a long one does", 1, reading{cores: 0.3}, 1},
+		{"a collection gets every thread", 3, reading{cores: 6, collecting: true}, 10},
+		{"and is not taken for load", 1, reading{cores: 0.3}, 1},
+		{"one burst is no queue", 1, reading{cores: 0.3, runnable: 500}, 1},
+		{"a queue that lasts is", 1, reading{cores: 0.3, runnable: 500}, 2},
+		{"a steady load keeps what it has", 3 * calmLooks, reading{cores: 1.5}, 2},
+		{"a surge gets all within a few looks", 4, reading{cores: 10}, 10},
+		{"an idle process keeps the least", calmLooks, reading{}, 1},
+	} {
+		if got := feed(f, step.looks, step.reading); got != step.want {
+			t.Fatalf("%s: %d threads, want %d", step.story, got, step.want)
+		}
+	}
+}
+
+func TestTheGaugeNoticesACollection(t *testing.T) {
+	g := newGauge()
+	g.read()
+	runtime.GC()
+	if !g.read().collecting {
+		t.Error("a reading that spans a collection does not say so")
+	}
+}
