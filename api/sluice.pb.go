@@ -1,4 +1,5 @@
-// The public contract of Sluice. SDKs use it over one gRPC stream (Work). Every
+// The public contract of Sluice.
+// SDKs use it over one stream, Work, by gRPC or in plain frames (see Hello). Every
 // unary method is also served as HTTP/JSON at POST /v1/<Method> on the same
 // port; there, a field named x_json appears as x and holds plain JSON. A gateway
 // with tokens wants "authorization: Bearer TOKEN": see docs/operations.md.
@@ -84,7 +85,7 @@ func (x Answer_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Kind.Descriptor instead.
 func (Answer_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{11, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Outcome_State int32
@@ -138,7 +139,7 @@ func (x Outcome_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_State.Descriptor instead.
 func (Outcome_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{19, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type Error_Code int32
@@ -229,7 +230,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{20, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type Replica_State int32
@@ -281,7 +282,7 @@ func (x Replica_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replica_State.Descriptor instead.
 func (Replica_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{26, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type Event_Kind int32
@@ -348,7 +349,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{34, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{36, 0}
 }
 
 type ResolveRequest_Action int32
@@ -400,7 +401,7 @@ func (x ResolveRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ResolveRequest_Action.Descriptor instead.
 func (ResolveRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{44, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{46, 0}
 }
 
 type Verdict_Kind int32
@@ -449,7 +450,115 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{54, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{56, 0}
+}
+
+// Hello opens a Work stream without gRPC, on the same port and inside the same TLS.
+// The worker sends the 8 bytes "sluice/1", and from then on both ends send frames: a
+// message's length in 4 bytes, big-endian, and the message. First come a Hello of at most
+// 4 KiB and a Welcome, and then WorkRequests and WorkResponses of at most 16 MiB.
+type Hello struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Authorization string                 `protobuf:"bytes,1,opt,name=authorization,proto3" json:"authorization,omitempty"` // as in the header of this name
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hello) Reset() {
+	*x = Hello{}
+	mi := &file_api_sluice_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hello) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hello) ProtoMessage() {}
+
+func (x *Hello) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hello.ProtoReflect.Descriptor instead.
+func (*Hello) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Hello) GetAuthorization() string {
+	if x != nil {
+		return x.Authorization
+	}
+	return ""
+}
+
+type Welcome struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Status        uint32                 `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`  // a gRPC status code. Unless it is 0, the gateway hangs up
+	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"` // why
+	Tools         []*Tool                `protobuf:"bytes,3,rep,name=tools,proto3" json:"tools,omitempty"`     // as ListTools has them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Welcome) Reset() {
+	*x = Welcome{}
+	mi := &file_api_sluice_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Welcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Welcome) ProtoMessage() {}
+
+func (x *Welcome) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
+func (*Welcome) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Welcome) GetStatus() uint32 {
+	if x != nil {
+		return x.Status
+	}
+	return 0
+}
+
+func (x *Welcome) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *Welcome) GetTools() []*Tool {
+	if x != nil {
+		return x.Tools
+	}
+	return nil
 }
 
 type WorkRequest struct {
@@ -461,7 +570,7 @@ type WorkRequest struct {
 
 func (x *WorkRequest) Reset() {
 	*x = WorkRequest{}
-	mi := &file_api_sluice_proto_msgTypes[0]
+	mi := &file_api_sluice_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +582,7 @@ func (x *WorkRequest) String() string {
 func (*WorkRequest) ProtoMessage() {}
 
 func (x *WorkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[0]
+	mi := &file_api_sluice_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +595,7 @@ func (x *WorkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkRequest.ProtoReflect.Descriptor instead.
 func (*WorkRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WorkRequest) GetRequests() []*Request {
@@ -505,7 +614,7 @@ type WorkResponse struct {
 
 func (x *WorkResponse) Reset() {
 	*x = WorkResponse{}
-	mi := &file_api_sluice_proto_msgTypes[1]
+	mi := &file_api_sluice_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +626,7 @@ func (x *WorkResponse) String() string {
 func (*WorkResponse) ProtoMessage() {}
 
 func (x *WorkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[1]
+	mi := &file_api_sluice_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +639,7 @@ func (x *WorkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkResponse.ProtoReflect.Descriptor instead.
 func (*WorkResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{1}
+	return file_api_sluice_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WorkResponse) GetResponses() []*Response {
@@ -551,6 +660,7 @@ type Request struct {
 	//	*Request_Call
 	//	*Request_Commit
 	//	*Request_Abort
+	//	*Request_Outcome
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -558,7 +668,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_sluice_proto_msgTypes[2]
+	mi := &file_api_sluice_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +680,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[2]
+	mi := &file_api_sluice_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +693,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{2}
+	return file_api_sluice_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Request) GetId() uint64 {
@@ -645,6 +755,15 @@ func (x *Request) GetAbort() *AbortRequest {
 	return nil
 }
 
+func (x *Request) GetOutcome() *GetOutcomeRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Outcome); ok {
+			return x.Outcome
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -669,6 +788,10 @@ type Request_Abort struct {
 	Abort *AbortRequest `protobuf:"bytes,6,opt,name=abort,proto3,oneof"`
 }
 
+type Request_Outcome struct {
+	Outcome *GetOutcomeRequest `protobuf:"bytes,7,opt,name=outcome,proto3,oneof"`
+}
+
 func (*Request_Heartbeat) isRequest_Body() {}
 
 func (*Request_Begin) isRequest_Body() {}
@@ -678,6 +801,8 @@ func (*Request_Call) isRequest_Body() {}
 func (*Request_Commit) isRequest_Body() {}
 
 func (*Request_Abort) isRequest_Body() {}
+
+func (*Request_Outcome) isRequest_Body() {}
 
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -690,6 +815,7 @@ type Response struct {
 	//	*Response_Commit
 	//	*Response_Abort
 	//	*Response_Error
+	//	*Response_Outcome
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -697,7 +823,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_sluice_proto_msgTypes[3]
+	mi := &file_api_sluice_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +835,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[3]
+	mi := &file_api_sluice_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +848,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{3}
+	return file_api_sluice_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Response) GetId() uint64 {
@@ -793,6 +919,15 @@ func (x *Response) GetError() *Error {
 	return nil
 }
 
+func (x *Response) GetOutcome() *Outcome {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Outcome); ok {
+			return x.Outcome
+		}
+	}
+	return nil
+}
+
 type isResponse_Body interface {
 	isResponse_Body()
 }
@@ -821,6 +956,10 @@ type Response_Error struct {
 	Error *Error `protobuf:"bytes,7,opt,name=error,proto3,oneof"`
 }
 
+type Response_Outcome struct {
+	Outcome *Outcome `protobuf:"bytes,8,opt,name=outcome,proto3,oneof"`
+}
+
 func (*Response_Lease) isResponse_Body() {}
 
 func (*Response_Begin) isResponse_Body() {}
@@ -832,6 +971,8 @@ func (*Response_Commit) isResponse_Body() {}
 func (*Response_Abort) isResponse_Body() {}
 
 func (*Response_Error) isResponse_Body() {}
+
+func (*Response_Outcome) isResponse_Body() {}
 
 // Heartbeat takes or renews a worker's lease, and is answered once that is on a
 // majority. Send one at once on a new stream and then every 250 ms, without
@@ -849,7 +990,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_api_sluice_proto_msgTypes[4]
+	mi := &file_api_sluice_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1002,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[4]
+	mi := &file_api_sluice_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1015,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{4}
+	return file_api_sluice_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Heartbeat) GetLease() uint64 {
@@ -909,7 +1050,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_api_sluice_proto_msgTypes[5]
+	mi := &file_api_sluice_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1062,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[5]
+	mi := &file_api_sluice_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1075,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{5}
+	return file_api_sluice_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -987,7 +1128,7 @@ type BeginRequest struct {
 
 func (x *BeginRequest) Reset() {
 	*x = BeginRequest{}
-	mi := &file_api_sluice_proto_msgTypes[6]
+	mi := &file_api_sluice_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1140,7 @@ func (x *BeginRequest) String() string {
 func (*BeginRequest) ProtoMessage() {}
 
 func (x *BeginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[6]
+	mi := &file_api_sluice_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1153,7 @@ func (x *BeginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRequest.ProtoReflect.Descriptor instead.
 func (*BeginRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{6}
+	return file_api_sluice_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BeginRequest) GetWorkflow() string {
@@ -1088,7 +1229,7 @@ type BeginResponse struct {
 
 func (x *BeginResponse) Reset() {
 	*x = BeginResponse{}
-	mi := &file_api_sluice_proto_msgTypes[7]
+	mi := &file_api_sluice_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1241,7 @@ func (x *BeginResponse) String() string {
 func (*BeginResponse) ProtoMessage() {}
 
 func (x *BeginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[7]
+	mi := &file_api_sluice_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1254,7 @@ func (x *BeginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginResponse.ProtoReflect.Descriptor instead.
 func (*BeginResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{7}
+	return file_api_sluice_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BeginResponse) GetTry() uint32 {
@@ -1150,7 +1291,7 @@ type CallRequest struct {
 
 func (x *CallRequest) Reset() {
 	*x = CallRequest{}
-	mi := &file_api_sluice_proto_msgTypes[8]
+	mi := &file_api_sluice_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1303,7 @@ func (x *CallRequest) String() string {
 func (*CallRequest) ProtoMessage() {}
 
 func (x *CallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[8]
+	mi := &file_api_sluice_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1316,7 @@ func (x *CallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRequest.ProtoReflect.Descriptor instead.
 func (*CallRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{8}
+	return file_api_sluice_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CallRequest) GetWorkflow() string {
@@ -1242,7 +1383,7 @@ type MadeCall struct {
 
 func (x *MadeCall) Reset() {
 	*x = MadeCall{}
-	mi := &file_api_sluice_proto_msgTypes[9]
+	mi := &file_api_sluice_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1395,7 @@ func (x *MadeCall) String() string {
 func (*MadeCall) ProtoMessage() {}
 
 func (x *MadeCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[9]
+	mi := &file_api_sluice_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1408,7 @@ func (x *MadeCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MadeCall.ProtoReflect.Descriptor instead.
 func (*MadeCall) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{9}
+	return file_api_sluice_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MadeCall) GetIndex() uint32 {
@@ -1310,7 +1451,7 @@ type CallResponse struct {
 
 func (x *CallResponse) Reset() {
 	*x = CallResponse{}
-	mi := &file_api_sluice_proto_msgTypes[10]
+	mi := &file_api_sluice_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1463,7 @@ func (x *CallResponse) String() string {
 func (*CallResponse) ProtoMessage() {}
 
 func (x *CallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[10]
+	mi := &file_api_sluice_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1476,7 @@ func (x *CallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallResponse.ProtoReflect.Descriptor instead.
 func (*CallResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{10}
+	return file_api_sluice_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CallResponse) GetAnswer() *Answer {
@@ -1368,7 +1509,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_sluice_proto_msgTypes[11]
+	mi := &file_api_sluice_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1521,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[11]
+	mi := &file_api_sluice_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1534,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{11}
+	return file_api_sluice_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Answer) GetKind() Answer_Kind {
@@ -1456,7 +1597,7 @@ type ServiceWait struct {
 
 func (x *ServiceWait) Reset() {
 	*x = ServiceWait{}
-	mi := &file_api_sluice_proto_msgTypes[12]
+	mi := &file_api_sluice_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1609,7 @@ func (x *ServiceWait) String() string {
 func (*ServiceWait) ProtoMessage() {}
 
 func (x *ServiceWait) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[12]
+	mi := &file_api_sluice_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1622,7 @@ func (x *ServiceWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceWait.ProtoReflect.Descriptor instead.
 func (*ServiceWait) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{12}
+	return file_api_sluice_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ServiceWait) GetAnswered() bool {
@@ -1521,7 +1662,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_api_sluice_proto_msgTypes[13]
+	mi := &file_api_sluice_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1674,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[13]
+	mi := &file_api_sluice_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1687,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{13}
+	return file_api_sluice_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitRequest) GetWorkflow() string {
@@ -1608,7 +1749,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_api_sluice_proto_msgTypes[14]
+	mi := &file_api_sluice_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1761,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[14]
+	mi := &file_api_sluice_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1774,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{14}
+	return file_api_sluice_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommitResponse) GetOutcome() *Outcome {
@@ -1672,7 +1813,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_api_sluice_proto_msgTypes[15]
+	mi := &file_api_sluice_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1825,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[15]
+	mi := &file_api_sluice_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1838,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{15}
+	return file_api_sluice_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Repair) GetAnswers() []*Answer {
@@ -1726,7 +1867,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_sluice_proto_msgTypes[16]
+	mi := &file_api_sluice_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1879,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[16]
+	mi := &file_api_sluice_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1892,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{16}
+	return file_api_sluice_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Change) GetIndex() uint32 {
@@ -1793,7 +1934,7 @@ type AbortRequest struct {
 
 func (x *AbortRequest) Reset() {
 	*x = AbortRequest{}
-	mi := &file_api_sluice_proto_msgTypes[17]
+	mi := &file_api_sluice_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1946,7 @@ func (x *AbortRequest) String() string {
 func (*AbortRequest) ProtoMessage() {}
 
 func (x *AbortRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[17]
+	mi := &file_api_sluice_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1959,7 @@ func (x *AbortRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRequest.ProtoReflect.Descriptor instead.
 func (*AbortRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{17}
+	return file_api_sluice_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AbortRequest) GetWorkflow() string {
@@ -1851,7 +1992,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_api_sluice_proto_msgTypes[18]
+	mi := &file_api_sluice_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +2004,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[18]
+	mi := &file_api_sluice_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +2017,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{18}
+	return file_api_sluice_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetOutcomeRequest) GetWorkflow() string {
@@ -1900,7 +2041,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_sluice_proto_msgTypes[19]
+	mi := &file_api_sluice_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2053,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[19]
+	mi := &file_api_sluice_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2066,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{19}
+	return file_api_sluice_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Outcome) GetState() Outcome_State {
@@ -1983,7 +2124,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_sluice_proto_msgTypes[20]
+	mi := &file_api_sluice_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2136,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[20]
+	mi := &file_api_sluice_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2149,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{20}
+	return file_api_sluice_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -2047,7 +2188,7 @@ type ListToolsRequest struct {
 
 func (x *ListToolsRequest) Reset() {
 	*x = ListToolsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[21]
+	mi := &file_api_sluice_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2200,7 @@ func (x *ListToolsRequest) String() string {
 func (*ListToolsRequest) ProtoMessage() {}
 
 func (x *ListToolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[21]
+	mi := &file_api_sluice_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2213,7 @@ func (x *ListToolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListToolsRequest.ProtoReflect.Descriptor instead.
 func (*ListToolsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{21}
+	return file_api_sluice_proto_rawDescGZIP(), []int{23}
 }
 
 type ListToolsResponse struct {
@@ -2084,7 +2225,7 @@ type ListToolsResponse struct {
 
 func (x *ListToolsResponse) Reset() {
 	*x = ListToolsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[22]
+	mi := &file_api_sluice_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2237,7 @@ func (x *ListToolsResponse) String() string {
 func (*ListToolsResponse) ProtoMessage() {}
 
 func (x *ListToolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[22]
+	mi := &file_api_sluice_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2250,7 @@ func (x *ListToolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListToolsResponse.ProtoReflect.Descriptor instead.
 func (*ListToolsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{22}
+	return file_api_sluice_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListToolsResponse) GetTools() []*Tool {
@@ -2134,7 +2275,7 @@ type Tool struct {
 
 func (x *Tool) Reset() {
 	*x = Tool{}
-	mi := &file_api_sluice_proto_msgTypes[23]
+	mi := &file_api_sluice_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2287,7 @@ func (x *Tool) String() string {
 func (*Tool) ProtoMessage() {}
 
 func (x *Tool) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[23]
+	mi := &file_api_sluice_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2300,7 @@ func (x *Tool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tool.ProtoReflect.Descriptor instead.
 func (*Tool) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{23}
+	return file_api_sluice_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Tool) GetName() string {
@@ -2222,7 +2363,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_sluice_proto_msgTypes[24]
+	mi := &file_api_sluice_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2375,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[24]
+	mi := &file_api_sluice_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2388,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{24}
+	return file_api_sluice_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetStatusRequest) GetMembers() bool {
@@ -2282,7 +2423,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_api_sluice_proto_msgTypes[25]
+	mi := &file_api_sluice_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2435,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[25]
+	mi := &file_api_sluice_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2448,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{25}
+	return file_api_sluice_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Status) GetLeader() uint64 {
@@ -2444,7 +2585,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_sluice_proto_msgTypes[26]
+	mi := &file_api_sluice_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2597,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[26]
+	mi := &file_api_sluice_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2610,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{26}
+	return file_api_sluice_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -2524,7 +2665,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_api_sluice_proto_msgTypes[27]
+	mi := &file_api_sluice_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2677,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[27]
+	mi := &file_api_sluice_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2690,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{27}
+	return file_api_sluice_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Gateway) GetName() string {
@@ -2577,7 +2718,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_api_sluice_proto_msgTypes[28]
+	mi := &file_api_sluice_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2730,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[28]
+	mi := &file_api_sluice_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2743,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{28}
+	return file_api_sluice_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ServiceStatus) GetName() string {
@@ -2636,7 +2777,7 @@ type GetActivityRequest struct {
 
 func (x *GetActivityRequest) Reset() {
 	*x = GetActivityRequest{}
-	mi := &file_api_sluice_proto_msgTypes[29]
+	mi := &file_api_sluice_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2789,7 @@ func (x *GetActivityRequest) String() string {
 func (*GetActivityRequest) ProtoMessage() {}
 
 func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[29]
+	mi := &file_api_sluice_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2802,7 @@ func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetActivityRequest.ProtoReflect.Descriptor instead.
 func (*GetActivityRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{29}
+	return file_api_sluice_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetActivityRequest) GetWindowMs() uint32 {
@@ -2694,7 +2835,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_api_sluice_proto_msgTypes[30]
+	mi := &file_api_sluice_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2706,7 +2847,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[30]
+	mi := &file_api_sluice_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2719,7 +2860,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{30}
+	return file_api_sluice_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Activity) GetWindowMs() int64 {
@@ -2777,7 +2918,7 @@ type HotResource struct {
 
 func (x *HotResource) Reset() {
 	*x = HotResource{}
-	mi := &file_api_sluice_proto_msgTypes[31]
+	mi := &file_api_sluice_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2930,7 @@ func (x *HotResource) String() string {
 func (*HotResource) ProtoMessage() {}
 
 func (x *HotResource) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[31]
+	mi := &file_api_sluice_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2943,7 @@ func (x *HotResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotResource.ProtoReflect.Descriptor instead.
 func (*HotResource) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{31}
+	return file_api_sluice_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HotResource) GetResource() string {
@@ -2849,7 +2990,7 @@ type GetTimelineRequest struct {
 
 func (x *GetTimelineRequest) Reset() {
 	*x = GetTimelineRequest{}
-	mi := &file_api_sluice_proto_msgTypes[32]
+	mi := &file_api_sluice_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +3002,7 @@ func (x *GetTimelineRequest) String() string {
 func (*GetTimelineRequest) ProtoMessage() {}
 
 func (x *GetTimelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[32]
+	mi := &file_api_sluice_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +3015,7 @@ func (x *GetTimelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimelineRequest.ProtoReflect.Descriptor instead.
 func (*GetTimelineRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{32}
+	return file_api_sluice_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetTimelineRequest) GetWorkflow() string {
@@ -2895,7 +3036,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_api_sluice_proto_msgTypes[33]
+	mi := &file_api_sluice_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +3048,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[33]
+	mi := &file_api_sluice_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +3061,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{33}
+	return file_api_sluice_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Timeline) GetEvents() []*Event {
@@ -2955,7 +3096,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_sluice_proto_msgTypes[34]
+	mi := &file_api_sluice_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3108,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[34]
+	mi := &file_api_sluice_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3121,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{34}
+	return file_api_sluice_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -3054,7 +3195,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_api_sluice_proto_msgTypes[35]
+	mi := &file_api_sluice_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3207,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[35]
+	mi := &file_api_sluice_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3220,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{35}
+	return file_api_sluice_proto_rawDescGZIP(), []int{37}
 }
 
 type ListLeasesResponse struct {
@@ -3091,7 +3232,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_api_sluice_proto_msgTypes[36]
+	mi := &file_api_sluice_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3244,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[36]
+	mi := &file_api_sluice_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3257,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{36}
+	return file_api_sluice_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -3137,7 +3278,7 @@ type ListWorkflowsRequest struct {
 
 func (x *ListWorkflowsRequest) Reset() {
 	*x = ListWorkflowsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[37]
+	mi := &file_api_sluice_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3149,7 +3290,7 @@ func (x *ListWorkflowsRequest) String() string {
 func (*ListWorkflowsRequest) ProtoMessage() {}
 
 func (x *ListWorkflowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[37]
+	mi := &file_api_sluice_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3162,7 +3303,7 @@ func (x *ListWorkflowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkflowsRequest.ProtoReflect.Descriptor instead.
 func (*ListWorkflowsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{37}
+	return file_api_sluice_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListWorkflowsRequest) GetWorkflow() string {
@@ -3195,7 +3336,7 @@ type ListWorkflowsResponse struct {
 
 func (x *ListWorkflowsResponse) Reset() {
 	*x = ListWorkflowsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[38]
+	mi := &file_api_sluice_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3348,7 @@ func (x *ListWorkflowsResponse) String() string {
 func (*ListWorkflowsResponse) ProtoMessage() {}
 
 func (x *ListWorkflowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[38]
+	mi := &file_api_sluice_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3361,7 @@ func (x *ListWorkflowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkflowsResponse.ProtoReflect.Descriptor instead.
 func (*ListWorkflowsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{38}
+	return file_api_sluice_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListWorkflowsResponse) GetWorkflows() []*Workflow {
@@ -3249,7 +3390,7 @@ type Workflow struct {
 
 func (x *Workflow) Reset() {
 	*x = Workflow{}
-	mi := &file_api_sluice_proto_msgTypes[39]
+	mi := &file_api_sluice_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3261,7 +3402,7 @@ func (x *Workflow) String() string {
 func (*Workflow) ProtoMessage() {}
 
 func (x *Workflow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[39]
+	mi := &file_api_sluice_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3274,7 +3415,7 @@ func (x *Workflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workflow.ProtoReflect.Descriptor instead.
 func (*Workflow) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{39}
+	return file_api_sluice_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Workflow) GetWorkflow() string {
@@ -3359,7 +3500,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_api_sluice_proto_msgTypes[40]
+	mi := &file_api_sluice_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3512,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[40]
+	mi := &file_api_sluice_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3525,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{40}
+	return file_api_sluice_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Wait) GetResource() string {
@@ -3425,7 +3566,7 @@ type ListParkedRequest struct {
 
 func (x *ListParkedRequest) Reset() {
 	*x = ListParkedRequest{}
-	mi := &file_api_sluice_proto_msgTypes[41]
+	mi := &file_api_sluice_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3437,7 +3578,7 @@ func (x *ListParkedRequest) String() string {
 func (*ListParkedRequest) ProtoMessage() {}
 
 func (x *ListParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[41]
+	mi := &file_api_sluice_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3450,7 +3591,7 @@ func (x *ListParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParkedRequest.ProtoReflect.Descriptor instead.
 func (*ListParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{41}
+	return file_api_sluice_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListParkedRequest) GetAfter() uint64 {
@@ -3476,7 +3617,7 @@ type ListParkedResponse struct {
 
 func (x *ListParkedResponse) Reset() {
 	*x = ListParkedResponse{}
-	mi := &file_api_sluice_proto_msgTypes[42]
+	mi := &file_api_sluice_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3629,7 @@ func (x *ListParkedResponse) String() string {
 func (*ListParkedResponse) ProtoMessage() {}
 
 func (x *ListParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[42]
+	mi := &file_api_sluice_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3642,7 @@ func (x *ListParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParkedResponse.ProtoReflect.Descriptor instead.
 func (*ListParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{42}
+	return file_api_sluice_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListParkedResponse) GetParked() []*Parked {
@@ -3529,7 +3670,7 @@ type Parked struct {
 
 func (x *Parked) Reset() {
 	*x = Parked{}
-	mi := &file_api_sluice_proto_msgTypes[43]
+	mi := &file_api_sluice_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3682,7 @@ func (x *Parked) String() string {
 func (*Parked) ProtoMessage() {}
 
 func (x *Parked) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[43]
+	mi := &file_api_sluice_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3695,7 @@ func (x *Parked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parked.ProtoReflect.Descriptor instead.
 func (*Parked) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{43}
+	return file_api_sluice_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Parked) GetEffect() uint64 {
@@ -3642,7 +3783,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_api_sluice_proto_msgTypes[44]
+	mi := &file_api_sluice_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3654,7 +3795,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[44]
+	mi := &file_api_sluice_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3667,7 +3808,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{44}
+	return file_api_sluice_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ResolveRequest) GetEffect() uint64 {
@@ -3713,7 +3854,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_api_sluice_proto_msgTypes[45]
+	mi := &file_api_sluice_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3725,7 +3866,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[45]
+	mi := &file_api_sluice_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3738,7 +3879,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{45}
+	return file_api_sluice_proto_rawDescGZIP(), []int{47}
 }
 
 type ListResolutionsRequest struct {
@@ -3750,7 +3891,7 @@ type ListResolutionsRequest struct {
 
 func (x *ListResolutionsRequest) Reset() {
 	*x = ListResolutionsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[46]
+	mi := &file_api_sluice_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3762,7 +3903,7 @@ func (x *ListResolutionsRequest) String() string {
 func (*ListResolutionsRequest) ProtoMessage() {}
 
 func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[46]
+	mi := &file_api_sluice_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3775,7 +3916,7 @@ func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsRequest.ProtoReflect.Descriptor instead.
 func (*ListResolutionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{46}
+	return file_api_sluice_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListResolutionsRequest) GetLimit() uint32 {
@@ -3794,7 +3935,7 @@ type ListResolutionsResponse struct {
 
 func (x *ListResolutionsResponse) Reset() {
 	*x = ListResolutionsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[47]
+	mi := &file_api_sluice_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3806,7 +3947,7 @@ func (x *ListResolutionsResponse) String() string {
 func (*ListResolutionsResponse) ProtoMessage() {}
 
 func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[47]
+	mi := &file_api_sluice_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3819,7 +3960,7 @@ func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsResponse.ProtoReflect.Descriptor instead.
 func (*ListResolutionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{47}
+	return file_api_sluice_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListResolutionsResponse) GetResolutions() []*Resolution {
@@ -3844,7 +3985,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_api_sluice_proto_msgTypes[48]
+	mi := &file_api_sluice_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3856,7 +3997,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[48]
+	mi := &file_api_sluice_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3869,7 +4010,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{48}
+	return file_api_sluice_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Resolution) GetEffect() uint64 {
@@ -3924,7 +4065,7 @@ type ListApprovalsRequest struct {
 
 func (x *ListApprovalsRequest) Reset() {
 	*x = ListApprovalsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[49]
+	mi := &file_api_sluice_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3936,7 +4077,7 @@ func (x *ListApprovalsRequest) String() string {
 func (*ListApprovalsRequest) ProtoMessage() {}
 
 func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[49]
+	mi := &file_api_sluice_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3949,7 +4090,7 @@ func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsRequest.ProtoReflect.Descriptor instead.
 func (*ListApprovalsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{49}
+	return file_api_sluice_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListApprovalsRequest) GetAfter() uint64 {
@@ -3976,7 +4117,7 @@ type ListApprovalsResponse struct {
 
 func (x *ListApprovalsResponse) Reset() {
 	*x = ListApprovalsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[50]
+	mi := &file_api_sluice_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3988,7 +4129,7 @@ func (x *ListApprovalsResponse) String() string {
 func (*ListApprovalsResponse) ProtoMessage() {}
 
 func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[50]
+	mi := &file_api_sluice_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4001,7 +4142,7 @@ func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsResponse.ProtoReflect.Descriptor instead.
 func (*ListApprovalsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{50}
+	return file_api_sluice_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListApprovalsResponse) GetPending() []*Approval {
@@ -4034,7 +4175,7 @@ type Approval struct {
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_api_sluice_proto_msgTypes[51]
+	mi := &file_api_sluice_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4046,7 +4187,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[51]
+	mi := &file_api_sluice_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4059,7 +4200,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{51}
+	return file_api_sluice_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Approval) GetWorkflow() string {
@@ -4121,7 +4262,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_api_sluice_proto_msgTypes[52]
+	mi := &file_api_sluice_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4133,7 +4274,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[52]
+	mi := &file_api_sluice_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4146,7 +4287,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{52}
+	return file_api_sluice_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Preview) GetEffects() []*Effect {
@@ -4170,7 +4311,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_api_sluice_proto_msgTypes[53]
+	mi := &file_api_sluice_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4182,7 +4323,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[53]
+	mi := &file_api_sluice_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4195,7 +4336,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{53}
+	return file_api_sluice_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Effect) GetTool() string {
@@ -4255,7 +4396,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_api_sluice_proto_msgTypes[54]
+	mi := &file_api_sluice_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4267,7 +4408,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[54]
+	mi := &file_api_sluice_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4280,7 +4421,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{54}
+	return file_api_sluice_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Verdict) GetWorkflow() string {
@@ -4333,7 +4474,7 @@ type JudgeResponse struct {
 
 func (x *JudgeResponse) Reset() {
 	*x = JudgeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[55]
+	mi := &file_api_sluice_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4345,7 +4486,7 @@ func (x *JudgeResponse) String() string {
 func (*JudgeResponse) ProtoMessage() {}
 
 func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[55]
+	mi := &file_api_sluice_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4358,26 +4499,33 @@ func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeResponse.ProtoReflect.Descriptor instead.
 func (*JudgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{55}
+	return file_api_sluice_proto_rawDescGZIP(), []int{57}
 }
 
 var File_api_sluice_proto protoreflect.FileDescriptor
 
 const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/sluice.proto\x12\tsluice.v1\"=\n" +
+	"\x10api/sluice.proto\x12\tsluice.v1\"-\n" +
+	"\x05Hello\x12$\n" +
+	"\rauthorization\x18\x01 \x01(\tR\rauthorization\"b\n" +
+	"\aWelcome\x12\x16\n" +
+	"\x06status\x18\x01 \x01(\rR\x06status\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12%\n" +
+	"\x05tools\x18\x03 \x03(\v2\x0f.sluice.v1.ToolR\x05tools\"=\n" +
 	"\vWorkRequest\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.sluice.v1.RequestR\brequests\"A\n" +
 	"\fWorkResponse\x121\n" +
-	"\tresponses\x18\x01 \x03(\v2\x13.sluice.v1.ResponseR\tresponses\"\x9b\x02\n" +
+	"\tresponses\x18\x01 \x03(\v2\x13.sluice.v1.ResponseR\tresponses\"\xd5\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x14.sluice.v1.HeartbeatH\x00R\theartbeat\x12/\n" +
 	"\x05begin\x18\x03 \x01(\v2\x17.sluice.v1.BeginRequestH\x00R\x05begin\x12,\n" +
 	"\x04call\x18\x04 \x01(\v2\x16.sluice.v1.CallRequestH\x00R\x04call\x122\n" +
 	"\x06commit\x18\x05 \x01(\v2\x18.sluice.v1.CommitRequestH\x00R\x06commit\x12/\n" +
-	"\x05abort\x18\x06 \x01(\v2\x17.sluice.v1.AbortRequestH\x00R\x05abortB\x06\n" +
-	"\x04body\"\xb8\x02\n" +
+	"\x05abort\x18\x06 \x01(\v2\x17.sluice.v1.AbortRequestH\x00R\x05abort\x128\n" +
+	"\aoutcome\x18\a \x01(\v2\x1c.sluice.v1.GetOutcomeRequestH\x00R\aoutcomeB\x06\n" +
+	"\x04body\"\xe8\x02\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x05lease\x18\x02 \x01(\v2\x10.sluice.v1.LeaseH\x00R\x05lease\x120\n" +
@@ -4385,7 +4533,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x04call\x18\x04 \x01(\v2\x17.sluice.v1.CallResponseH\x00R\x04call\x123\n" +
 	"\x06commit\x18\x05 \x01(\v2\x19.sluice.v1.CommitResponseH\x00R\x06commit\x12*\n" +
 	"\x05abort\x18\x06 \x01(\v2\x12.sluice.v1.OutcomeH\x00R\x05abort\x12(\n" +
-	"\x05error\x18\a \x01(\v2\x10.sluice.v1.ErrorH\x00R\x05errorB\x06\n" +
+	"\x05error\x18\a \x01(\v2\x10.sluice.v1.ErrorH\x00R\x05error\x12.\n" +
+	"\aoutcome\x18\b \x01(\v2\x12.sluice.v1.OutcomeH\x00R\aoutcomeB\x06\n" +
 	"\x04body\"T\n" +
 	"\tHeartbeat\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x16\n" +
@@ -4754,7 +4903,7 @@ func file_api_sluice_proto_rawDescGZIP() []byte {
 }
 
 var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_api_sluice_proto_goTypes = []any{
 	(Answer_Kind)(0),                // 0: sluice.v1.Answer.Kind
 	(Outcome_State)(0),              // 1: sluice.v1.Outcome.State
@@ -4763,152 +4912,157 @@ var file_api_sluice_proto_goTypes = []any{
 	(Event_Kind)(0),                 // 4: sluice.v1.Event.Kind
 	(ResolveRequest_Action)(0),      // 5: sluice.v1.ResolveRequest.Action
 	(Verdict_Kind)(0),               // 6: sluice.v1.Verdict.Kind
-	(*WorkRequest)(nil),             // 7: sluice.v1.WorkRequest
-	(*WorkResponse)(nil),            // 8: sluice.v1.WorkResponse
-	(*Request)(nil),                 // 9: sluice.v1.Request
-	(*Response)(nil),                // 10: sluice.v1.Response
-	(*Heartbeat)(nil),               // 11: sluice.v1.Heartbeat
-	(*Lease)(nil),                   // 12: sluice.v1.Lease
-	(*BeginRequest)(nil),            // 13: sluice.v1.BeginRequest
-	(*BeginResponse)(nil),           // 14: sluice.v1.BeginResponse
-	(*CallRequest)(nil),             // 15: sluice.v1.CallRequest
-	(*MadeCall)(nil),                // 16: sluice.v1.MadeCall
-	(*CallResponse)(nil),            // 17: sluice.v1.CallResponse
-	(*Answer)(nil),                  // 18: sluice.v1.Answer
-	(*ServiceWait)(nil),             // 19: sluice.v1.ServiceWait
-	(*CommitRequest)(nil),           // 20: sluice.v1.CommitRequest
-	(*CommitResponse)(nil),          // 21: sluice.v1.CommitResponse
-	(*Repair)(nil),                  // 22: sluice.v1.Repair
-	(*Change)(nil),                  // 23: sluice.v1.Change
-	(*AbortRequest)(nil),            // 24: sluice.v1.AbortRequest
-	(*GetOutcomeRequest)(nil),       // 25: sluice.v1.GetOutcomeRequest
-	(*Outcome)(nil),                 // 26: sluice.v1.Outcome
-	(*Error)(nil),                   // 27: sluice.v1.Error
-	(*ListToolsRequest)(nil),        // 28: sluice.v1.ListToolsRequest
-	(*ListToolsResponse)(nil),       // 29: sluice.v1.ListToolsResponse
-	(*Tool)(nil),                    // 30: sluice.v1.Tool
-	(*GetStatusRequest)(nil),        // 31: sluice.v1.GetStatusRequest
-	(*Status)(nil),                  // 32: sluice.v1.Status
-	(*Replica)(nil),                 // 33: sluice.v1.Replica
-	(*Gateway)(nil),                 // 34: sluice.v1.Gateway
-	(*ServiceStatus)(nil),           // 35: sluice.v1.ServiceStatus
-	(*GetActivityRequest)(nil),      // 36: sluice.v1.GetActivityRequest
-	(*Activity)(nil),                // 37: sluice.v1.Activity
-	(*HotResource)(nil),             // 38: sluice.v1.HotResource
-	(*GetTimelineRequest)(nil),      // 39: sluice.v1.GetTimelineRequest
-	(*Timeline)(nil),                // 40: sluice.v1.Timeline
-	(*Event)(nil),                   // 41: sluice.v1.Event
-	(*ListLeasesRequest)(nil),       // 42: sluice.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),      // 43: sluice.v1.ListLeasesResponse
-	(*ListWorkflowsRequest)(nil),    // 44: sluice.v1.ListWorkflowsRequest
-	(*ListWorkflowsResponse)(nil),   // 45: sluice.v1.ListWorkflowsResponse
-	(*Workflow)(nil),                // 46: sluice.v1.Workflow
-	(*Wait)(nil),                    // 47: sluice.v1.Wait
-	(*ListParkedRequest)(nil),       // 48: sluice.v1.ListParkedRequest
-	(*ListParkedResponse)(nil),      // 49: sluice.v1.ListParkedResponse
-	(*Parked)(nil),                  // 50: sluice.v1.Parked
-	(*ResolveRequest)(nil),          // 51: sluice.v1.ResolveRequest
-	(*ResolveResponse)(nil),         // 52: sluice.v1.ResolveResponse
-	(*ListResolutionsRequest)(nil),  // 53: sluice.v1.ListResolutionsRequest
-	(*ListResolutionsResponse)(nil), // 54: sluice.v1.ListResolutionsResponse
-	(*Resolution)(nil),              // 55: sluice.v1.Resolution
-	(*ListApprovalsRequest)(nil),    // 56: sluice.v1.ListApprovalsRequest
-	(*ListApprovalsResponse)(nil),   // 57: sluice.v1.ListApprovalsResponse
-	(*Approval)(nil),                // 58: sluice.v1.Approval
-	(*Preview)(nil),                 // 59: sluice.v1.Preview
-	(*Effect)(nil),                  // 60: sluice.v1.Effect
-	(*Verdict)(nil),                 // 61: sluice.v1.Verdict
-	(*JudgeResponse)(nil),           // 62: sluice.v1.JudgeResponse
+	(*Hello)(nil),                   // 7: sluice.v1.Hello
+	(*Welcome)(nil),                 // 8: sluice.v1.Welcome
+	(*WorkRequest)(nil),             // 9: sluice.v1.WorkRequest
+	(*WorkResponse)(nil),            // 10: sluice.v1.WorkResponse
+	(*Request)(nil),                 // 11: sluice.v1.Request
+	(*Response)(nil),                // 12: sluice.v1.Response
+	(*Heartbeat)(nil),               // 13: sluice.v1.Heartbeat
+	(*Lease)(nil),                   // 14: sluice.v1.Lease
+	(*BeginRequest)(nil),            // 15: sluice.v1.BeginRequest
+	(*BeginResponse)(nil),           // 16: sluice.v1.BeginResponse
+	(*CallRequest)(nil),             // 17: sluice.v1.CallRequest
+	(*MadeCall)(nil),                // 18: sluice.v1.MadeCall
+	(*CallResponse)(nil),            // 19: sluice.v1.CallResponse
+	(*Answer)(nil),                  // 20: sluice.v1.Answer
+	(*ServiceWait)(nil),             // 21: sluice.v1.ServiceWait
+	(*CommitRequest)(nil),           // 22: sluice.v1.CommitRequest
+	(*CommitResponse)(nil),          // 23: sluice.v1.CommitResponse
+	(*Repair)(nil),                  // 24: sluice.v1.Repair
+	(*Change)(nil),                  // 25: sluice.v1.Change
+	(*AbortRequest)(nil),            // 26: sluice.v1.AbortRequest
+	(*GetOutcomeRequest)(nil),       // 27: sluice.v1.GetOutcomeRequest
+	(*Outcome)(nil),                 // 28: sluice.v1.Outcome
+	(*Error)(nil),                   // 29: sluice.v1.Error
+	(*ListToolsRequest)(nil),        // 30: sluice.v1.ListToolsRequest
+	(*ListToolsResponse)(nil),       // 31: sluice.v1.ListToolsResponse
+	(*Tool)(nil),                    // 32: sluice.v1.Tool
+	(*GetStatusRequest)(nil),        // 33: sluice.v1.GetStatusRequest
+	(*Status)(nil),                  // 34: sluice.v1.Status
+	(*Replica)(nil),                 // 35: sluice.v1.Replica
+	(*Gateway)(nil),                 // 36: sluice.v1.Gateway
+	(*ServiceStatus)(nil),           // 37: sluice.v1.ServiceStatus
+	(*GetActivityRequest)(nil),      // 38: sluice.v1.GetActivityRequest
+	(*Activity)(nil),                // 39: sluice.v1.Activity
+	(*HotResource)(nil),             // 40: sluice.v1.HotResource
+	(*GetTimelineRequest)(nil),      // 41: sluice.v1.GetTimelineRequest
+	(*Timeline)(nil),                // 42: sluice.v1.Timeline
+	(*Event)(nil),                   // 43: sluice.v1.Event
+	(*ListLeasesRequest)(nil),       // 44: sluice.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),      // 45: sluice.v1.ListLeasesResponse
+	(*ListWorkflowsRequest)(nil),    // 46: sluice.v1.ListWorkflowsRequest
+	(*ListWorkflowsResponse)(nil),   // 47: sluice.v1.ListWorkflowsResponse
+	(*Workflow)(nil),                // 48: sluice.v1.Workflow
+	(*Wait)(nil),                    // 49: sluice.v1.Wait
+	(*ListParkedRequest)(nil),       // 50: sluice.v1.ListParkedRequest
+	(*ListParkedResponse)(nil),      // 51: sluice.v1.ListParkedResponse
+	(*Parked)(nil),                  // 52: sluice.v1.Parked
+	(*ResolveRequest)(nil),          // 53: sluice.v1.ResolveRequest
+	(*ResolveResponse)(nil),         // 54: sluice.v1.ResolveResponse
+	(*ListResolutionsRequest)(nil),  // 55: sluice.v1.ListResolutionsRequest
+	(*ListResolutionsResponse)(nil), // 56: sluice.v1.ListResolutionsResponse
+	(*Resolution)(nil),              // 57: sluice.v1.Resolution
+	(*ListApprovalsRequest)(nil),    // 58: sluice.v1.ListApprovalsRequest
+	(*ListApprovalsResponse)(nil),   // 59: sluice.v1.ListApprovalsResponse
+	(*Approval)(nil),                // 60: sluice.v1.Approval
+	(*Preview)(nil),                 // 61: sluice.v1.Preview
+	(*Effect)(nil),                  // 62: sluice.v1.Effect
+	(*Verdict)(nil),                 // 63: sluice.v1.Verdict
+	(*JudgeResponse)(nil),           // 64: sluice.v1.JudgeResponse
 }
 var file_api_sluice_proto_depIdxs = []int32{
-	9,  // 0: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
-	10, // 1: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
-	11, // 2: sluice.v1.Request.heartbeat:type_name -> sluice.v1.Heartbeat
-	13, // 3: sluice.v1.Request.begin:type_name -> sluice.v1.BeginRequest
-	15, // 4: sluice.v1.Request.call:type_name -> sluice.v1.CallRequest
-	20, // 5: sluice.v1.Request.commit:type_name -> sluice.v1.CommitRequest
-	24, // 6: sluice.v1.Request.abort:type_name -> sluice.v1.AbortRequest
-	12, // 7: sluice.v1.Response.lease:type_name -> sluice.v1.Lease
-	14, // 8: sluice.v1.Response.begin:type_name -> sluice.v1.BeginResponse
-	17, // 9: sluice.v1.Response.call:type_name -> sluice.v1.CallResponse
-	21, // 10: sluice.v1.Response.commit:type_name -> sluice.v1.CommitResponse
-	26, // 11: sluice.v1.Response.abort:type_name -> sluice.v1.Outcome
-	27, // 12: sluice.v1.Response.error:type_name -> sluice.v1.Error
-	26, // 13: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
-	16, // 14: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
-	18, // 15: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
-	26, // 16: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
-	0,  // 17: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
-	27, // 18: sluice.v1.Answer.error:type_name -> sluice.v1.Error
-	19, // 19: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
-	16, // 20: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
-	26, // 21: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
-	22, // 22: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
-	18, // 23: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
-	23, // 24: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
-	1,  // 25: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
-	27, // 26: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
-	2,  // 27: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
-	30, // 28: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
-	35, // 29: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
-	33, // 30: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
-	34, // 31: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
-	3,  // 32: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
-	38, // 33: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
-	41, // 34: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
-	4,  // 35: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
-	12, // 36: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
-	46, // 37: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
-	47, // 38: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
-	58, // 39: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
-	50, // 40: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
-	5,  // 41: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
-	55, // 42: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
-	5,  // 43: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
-	58, // 44: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
-	61, // 45: sluice.v1.ListApprovalsResponse.verdicts:type_name -> sluice.v1.Verdict
-	59, // 46: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
-	60, // 47: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
-	6,  // 48: sluice.v1.Verdict.kind:type_name -> sluice.v1.Verdict.Kind
-	7,  // 49: sluice.v1.Sluice.Work:input_type -> sluice.v1.WorkRequest
-	13, // 50: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
-	15, // 51: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
-	20, // 52: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
-	24, // 53: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
-	25, // 54: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
-	28, // 55: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
-	31, // 56: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
-	36, // 57: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
-	39, // 58: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
-	42, // 59: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
-	44, // 60: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
-	48, // 61: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
-	51, // 62: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
-	53, // 63: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
-	56, // 64: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
-	61, // 65: sluice.v1.Admin.Judge:input_type -> sluice.v1.Verdict
-	8,  // 66: sluice.v1.Sluice.Work:output_type -> sluice.v1.WorkResponse
-	14, // 67: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
-	17, // 68: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
-	21, // 69: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
-	26, // 70: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
-	26, // 71: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
-	29, // 72: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
-	32, // 73: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
-	37, // 74: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
-	40, // 75: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
-	43, // 76: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
-	45, // 77: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
-	49, // 78: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
-	52, // 79: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
-	54, // 80: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
-	57, // 81: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
-	62, // 82: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
-	66, // [66:83] is the sub-list for method output_type
-	49, // [49:66] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	32, // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
+	11, // 1: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
+	12, // 2: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
+	13, // 3: sluice.v1.Request.heartbeat:type_name -> sluice.v1.Heartbeat
+	15, // 4: sluice.v1.Request.begin:type_name -> sluice.v1.BeginRequest
+	17, // 5: sluice.v1.Request.call:type_name -> sluice.v1.CallRequest
+	22, // 6: sluice.v1.Request.commit:type_name -> sluice.v1.CommitRequest
+	26, // 7: sluice.v1.Request.abort:type_name -> sluice.v1.AbortRequest
+	27, // 8: sluice.v1.Request.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	14, // 9: sluice.v1.Response.lease:type_name -> sluice.v1.Lease
+	16, // 10: sluice.v1.Response.begin:type_name -> sluice.v1.BeginResponse
+	19, // 11: sluice.v1.Response.call:type_name -> sluice.v1.CallResponse
+	23, // 12: sluice.v1.Response.commit:type_name -> sluice.v1.CommitResponse
+	28, // 13: sluice.v1.Response.abort:type_name -> sluice.v1.Outcome
+	29, // 14: sluice.v1.Response.error:type_name -> sluice.v1.Error
+	28, // 15: sluice.v1.Response.outcome:type_name -> sluice.v1.Outcome
+	28, // 16: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
+	18, // 17: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
+	20, // 18: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
+	28, // 19: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
+	0,  // 20: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
+	29, // 21: sluice.v1.Answer.error:type_name -> sluice.v1.Error
+	21, // 22: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
+	18, // 23: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
+	28, // 24: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
+	24, // 25: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
+	20, // 26: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
+	25, // 27: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
+	1,  // 28: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
+	29, // 29: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
+	2,  // 30: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
+	32, // 31: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
+	37, // 32: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
+	35, // 33: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
+	36, // 34: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
+	3,  // 35: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
+	40, // 36: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
+	43, // 37: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
+	4,  // 38: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
+	14, // 39: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
+	48, // 40: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
+	49, // 41: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
+	60, // 42: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
+	52, // 43: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
+	5,  // 44: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
+	57, // 45: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
+	5,  // 46: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
+	60, // 47: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
+	63, // 48: sluice.v1.ListApprovalsResponse.verdicts:type_name -> sluice.v1.Verdict
+	61, // 49: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
+	62, // 50: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
+	6,  // 51: sluice.v1.Verdict.kind:type_name -> sluice.v1.Verdict.Kind
+	9,  // 52: sluice.v1.Sluice.Work:input_type -> sluice.v1.WorkRequest
+	15, // 53: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
+	17, // 54: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
+	22, // 55: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
+	26, // 56: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
+	27, // 57: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
+	30, // 58: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
+	33, // 59: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
+	38, // 60: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
+	41, // 61: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
+	44, // 62: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
+	46, // 63: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
+	50, // 64: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
+	53, // 65: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
+	55, // 66: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
+	58, // 67: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
+	63, // 68: sluice.v1.Admin.Judge:input_type -> sluice.v1.Verdict
+	10, // 69: sluice.v1.Sluice.Work:output_type -> sluice.v1.WorkResponse
+	16, // 70: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
+	19, // 71: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
+	23, // 72: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
+	28, // 73: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
+	28, // 74: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
+	31, // 75: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
+	34, // 76: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
+	39, // 77: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
+	42, // 78: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
+	45, // 79: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
+	47, // 80: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
+	51, // 81: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
+	54, // 82: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
+	56, // 83: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
+	59, // 84: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
+	64, // 85: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
+	69, // [69:86] is the sub-list for method output_type
+	52, // [52:69] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_api_sluice_proto_init() }
@@ -4916,20 +5070,22 @@ func file_api_sluice_proto_init() {
 	if File_api_sluice_proto != nil {
 		return
 	}
-	file_api_sluice_proto_msgTypes[2].OneofWrappers = []any{
+	file_api_sluice_proto_msgTypes[4].OneofWrappers = []any{
 		(*Request_Heartbeat)(nil),
 		(*Request_Begin)(nil),
 		(*Request_Call)(nil),
 		(*Request_Commit)(nil),
 		(*Request_Abort)(nil),
+		(*Request_Outcome)(nil),
 	}
-	file_api_sluice_proto_msgTypes[3].OneofWrappers = []any{
+	file_api_sluice_proto_msgTypes[5].OneofWrappers = []any{
 		(*Response_Lease)(nil),
 		(*Response_Begin)(nil),
 		(*Response_Call)(nil),
 		(*Response_Commit)(nil),
 		(*Response_Abort)(nil),
 		(*Response_Error)(nil),
+		(*Response_Outcome)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4937,7 +5093,7 @@ func file_api_sluice_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_sluice_proto_rawDesc), len(file_api_sluice_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   56,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

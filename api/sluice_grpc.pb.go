@@ -1,4 +1,5 @@
-// The public contract of Sluice. SDKs use it over one gRPC stream (Work). Every
+// The public contract of Sluice.
+// SDKs use it over one stream, Work, by gRPC or in plain frames (see Hello). Every
 // unary method is also served as HTTP/JSON at POST /v1/<Method> on the same
 // port; there, a field named x_json appears as x and holds plain JSON. A gateway
 // with tokens wants "authorization: Bearer TOKEN": see docs/operations.md.

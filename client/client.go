@@ -14,12 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"sluice/api"
-	"sluice/internal/codec"
 )
 
 // defaultDialTimeout bounds Dial when its context does not.
@@ -38,8 +33,8 @@ type Config struct {
 	Token string
 	// Logger is told about changes of gateway and lost leases. The default is silence.
 	Logger *slog.Logger
-	// DialOptions are added to the client's own, for a custom dialer or interceptors.
-	DialOptions []grpc.DialOption
+	// Dialer opens a connection to a gateway, beneath any TLS. The default is TCP.
+	Dialer func(ctx context.Context, address string) (net.Conn, error)
 }
 
 func (c Config) withDefaults() (Config, error) {
@@ -58,6 +53,11 @@ func (c Config) withDefaults() (Config, error) {
 	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	if c.Dialer == nil {
+		c.Dialer = func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
 	}
 	return c, nil
 }
@@ -95,13 +95,13 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c.link.Store(&link{replaced: make(chan struct{})})
 	go c.stayConnected()
 
-	list, err := ask(ctx, c, api.SluiceClient.ListTools, &api.ListToolsRequest{})
+	s, err := c.awaitStream(ctx, nil)
 	if err != nil {
 		c.Close()
 		return nil, fmt.Errorf("sluice: dial %v: %w", config.Gateways, err)
 	}
-	c.tools = make(map[string]*api.Tool, len(list.Tools))
-	for _, tool := range list.Tools {
+	c.tools = make(map[string]*api.Tool, len(s.welcome.Tools))
+	for _, tool := range s.welcome.Tools {
 		c.tools[tool.Name] = tool
 	}
 	return c, nil
@@ -129,30 +129,42 @@ func (c *Client) Lease() uint64 { return c.link.Load().lease }
 // Outcome says what became of a workflow id, whoever ran it. The answer is never
 // stale, so it waits while no gateway can reach a leader.
 func (c *Client) Outcome(ctx context.Context, id string) (*api.Outcome, error) {
-	return ask(ctx, c, api.SluiceClient.GetOutcome, &api.GetOutcomeRequest{Workflow: id})
+	for s := (*stream)(nil); ; {
+		var err error
+		if s, err = c.awaitStream(ctx, s); err != nil {
+			return nil, err
+		}
+		answered := make(chan *api.Response, 1)
+		request := &api.Request{Body: &api.Request_Outcome{Outcome: &api.GetOutcomeRequest{Workflow: id}}}
+		if err := s.send(request, func(resp *api.Response) { answered <- resp }); err != nil {
+			return nil, err
+		}
+		select {
+		case resp := <-answered:
+			if err := resp.GetError(); err != nil {
+				return nil, err
+			}
+			return resp.GetOutcome(), nil
+		case <-s.ctx.Done():
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
 }
 
-type unary[Req, Resp any] = func(api.SluiceClient, context.Context, Req, ...grpc.CallOption) (Resp, error)
-
-// ask makes a unary request that is safe to repeat, until some gateway answers it.
-func ask[Req, Resp any](ctx context.Context, c *Client, method unary[Req, Resp], req Req) (Resp, error) {
-	var none Resp
+// awaitStream waits until the client has a stream, other than one that is known to have failed.
+func (c *Client) awaitStream(ctx context.Context, failed *stream) (*stream, error) {
 	for {
 		l := c.link.Load()
-		if l.stream != nil {
-			resp, err := method(api.NewSluiceClient(l.stream.conn), ctx, req)
-			code := status.Code(err)
-			if ctx.Err() == nil && code != codes.Unavailable && code != codes.Canceled {
-				return resp, codec.FromStatus(err)
-			}
+		if l.stream != nil && l.stream != failed {
+			return l.stream, nil
 		}
 		select {
 		case <-l.replaced:
-		case <-time.After(heartbeatInterval):
 		case <-c.ctx.Done():
-			return none, context.Cause(c.ctx)
+			return nil, context.Cause(c.ctx)
 		case <-ctx.Done():
-			return none, c.explain(context.Cause(ctx))
+			return nil, c.explain(context.Cause(ctx))
 		}
 	}
 }

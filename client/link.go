@@ -84,11 +84,8 @@ func (c *Client) leave(address string, reason error) {
 
 // visit keeps the lease alive through one gateway until that fails, and says why it did.
 func (c *Client) visit(address string, patience int) error {
-	s, err := openStream(c.ctx, address, c.config)
-	if err != nil {
-		return err
-	}
-	defer s.close()
+	s := openStream(c.ctx, address, c.config)
+	defer s.fail(nil)
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
 	c.heartbeat(s)

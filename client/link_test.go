@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -222,6 +223,59 @@ func TestCloseEndsOpenWorkflowsAndLaterOnes(t *testing.T) {
 		s.client.Close()
 		if later := s.run(client.Workflow{}, one); !errors.Is(r.wait(), client.ErrClosed) || !errors.Is(later.wait(), client.ErrClosed) {
 			s.Errorf("got %v and %v", r.err, later.err)
+		}
+	})
+}
+
+// flood runs a workflow that makes 40 calls of 100 kB at once, which no socket can hold.
+func (s *script) flood(gate chan struct{}) *running {
+	r := s.run(client.Workflow{MaxTries: 1}, func(ctx context.Context, tx *client.Tx) (int, error) {
+		var calls sync.WaitGroup
+		for range 40 {
+			calls.Go(func() { _, _ = client.Call[any](ctx, tx, "get", client.Args{"key": strings.Repeat("k", 100_000)}) })
+		}
+		calls.Wait()
+		return 1, nil
+	})
+	begin := s.expect(`begin{lease:1}`)
+	synctest.Wait()
+	s.locked(func() { begin.stream.gate = gate })
+	begin.opens()
+	return r
+}
+
+func TestAGatewayThatStopsReadingIsLeft(t *testing.T) {
+	play(t, func(s *script) {
+		gate, start := make(chan struct{}), time.Now()
+		s.flood(gate)
+		for (<-s.requests).GetBegin().GetHop() != 1 {
+		}
+		if took := time.Since(start); took > time.Second {
+			s.Errorf("it moved after %v", took)
+		}
+		s.locked(func() { s.streams[0].silent = true })
+		close(gate)
+		synctest.Wait()
+		for len(s.requests) > 0 {
+			<-s.requests
+		}
+	})
+}
+
+func TestHeartbeatsOvertakeRequestsThatTheSocketCannotTake(t *testing.T) {
+	play(t, func(s *script) {
+		gate := make(chan struct{})
+		defer close(gate)
+		s.flood(gate)
+		// All of them take 2 s, and those that the socket holds 0.6 s.
+		for index := uint32(0); index < 40; time.Sleep(50 * time.Millisecond) {
+			if synctest.Wait(); len(s.requests) > 0 {
+				if r := <-s.requests; r.GetCall() == nil || r.GetCall().Index != index {
+					s.Fatalf("got %.80v, want call %d", r.Request, index)
+				}
+				index++
+			}
+			gate <- struct{}{}
 		}
 	})
 }

@@ -9,10 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
@@ -22,7 +19,7 @@ import (
 	"sluice/internal/codec"
 )
 
-// A script lets a test play the gateways, over real gRPC and on a simulated clock.
+// A script lets a test play the gateways, over real frames and on a simulated clock.
 // Heartbeats are answered for it; it reads every other request and writes the reply.
 type script struct {
 	*testing.T
@@ -39,9 +36,10 @@ type script struct {
 
 type gatewayStream struct {
 	gateway string
-	work    api.Sluice_WorkServer
+	conn    net.Conn
 	broken  chan struct{}
 	silent  bool
+	gate    chan struct{} // if set, each further frame is read only after a receive from it
 }
 
 type request struct {
@@ -50,29 +48,21 @@ type request struct {
 	stream *gatewayStream
 }
 
-type gateway struct {
-	api.UnimplementedSluiceServer
-	name string
-	s    *script
-}
-
 const token = "open-sesame"
 
 // play runs a test with a client that is connected to one of three gateways.
 func play(t *testing.T, test func(*script)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &script{T: t, requests: make(chan *request, 1000), config: client.Config{Name: "worker", Token: token}}
-		listeners := map[string]*bufconn.Listener{}
-		for _, name := range []string{"a:1", "b:1", "c:1"} {
-			listener, server := bufconn.Listen(1<<20), grpc.NewServer(codec.ServerOptions()...)
-			api.RegisterSluiceServer(server, &gateway{name: name, s: s})
-			go server.Serve(listener)
-			defer server.Stop()
-			listeners[name], s.config.Gateways = listener, append(s.config.Gateways, name)
+		s.config.Gateways = []string{"a:1", "b:1", "c:1"}
+		s.config.Dialer = func(_ context.Context, name string) (net.Conn, error) {
+			listener := bufconn.Listen(1 << 20)
+			go func() {
+				conn, _ := listener.Accept()
+				s.serve(&gatewayStream{gateway: name, conn: conn, broken: make(chan struct{})})
+			}()
+			return listener.Dial()
 		}
-		s.config.DialOptions = []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, name string) (net.Conn, error) {
-			return listeners[name].DialContext(ctx)
-		})}
 		var err error
 		if s.client, err = client.Dial(t.Context(), s.config); err != nil {
 			t.Fatal(err)
@@ -83,39 +73,38 @@ func play(t *testing.T, test func(*script)) {
 	})
 }
 
-func (g *gateway) ListTools(context.Context, *api.ListToolsRequest) (*api.ListToolsResponse, error) {
-	return &api.ListToolsResponse{Tools: []*api.Tool{
-		{Name: "get"}, {Name: "charge"}, {Name: "put", Blind: true}, {Name: "book", Blind: true, Held: true},
-	}}, nil
-}
+var tools = []*api.Tool{{Name: "get"}, {Name: "charge"}, {Name: "put", Blind: true}, {Name: "book", Blind: true, Held: true}}
 
-func (g *gateway) GetOutcome(_ context.Context, r *api.GetOutcomeRequest) (*api.Outcome, error) {
-	g.s.mu.Lock()
-	defer g.s.mu.Unlock()
-	if g.s.leaderless {
-		return nil, codec.ToStatus(api.Errorf(api.Error_UNAVAILABLE, "no leader"))
+func (s *script) serve(stream *gatewayStream) {
+	defer stream.conn.Close()
+	frames := codec.NewFrames(stream.conn)
+	hello, err := frames.ReadHello()
+	if err != nil {
+		return
 	}
-	return &api.Outcome{State: api.Outcome_COMMITTED, ResultJson: r.Workflow}, nil
-}
-
-func (g *gateway) Work(work api.Sluice_WorkServer) error {
-	if got := metadata.ValueFromIncomingContext(work.Context(), "authorization"); len(got) != 1 || got[0] != "Bearer "+token {
-		return status.Error(codes.Unauthenticated, "wrong token")
+	if hello.Authorization != "Bearer "+token {
+		_ = frames.Write(&api.Welcome{Status: uint32(codes.Unauthenticated), Message: "wrong token"})
+		return
 	}
-	stream := &gatewayStream{gateway: g.name, work: work, broken: make(chan struct{})}
-	g.s.locked(func() { g.s.streams = append(g.s.streams, stream) })
+	_ = frames.Write(&api.Welcome{Tools: tools})
+	s.locked(func() { s.streams = append(s.streams, stream) })
+	left := make(chan struct{})
 	go func() {
-		for batch, err := work.Recv(); err == nil; batch, err = work.Recv() {
+		defer close(left)
+		for batch := new(api.WorkRequest); frames.Read(batch) == nil; batch = new(api.WorkRequest) {
+			var gate chan struct{}
 			for _, r := range batch.Requests {
-				g.s.locked(func() { g.s.receive(&request{r, g.s, stream}) })
+				s.locked(func() { s.receive(&request{r, s, stream}); gate = stream.gate })
+			}
+			if gate != nil {
+				<-gate
 			}
 		}
 	}()
 	select {
 	case <-stream.broken:
-	case <-work.Context().Done():
+	case <-left:
 	}
-	return status.Error(codes.Unavailable, "broken")
 }
 
 func (s *script) locked(f func()) {
@@ -125,6 +114,12 @@ func (s *script) locked(f func()) {
 }
 
 func (s *script) receive(r *request) {
+	if asked := r.GetOutcome(); asked != nil {
+		if !s.leaderless {
+			r.send(&api.Response{Body: &api.Response_Outcome{Outcome: &api.Outcome{State: api.Outcome_COMMITTED, ResultJson: asked.Workflow}}})
+		}
+		return
+	}
 	heartbeat := r.GetHeartbeat()
 	if heartbeat == nil {
 		s.requests <- r
@@ -145,7 +140,7 @@ func (s *script) receive(r *request) {
 
 func (r *request) send(resp *api.Response) {
 	resp.Id = r.Id
-	_ = r.stream.work.Send(&api.WorkResponse{Responses: []*api.Response{resp}}) // the client may have left
+	_ = codec.NewFrames(r.stream.conn).Write(&api.WorkResponse{Responses: []*api.Response{resp}}) // the client may have left
 }
 
 func parse[M proto.Message](s *script, m M, text string) M {

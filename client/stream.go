@@ -2,13 +2,17 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
+	"net"
 	"slices"
 	"sync"
 
-	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"sluice/api"
 	"sluice/internal/codec"
+	"sluice/internal/socket"
 )
 
 const (
@@ -19,16 +23,24 @@ const (
 	maxRequestBytes = codec.MaxMessageBytes - 2*maxBatchBytes
 )
 
-// A stream is one Work stream on a connection of its own. It is never repaired:
-// what is unanswered when it ends gets no answer, and its tries resume on the next.
+// A stream is one Work stream, in plain frames. It is never repaired: what is
+// unanswered when it ends gets no answer, and its tries resume on the next.
+//
+// Whoever sends a request writes it, if that takes no waiting. Nobody who sends
+// ever blocks: a goroutine is started for what the socket cannot take at once.
 type stream struct {
-	conn  *grpc.ClientConn
 	ctx   context.Context
 	fail  context.CancelCauseFunc
-	wake  chan struct{} // tells the writer that there is something to send
 	beats chan beat
 
+	// Set before the first write or response.
+	welcome api.Welcome
+	socket  *socket.Spool
+	frames  *codec.Frames
+	batch   api.WorkRequest // belongs to whoever is writing
+
 	mu        sync.Mutex
+	writing   bool // somebody will write what is queued
 	lastID    uint64
 	heartbeat *api.Request // goes ahead of the queue
 	queue     []queued     // at most one for each caller that is waiting
@@ -40,28 +52,51 @@ type queued struct {
 	bytes   int
 }
 
-func openStream(ctx context.Context, address string, config Config) (*stream, error) {
-	conn, err := codec.Dial(address, config.TLS, config.Token, config.DialOptions...)
-	if err != nil {
-		return nil, err
-	}
-	s := &stream{
-		conn:     conn,
-		wake:     make(chan struct{}, 1),
-		beats:    make(chan beat, maxSilentBeats),
-		handlers: map[uint64]func(*api.Response){},
-	}
+// openStream does not wait for the connection. Requests are queued until it is made.
+func openStream(ctx context.Context, address string, config Config) *stream {
+	s := &stream{writing: true, beats: make(chan beat, maxSilentBeats), handlers: map[uint64]func(*api.Response){}}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
-	go func() { s.fail(codec.FromStatus(s.serve())) }()
-	return s, nil
+	go func() {
+		err := s.connect(address, config)
+		if err == nil {
+			go s.writeAll()
+			err = s.read()
+		}
+		s.fail(err)
+	}()
+	return s
 }
 
-func (s *stream) close() {
-	s.fail(nil)
-	_ = s.conn.Close() // fails only if it is closed already
+func (s *stream) connect(address string, config Config) error {
+	conn, err := config.Dialer(s.ctx, address)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(s.ctx, func() { conn.Close() })
+	s.socket = socket.NewSpool(conn)
+	s.frames = codec.NewFrames(secure(s.socket, address, config.TLS))
+	if err := s.frames.WriteHello(config.Token); err != nil {
+		return err
+	}
+	if err := s.frames.Read(&s.welcome); err != nil {
+		return err
+	}
+	s.socket.StopBlocking()
+	return status.Error(codes.Code(s.welcome.Status), s.welcome.Message)
 }
 
-// send queues a request. Requests are written in the order of the calls to send.
+func secure(conn net.Conn, address string, config *tls.Config) net.Conn {
+	if config == nil {
+		return conn
+	}
+	if config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(address)
+	}
+	return tls.Client(conn, config)
+}
+
+// send does not block. Requests are written in the order of the calls to send.
 // The reader calls handle with the response, so handle must not block.
 func (s *stream) send(request *api.Request, handle func(*api.Response)) *api.Error {
 	bytes := request.SizeVT()
@@ -89,26 +124,63 @@ func (s *stream) sendHeartbeat(heartbeat *api.Heartbeat) {
 	})
 }
 
+// expect has a queued request written. Its caller writes one batch at most, since it has work of its own.
 func (s *stream) expect(request *api.Request, handle func(*api.Response)) {
 	s.lastID++
 	request.Id = s.lastID
 	s.handlers[request.Id] = handle
-	select {
-	case s.wake <- struct{}{}:
-	default:
+	if s.writing {
+		return
+	}
+	s.writing = true
+	if s.writeBatch(); s.writing {
+		go s.writeAll()
 	}
 }
 
-// serve reads responses until the stream is of no more use.
-func (s *stream) serve() error {
-	work, err := api.NewSluiceClient(s.conn).Work(s.ctx)
-	if err != nil {
-		return err
+// writeAll waits for the socket before it picks each batch, so that a heartbeat can overtake the queue.
+func (s *stream) writeAll() {
+	for more := true; more; {
+		if err := s.socket.Drain(); err != nil {
+			s.fail(err)
+			return
+		}
+		s.mu.Lock()
+		s.writeBatch()
+		more = s.writing
+		s.mu.Unlock()
 	}
-	go s.write(work)
-	for {
-		batch, err := work.Recv()
-		if err != nil {
+}
+
+// writeBatch sends whatever is ready as one message, and never waits for more. It lets go of s.mu meanwhile.
+func (s *stream) writeBatch() {
+	if s.takeBatch(); len(s.batch.Requests) > 0 {
+		s.mu.Unlock()
+		if err := s.frames.Write(&s.batch); err != nil {
+			s.fail(err)
+		}
+		s.batch.Requests = slices.Delete(s.batch.Requests, 0, len(s.batch.Requests))
+		s.mu.Lock()
+	}
+	s.writing = s.heartbeat != nil || len(s.queue) > 0 || !s.socket.Drained()
+}
+
+func (s *stream) takeBatch() {
+	if s.heartbeat != nil {
+		s.batch.Requests, s.heartbeat = append(s.batch.Requests, s.heartbeat), nil
+	}
+	n := 0
+	for bytes := 0; n < len(s.queue) && bytes < maxBatchBytes; n++ {
+		s.batch.Requests = append(s.batch.Requests, s.queue[n].request)
+		bytes += s.queue[n].bytes
+	}
+	s.queue = slices.Delete(s.queue, 0, n)
+}
+
+// read hands responses over until the stream is of no more use.
+func (s *stream) read() error {
+	for batch := new(api.WorkResponse); s.ctx.Err() == nil; batch.Responses = slices.Delete(batch.Responses, 0, len(batch.Responses)) {
+		if err := s.frames.Read(batch); err != nil {
 			return err
 		}
 		for _, resp := range batch.Responses {
@@ -120,6 +192,7 @@ func (s *stream) serve() error {
 			}
 		}
 	}
+	return nil
 }
 
 func (s *stream) takeHandler(id uint64) func(*api.Response) {
@@ -128,38 +201,4 @@ func (s *stream) takeHandler(id uint64) func(*api.Response) {
 	handle := s.handlers[id]
 	delete(s.handlers, id)
 	return handle
-}
-
-// write sends whatever is ready as one message, and never waits for more.
-func (s *stream) write(work api.Sluice_WorkClient) {
-	var batch []*api.Request
-	for {
-		clear(batch)
-		if batch = s.takeBatch(batch[:0]); len(batch) > 0 {
-			if work.Send(&api.WorkRequest{Requests: batch}) != nil {
-				return // the reader learns why
-			}
-			continue
-		}
-		select {
-		case <-s.wake:
-		case <-s.ctx.Done():
-			return
-		}
-	}
-}
-
-func (s *stream) takeBatch(batch []*api.Request) []*api.Request {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.heartbeat != nil {
-		batch, s.heartbeat = append(batch, s.heartbeat), nil
-	}
-	n := 0
-	for bytes := 0; n < len(s.queue) && bytes < maxBatchBytes; n++ {
-		batch = append(batch, s.queue[n].request)
-		bytes += s.queue[n].bytes
-	}
-	s.queue = slices.Delete(s.queue, 0, n)
-	return batch
 }

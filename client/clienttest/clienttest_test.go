@@ -14,8 +14,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"google.golang.org/grpc"
-
 	"sluice/api"
 	"sluice/client"
 	"sluice/client/clienttest"
@@ -141,15 +139,15 @@ func sell(id string, think func()) func(context.Context, *client.Tx) (int, error
 func TestContendingWorkflowsAreRepairedAcrossABrokenConnection(t *testing.T) {
 	tw := startTidewater(t)
 	var socket atomic.Value
-	c, err := client.Dial(t.Context(), client.Config{Gateways: []string{tw.Gateway}, DialOptions: []grpc.DialOption{
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+	c, err := client.Dial(t.Context(), client.Config{Gateways: []string{tw.Gateway},
+		Dialer: func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 			if err == nil {
 				socket.Store(conn)
 			}
 			return conn, err
-		}),
-	}})
+		},
+	})
 	must(t, err)
 	defer c.Close()
 

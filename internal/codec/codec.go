@@ -1,5 +1,5 @@
-// Package codec holds what both ends of a gRPC connection to a gateway agree on:
-// a protobuf codec that uses generated marshalling, the transport's limits, and
+// Package codec holds what both ends of a connection to a gateway agree on: plain
+// frames, a gRPC codec that uses generated marshalling, the transport's limits, and
 // how an api.Error travels in a gRPC status.
 package codec
 

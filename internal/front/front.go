@@ -1,5 +1,5 @@
-// Package front serves the public API of a gateway: gRPC and HTTP/JSON on one
-// port. It has the goroutines and timers that package gateway does without.
+// Package front serves the public API of a gateway: gRPC, plain frames and HTTP/JSON
+// on one port. It has the goroutines and timers that package gateway does without.
 package front
 
 import (
@@ -78,7 +78,9 @@ func Serve(stop context.Context, g *gateway.Gateway, listener net.Listener, conf
 
 	port := cmux.New(listener)
 	port.SetReadTimeout(greetingTimeout)
+	frameListener := port.Match(cmux.PrefixMatcher(codec.Preface))
 	rpcListener, webListener := port.Match(cmux.HTTP2()), port.Match(cmux.Any())
+	group.Go(func() error { return s.serveFrames(frameListener) })
 	group.Go(func() error { return rpc.Serve(rpcListener) })
 	group.Go(func() error { return web.Serve(webListener) })
 	group.Go(port.Serve)

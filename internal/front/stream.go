@@ -11,10 +11,16 @@ import (
 // maxUnanswered bounds a stream's requests that are being served or whose responses are not written yet.
 const maxUnanswered = 1 << 16
 
+// transport carries a stream's messages, by gRPC or in plain frames. One goroutine at a time may call each method.
+type transport interface {
+	Recv() (*api.WorkRequest, error)
+	Send(*api.WorkResponse) error // a failure ends Recv too
+}
+
 // stream is one worker's connection.
 type stream struct {
 	*desk
-	rpc  api.Sluice_WorkServer
+	transport
 	room chan struct{} // a token for each unanswered request
 
 	out     sync.Mutex
@@ -29,20 +35,26 @@ func (s *server) Work(rpc api.Sluice_WorkServer) error {
 	if err := c.openStream(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(rpc.Context())
+	s.work(rpc.Context(), rpc)
+	return nil
+}
+
+// work serves an admitted stream until it ends.
+func (s *server) work(ctx context.Context, t transport) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	st := &stream{desk: s.newDesk(ctx, c), rpc: rpc, room: make(chan struct{}, maxUnanswered)}
+	st := &stream{desk: s.newDesk(ctx, callerOf(ctx)), transport: t, room: make(chan struct{}, maxUnanswered)}
 	for {
-		batch, err := rpc.Recv()
+		batch, err := t.Recv()
 		if err != nil {
-			return nil
+			return
 		}
 		for _, request := range batch.Requests {
 			select {
 			case st.room <- struct{}{}:
 				st.serve(request)
 			case <-ctx.Done():
-				return nil
+				return
 			}
 		}
 	}
@@ -83,6 +95,11 @@ func (st *stream) serve(request *api.Request) {
 			outcome, err := st.abort(body.Abort)
 			st.respond(&api.Response{Id: id, Body: &api.Response_Abort{Abort: outcome}}, err)
 		}()
+	case *api.Request_Outcome:
+		go func() {
+			outcome, err := st.GetOutcome(st.ctx, body.Outcome)
+			st.respond(&api.Response{Id: id, Body: &api.Response_Outcome{Outcome: outcome}}, err)
+		}()
 	default:
 		st.respond(&api.Response{Id: id}, api.Errorf(api.Error_INVALID, "request %d has no body", id))
 	}
@@ -103,7 +120,7 @@ func (st *stream) respond(response *api.Response, err error) {
 		batch := st.takeBatch()
 		st.out.Unlock()
 		if st.ctx.Err() == nil {
-			_ = st.rpc.Send(&api.WorkResponse{Responses: batch}) // a failure ends Recv too
+			_ = st.Send(&api.WorkResponse{Responses: batch})
 		}
 		for range batch {
 			<-st.room

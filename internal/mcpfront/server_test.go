@@ -17,13 +17,13 @@ import (
 	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"sluice/api"
 	"sluice/client"
 	"sluice/client/clienttest"
+	"sluice/internal/codec"
 	"sluice/sdk/scenarios"
 )
 
@@ -349,14 +349,18 @@ func TestAwkwardTools(t *testing.T) {
 
 func TestOnlyTheCallersTokenIsPassedOn(t *testing.T) {
 	var sent atomic.Value
-	gateway := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
-		sent.Store(strings.Join(metadata.ValueFromIncomingContext(stream.Context(), "authorization"), ""))
-		return status.Error(codes.Unauthenticated, "who?")
-	}))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	go gateway.Serve(listener)
-	defer gateway.Stop()
+	defer listener.Close()
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			frames := codec.NewFrames(conn)
+			hello, _ := frames.ReadHello()
+			sent.Store(hello.GetAuthorization())
+			_ = frames.Write(&api.Welcome{Status: uint32(codes.Unauthenticated), Message: "who?"})
+			conn.Close()
+		}
+	}()
 	config := client.Config{Gateways: []string{listener.Addr().String()}, Token: "operator"}
 	url := serveHTTP(t, config)
 

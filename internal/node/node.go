@@ -23,6 +23,7 @@ import (
 	"sluice/internal/front"
 	"sluice/internal/gateway"
 	"sluice/internal/replica"
+	"sluice/internal/socket"
 	"sluice/internal/txn"
 	"sluice/internal/uplink"
 	"sluice/internal/wire"
@@ -117,7 +118,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	close(joined)
 	go recoverJobs(ctx, g, pool, connected)
 	slog.Info("gateway joined", "cluster", g.Identity.Cluster, "listen", config.Listener.Addr())
-	return front.Serve(stop, g, access.ForClients(config.Listener, config.TLS), config.Config, watch)
+	return front.Serve(stop, g, access.ForClients(socket.Listener(config.Listener), config.TLS), config.Config, watch)
 }
 
 // explainAfter is how long a gateway waits for a leader in silence.

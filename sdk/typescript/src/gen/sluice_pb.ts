@@ -1,4 +1,5 @@
-// The public contract of Sluice. SDKs use it over one gRPC stream (Work). Every
+// The public contract of Sluice.
+// SDKs use it over one stream, Work, by gRPC or in plain frames (see Hello). Every
 // unary method is also served as HTTP/JSON at POST /v1/<Method> on the same
 // port; there, a field named x_json appears as x and holds plain JSON. A gateway
 // with tokens wants "authorization: Bearer TOKEN": see docs/operations.md.
@@ -15,7 +16,64 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sluice.proto.
  */
 export const file_sluice: GenFile = /*@__PURE__*/
-  fileDesc("CgxzbHVpY2UucHJvdG8SCXNsdWljZS52MSIzCgtXb3JrUmVxdWVzdBIkCghyZXF1ZXN0cxgBIAMoCzISLnNsdWljZS52MS5SZXF1ZXN0IjYKDFdvcmtSZXNwb25zZRImCglyZXNwb25zZXMYASADKAsyEy5zbHVpY2UudjEuUmVzcG9uc2Ui8AEKB1JlcXVlc3QSCgoCaWQYASABKAQSKQoJaGVhcnRiZWF0GAIgASgLMhQuc2x1aWNlLnYxLkhlYXJ0YmVhdEgAEigKBWJlZ2luGAMgASgLMhcuc2x1aWNlLnYxLkJlZ2luUmVxdWVzdEgAEiYKBGNhbGwYBCABKAsyFi5zbHVpY2UudjEuQ2FsbFJlcXVlc3RIABIqCgZjb21taXQYBSABKAsyGC5zbHVpY2UudjEuQ29tbWl0UmVxdWVzdEgAEigKBWFib3J0GAYgASgLMhcuc2x1aWNlLnYxLkFib3J0UmVxdWVzdEgAQgYKBGJvZHkiigIKCFJlc3BvbnNlEgoKAmlkGAEgASgEEiEKBWxlYXNlGAIgASgLMhAuc2x1aWNlLnYxLkxlYXNlSAASKQoFYmVnaW4YAyABKAsyGC5zbHVpY2UudjEuQmVnaW5SZXNwb25zZUgAEicKBGNhbGwYBCABKAsyFy5zbHVpY2UudjEuQ2FsbFJlc3BvbnNlSAASKwoGY29tbWl0GAUgASgLMhkuc2x1aWNlLnYxLkNvbW1pdFJlc3BvbnNlSAASIwoFYWJvcnQYBiABKAsyEi5zbHVpY2UudjEuT3V0Y29tZUgAEiEKBWVycm9yGAcgASgLMhAuc2x1aWNlLnYxLkVycm9ySABCBgoEYm9keSI8CglIZWFydGJlYXQSDQoFbGVhc2UYASABKAQSDgoGd29ya2VyGAIgASgJEhAKCGNsb2NrX3VzGAMgASgDIjUKBUxlYXNlEgoKAmlkGAEgASgEEhAKCGNsb2NrX3VzGAIgASgDEg4KBndvcmtlchgDIAEoCSKnAQoMQmVnaW5SZXF1ZXN0EhAKCHdvcmtmbG93GAEgASgJEgsKA3RyeRgCIAEoDRISCgppbnB1dF9qc29uGAMgASgJEg0KBXNjb3BlGAQgAygJEhIKCnRpbWVvdXRfbXMYBSABKA0SDQoFbGVhc2UYBiABKAQSCwoDaG9wGAcgASgNEhAKCHJlY2VpcHRzGAggAygMEhMKC3RyYWNlcGFyZW50GAkgASgJIkEKDUJlZ2luUmVzcG9uc2USCwoDdHJ5GAEgASgNEiMKB291dGNvbWUYAiABKAsyEi5zbHVpY2UudjEuT3V0Y29tZSKRAQoLQ2FsbFJlcXVlc3QSEAoId29ya2Zsb3cYASABKAkSCwoDdHJ5GAIgASgNEgwKBHRvb2wYAyABKAkSFgoOYXJndW1lbnRzX2pzb24YBCABKAkSCwoDcnVuGAUgASgNEg0KBWluZGV4GAYgASgNEiEKBG1hZGUYByADKAsyEy5zbHVpY2UudjEuTWFkZUNhbGwiTAoITWFkZUNhbGwSDQoFaW5kZXgYASABKA0SDAoEdG9vbBgCIAEoCRIWCg5hcmd1bWVudHNfanNvbhgDIAEoCRILCgN0YWcYBCABKAYiVgoMQ2FsbFJlc3BvbnNlEiEKBmFuc3dlchgBIAEoCzIRLnNsdWljZS52MS5BbnN3ZXISIwoHb3V0Y29tZRgCIAEoCzISLnNsdWljZS52MS5PdXRjb21lIoECCgZBbnN3ZXISJAoEa2luZBgBIAEoDjIWLnNsdWljZS52MS5BbnN3ZXIuS2luZBISCgp2YWx1ZV9qc29uGAIgASgJEh8KBWVycm9yGAMgASgLMhAuc2x1aWNlLnYxLkVycm9yEgsKA3RhZxgEIAEoBhIOCgZzdGVhZHkYBSABKAgSDwoHcmVjZWlwdBgGIAEoDBIlCgV3YWl0cxgHIAMoCzIWLnNsdWljZS52MS5TZXJ2aWNlV2FpdCJHCgRLaW5kEhQKEEtJTkRfVU5TUEVDSUZJRUQQABIGCgJPSxABEgsKB1JFRlVTRUQQAhIICgRIRUxEEAMSCgoGRkFJTEVEEAQiRwoLU2VydmljZVdhaXQSEAoIYW5zd2VyZWQYASABKAgSEgoKZWxhcHNlZF91cxgCIAEoDRISCgpzZXJ2aWNlX3VzGAMgASgNIpsBCg1Db21taXRSZXF1ZXN0EhAKCHdvcmtmbG93GAEgASgJEgsKA3RyeRgCIAEoDRITCgtyZXN1bHRfanNvbhgDIAEoCRILCgNydW4YBCABKA0SDQoFY2FsbHMYBSABKA0SIQoEbWFkZRgGIAMoCzITLnNsdWljZS52MS5NYWRlQ2FsbBIXCg9zbG93ZXN0X3N0ZXBfbXMYByABKA0iWAoOQ29tbWl0UmVzcG9uc2USIwoHb3V0Y29tZRgBIAEoCzISLnNsdWljZS52MS5PdXRjb21lEiEKBnJlcGFpchgCIAEoCzIRLnNsdWljZS52MS5SZXBhaXIiUAoGUmVwYWlyEiIKB2Fuc3dlcnMYASADKAsyES5zbHVpY2UudjEuQW5zd2VyEiIKB2NoYW5nZXMYAiADKAsyES5zbHVpY2UudjEuQ2hhbmdlIlIKBkNoYW5nZRINCgVpbmRleBgBIAEoDRIMCgR0b29sGAIgASgJEhYKDmFyZ3VtZW50c19qc29uGAMgASgJEhMKC2Rlc2NyaXB0aW9uGAQgASgJIj0KDEFib3J0UmVxdWVzdBIQCgh3b3JrZmxvdxgBIAEoCRILCgN0cnkYAiABKA0SDgoGcmVhc29uGAMgASgJIiUKEUdldE91dGNvbWVSZXF1ZXN0EhAKCHdvcmtmbG93GAEgASgJItUBCgdPdXRjb21lEicKBXN0YXRlGAEgASgOMhguc2x1aWNlLnYxLk91dGNvbWUuU3RhdGUSCwoDdHJ5GAIgASgNEg0KBWVwb2NoGAMgASgEEhMKC3Jlc3VsdF9qc29uGAQgASgJEh8KBWVycm9yGAUgASgLMhAuc2x1aWNlLnYxLkVycm9yEhMKC2FwcHJvdmVkX2J5GAYgASgJIjoKBVN0YXRlEgsKB1VOS05PV04QABIICgRPUEVOEAESDQoJQ09NTUlUVEVEEAISCwoHQUJPUlRFRBADIvsCCgVFcnJvchIjCgRjb2RlGAEgASgOMhUuc2x1aWNlLnYxLkVycm9yLkNvZGUSDwoHbWVzc2FnZRgCIAEoCRIRCglyZXRyeWFibGUYAyABKAgSFgoOcmV0cnlfYWZ0ZXJfbXMYBCABKA0ikAIKBENvZGUSFAoQQ09ERV9VTlNQRUNJRklFRBAAEgsKB0lOVkFMSUQQARIQCgxVTktOT1dOX1RPT0wQAhINCglUT09fTEFSR0UQAxINCglJRF9SRVVTRUQQBBINCglOT1RfRk9VTkQQBRIKCgZTRUFMRUQQBhILCgdSRUZVU0VEEAcSEgoOU0VSVklDRV9GQUlMRUQQCBIOCgpPVkVSTE9BREVEEAkSDgoKTEVBU0VfTE9TVBAKEgwKCERFQURMSU5FEAsSDAoIREVBRExPQ0sQDBINCglSRVFVRVNURUQQDRIRCg1GT1JFSUdOX1dSSVRFEA4SDwoLVU5BVkFJTEFCTEUQDxIKCgZERU5JRUQQECISChBMaXN0VG9vbHNSZXF1ZXN0IjMKEUxpc3RUb29sc1Jlc3BvbnNlEh4KBXRvb2xzGAEgAygLMg8uc2x1aWNlLnYxLlRvb2wigQEKBFRvb2wSDAoEbmFtZRgBIAEoCRITCgtkZXNjcmlwdGlvbhgCIAEoCRIMCgR0aWVyGAMgASgJEhMKC3NjaGVtYV9qc29uGAQgASgJEg0KBWJsaW5kGAUgASgIEgwKBGhlbGQYBiABKAgSFgoObmVlZHNfYXBwcm92YWwYByABKAgiIwoQR2V0U3RhdHVzUmVxdWVzdBIPCgdtZW1iZXJzGAEgASgIIvQCCgZTdGF0dXMSDgoGbGVhZGVyGAEgASgEEg0KBWVwb2NoGAIgASgEEhAKCGNsb2NrX3VzGAMgASgDEhEKCWNvbW1pdHRlZBgEIAEoBBIPCgdhYm9ydGVkGAUgASgEEg8KB3JlcGFpcnMYBiABKAQSDAoEb3BlbhgHIAEoBBIPCgd3YWl0aW5nGAggASgEEhQKDGhlbGRfZWZmZWN0cxgJIAEoBBIOCgZwYXJrZWQYCiABKAQSDwoHd29ya2VycxgLIAEoDRIQCghnYXRld2F5cxgMIAEoDRIqCghzZXJ2aWNlcxgNIAMoCzIYLnNsdWljZS52MS5TZXJ2aWNlU3RhdHVzEhAKCGNvbW1hbmRzGA4gASgEEiQKCHJlcGxpY2FzGA8gAygLMhIuc2x1aWNlLnYxLlJlcGxpY2ESJQoJY29ubmVjdGVkGBAgAygLMhIuc2x1aWNlLnYxLkdhdGV3YXkSEQoJYXBwcm92YWxzGBEgASgEIr4BCgdSZXBsaWNhEgoKAmlkGAEgASgEEg8KB2FkZHJlc3MYAiABKAkSJwoFc3RhdGUYAyABKA4yGC5zbHVpY2UudjEuUmVwbGljYS5TdGF0ZRIOCgZyZWFzb24YBCABKAkSDAoEdGVybRgFIAEoBBIPCgdhcHBsaWVkGAYgASgEIj4KBVN0YXRlEg8KC1VOUkVBQ0hBQkxFEAASCgoGQkVISU5EEAESDAoIRk9MTE9XRVIQAhIKCgZMRUFERVIQAyItCgdHYXRld2F5EgwKBG5hbWUYASABKAkSFAoMY29ubmVjdGVkX21zGAIgASgDIj4KDVNlcnZpY2VTdGF0dXMSDAoEbmFtZRgBIAEoCRIMCgRvd2VkGAIgASgEEhEKCWluX2ZsaWdodBgDIAEoBCI2ChJHZXRBY3Rpdml0eVJlcXVlc3QSEQoJd2luZG93X21zGAEgASgNEg0KBWxpbWl0GAIgASgNIpgBCghBY3Rpdml0eRIRCgl3aW5kb3dfbXMYASABKAMSDwoHY29tbWl0cxgCIAEoDRITCgt3YWl0X3A1MF91cxgDIAEoAxITCgt3YWl0X3A5OV91cxgEIAEoAxITCgt3YWl0X21heF91cxgFIAEoAxIpCglyZXNvdXJjZXMYBiADKAsyFi5zbHVpY2UudjEuSG90UmVzb3VyY2UiYgoLSG90UmVzb3VyY2USEAoIcmVzb3VyY2UYASABKAkSDwoHd2FpdGluZxgCIAEoDRIQCghmcm9udGllchgDIAEoCRIPCgdyZXBhaXJzGAQgASgNEg0KBWNhbGxzGAUgASgNIiYKEkdldFRpbWVsaW5lUmVxdWVzdBIQCgh3b3JrZmxvdxgBIAEoCSI9CghUaW1lbGluZRIgCgZldmVudHMYASADKAsyEC5zbHVpY2UudjEuRXZlbnQSDwoHa2VwdF9tcxgCIAEoAyKjAgoFRXZlbnQSIwoEa2luZBgBIAEoDjIVLnNsdWljZS52MS5FdmVudC5LaW5kEgsKA3RyeRgCIAEoDRIOCgZhZ29fdXMYAyABKAMSDwoHdG9va191cxgEIAEoAxISCgpzZXJ2aWNlX3VzGAUgASgDEgwKBG5hbWUYBiABKAkSDAoEdGllchgHIAEoCRIQCghyZXNvdXJjZRgIIAEoCRIOCgZyZXN1bHQYCSABKAkidQoES2luZBIUChBLSU5EX1VOU1BFQ0lGSUVEEAASCQoFQkVHSU4QARIICgRDQUxMEAISCAoEU0VBTBADEgoKBlJFUEFJUhAEEgoKBkNPTU1JVBAFEgkKBUFCT1JUEAYSCwoHUkVMRUFTRRAHEggKBFVORE8QCCITChFMaXN0TGVhc2VzUmVxdWVzdCI2ChJMaXN0TGVhc2VzUmVzcG9uc2USIAoGbGVhc2VzGAEgAygLMhAuc2x1aWNlLnYxLkxlYXNlIkgKFExpc3RXb3JrZmxvd3NSZXF1ZXN0EhAKCHdvcmtmbG93GAEgASgJEg0KBWxpbWl0GAIgASgNEg8KB3dhaXRpbmcYAyABKAgiPwoVTGlzdFdvcmtmbG93c1Jlc3BvbnNlEiYKCXdvcmtmbG93cxgBIAMoCzITLnNsdWljZS52MS5Xb3JrZmxvdyLRAQoIV29ya2Zsb3cSEAoId29ya2Zsb3cYASABKAkSCwoDdHJ5GAIgASgNEg4KBndvcmtlchgDIAEoCRIOCgZ0aWNrZXQYBCABKAQSDgoGYWdlX21zGAUgASgDEg4KBnNlYWxlZBgGIAEoCBIPCgdyZXBhaXJzGAcgASgNEg4KBmNsYWltcxgIIAMoCRIeCgV3YWl0cxgJIAMoCzIPLnNsdWljZS52MS5XYWl0EiUKCGFwcHJvdmFsGAogASgLMhMuc2x1aWNlLnYxLkFwcHJvdmFsIkoKBFdhaXQSEAoIcmVzb3VyY2UYASABKAkSDgoGaG9sZGVyGAIgASgJEg4KBmZvcl9tcxgDIAEoAxIQCghmcm9udGllchgEIAEoCSIxChFMaXN0UGFya2VkUmVxdWVzdBINCgVhZnRlchgBIAEoBBINCgVsaW1pdBgCIAEoDSI3ChJMaXN0UGFya2VkUmVzcG9uc2USIQoGcGFya2VkGAEgAygLMhEuc2x1aWNlLnYxLlBhcmtlZCK7AQoGUGFya2VkEg4KBmVmZmVjdBgBIAEoBBIQCgh3b3JrZmxvdxgCIAEoCRIPCgdzZXJ2aWNlGAMgASgJEgwKBHRvb2wYBCABKAkSFgoOYXJndW1lbnRzX2pzb24YBSABKAkSFAoMY29tcGVuc2F0aW9uGAYgASgIEhAKCGluX2RvdWJ0GAcgASgIEg4KBnJlYXNvbhgIIAEoCRIRCglmb2xsb3dlcnMYCSADKAQSDQoFcm91bmQYCiABKA0ixgEKDlJlc29sdmVSZXF1ZXN0Eg4KBmVmZmVjdBgBIAEoBBIwCgZhY3Rpb24YAiABKA4yIC5zbHVpY2UudjEuUmVzb2x2ZVJlcXVlc3QuQWN0aW9uEhMKC3Jlc3VsdF9qc29uGAMgASgJEg0KBXJvdW5kGAQgASgNEgoKAmJ5GAUgASgJIkIKBkFjdGlvbhIWChJBQ1RJT05fVU5TUEVDSUZJRUQQABIJCgVSRVRSWRABEggKBERPTkUQAhILCgdHSVZFX1VQEAMiEQoPUmVzb2x2ZVJlc3BvbnNlIicKFkxpc3RSZXNvbHV0aW9uc1JlcXVlc3QSDQoFbGltaXQYASABKA0iRQoXTGlzdFJlc29sdXRpb25zUmVzcG9uc2USKgoLcmVzb2x1dGlvbnMYASADKAsyFS5zbHVpY2UudjEuUmVzb2x1dGlvbiKOAQoKUmVzb2x1dGlvbhIOCgZlZmZlY3QYASABKAQSEAoId29ya2Zsb3cYAiABKAkSDwoHc2VydmljZRgDIAEoCRIwCgZhY3Rpb24YBCABKA4yIC5zbHVpY2UudjEuUmVzb2x2ZVJlcXVlc3QuQWN0aW9uEgoKAmJ5GAUgASgJEg8KB3dhbGxfbXMYBiABKAMiNAoUTGlzdEFwcHJvdmFsc1JlcXVlc3QSDQoFYWZ0ZXIYASABKAQSDQoFbGltaXQYAiABKA0iYwoVTGlzdEFwcHJvdmFsc1Jlc3BvbnNlEiQKB3BlbmRpbmcYASADKAsyEy5zbHVpY2UudjEuQXBwcm92YWwSJAoIdmVyZGljdHMYAiADKAsyEi5zbHVpY2UudjEuVmVyZGljdCKRAQoIQXBwcm92YWwSEAoId29ya2Zsb3cYASABKAkSCwoDdHJ5GAIgASgNEiMKB3ByZXZpZXcYAyABKAsyEi5zbHVpY2UudjEuUHJldmlldxIOCgZkaWdlc3QYBCABKAkSEAoIcG9zaXRpb24YBSABKAQSDgoGYWdlX21zGAYgASgDEg8KB2xlZnRfbXMYByABKAMiLQoHUHJldmlldxIiCgdlZmZlY3RzGAEgAygLMhEuc2x1aWNlLnYxLkVmZmVjdCJ1CgZFZmZlY3QSDAoEdG9vbBgBIAEoCRIWCg5hcmd1bWVudHNfanNvbhgCIAEoCRIMCgR0aWVyGAMgASgJEgwKBGhvbGQYBCABKAkSEQoJcXVvdGVkX2FzGAUgASgJEhYKDm5lZWRzX2FwcHJvdmFsGAYgASgIIrQBCgdWZXJkaWN0EhAKCHdvcmtmbG93GAEgASgJEg4KBmRpZ2VzdBgCIAEoCRIlCgRraW5kGAMgASgOMhcuc2x1aWNlLnYxLlZlcmRpY3QuS2luZBIOCgZyZWFzb24YBCABKAkSCgoCYnkYBSABKAkSDwoHd2FsbF9tcxgGIAEoAyIzCgRLaW5kEhQKEEtJTkRfVU5TUEVDSUZJRUQQABILCgdBUFBST1ZFEAESCAoEREVOWRACIg8KDUp1ZGdlUmVzcG9uc2UytwMKBlNsdWljZRI7CgRXb3JrEhYuc2x1aWNlLnYxLldvcmtSZXF1ZXN0Ghcuc2x1aWNlLnYxLldvcmtSZXNwb25zZSgBMAESOgoFQmVnaW4SFy5zbHVpY2UudjEuQmVnaW5SZXF1ZXN0Ghguc2x1aWNlLnYxLkJlZ2luUmVzcG9uc2USNwoEQ2FsbBIWLnNsdWljZS52MS5DYWxsUmVxdWVzdBoXLnNsdWljZS52MS5DYWxsUmVzcG9uc2USPQoGQ29tbWl0Ehguc2x1aWNlLnYxLkNvbW1pdFJlcXVlc3QaGS5zbHVpY2UudjEuQ29tbWl0UmVzcG9uc2USNAoFQWJvcnQSFy5zbHVpY2UudjEuQWJvcnRSZXF1ZXN0GhIuc2x1aWNlLnYxLk91dGNvbWUSPgoKR2V0T3V0Y29tZRIcLnNsdWljZS52MS5HZXRPdXRjb21lUmVxdWVzdBoSLnNsdWljZS52MS5PdXRjb21lEkYKCUxpc3RUb29scxIbLnNsdWljZS52MS5MaXN0VG9vbHNSZXF1ZXN0Ghwuc2x1aWNlLnYxLkxpc3RUb29sc1Jlc3BvbnNlMtsFCgVBZG1pbhI7CglHZXRTdGF0dXMSGy5zbHVpY2UudjEuR2V0U3RhdHVzUmVxdWVzdBoRLnNsdWljZS52MS5TdGF0dXMSQQoLR2V0QWN0aXZpdHkSHS5zbHVpY2UudjEuR2V0QWN0aXZpdHlSZXF1ZXN0GhMuc2x1aWNlLnYxLkFjdGl2aXR5EkEKC0dldFRpbWVsaW5lEh0uc2x1aWNlLnYxLkdldFRpbWVsaW5lUmVxdWVzdBoTLnNsdWljZS52MS5UaW1lbGluZRJJCgpMaXN0TGVhc2VzEhwuc2x1aWNlLnYxLkxpc3RMZWFzZXNSZXF1ZXN0Gh0uc2x1aWNlLnYxLkxpc3RMZWFzZXNSZXNwb25zZRJSCg1MaXN0V29ya2Zsb3dzEh8uc2x1aWNlLnYxLkxpc3RXb3JrZmxvd3NSZXF1ZXN0GiAuc2x1aWNlLnYxLkxpc3RXb3JrZmxvd3NSZXNwb25zZRJJCgpMaXN0UGFya2VkEhwuc2x1aWNlLnYxLkxpc3RQYXJrZWRSZXF1ZXN0Gh0uc2x1aWNlLnYxLkxpc3RQYXJrZWRSZXNwb25zZRJACgdSZXNvbHZlEhkuc2x1aWNlLnYxLlJlc29sdmVSZXF1ZXN0Ghouc2x1aWNlLnYxLlJlc29sdmVSZXNwb25zZRJYCg9MaXN0UmVzb2x1dGlvbnMSIS5zbHVpY2UudjEuTGlzdFJlc29sdXRpb25zUmVxdWVzdBoiLnNsdWljZS52MS5MaXN0UmVzb2x1dGlvbnNSZXNwb25zZRJSCg1MaXN0QXBwcm92YWxzEh8uc2x1aWNlLnYxLkxpc3RBcHByb3ZhbHNSZXF1ZXN0GiAuc2x1aWNlLnYxLkxpc3RBcHByb3ZhbHNSZXNwb25zZRI1CgVKdWRnZRISLnNsdWljZS52MS5WZXJkaWN0Ghguc2x1aWNlLnYxLkp1ZGdlUmVzcG9uc2VCDFoKc2x1aWNlL2FwaWIGcHJvdG8z");
+  fileDesc("CgxzbHVpY2UucHJvdG8SCXNsdWljZS52MSIeCgVIZWxsbxIVCg1hdXRob3JpemF0aW9uGAEgASgJIkoKB1dlbGNvbWUSDgoGc3RhdHVzGAEgASgNEg8KB21lc3NhZ2UYAiABKAkSHgoFdG9vbHMYAyADKAsyDy5zbHVpY2UudjEuVG9vbCIzCgtXb3JrUmVxdWVzdBIkCghyZXF1ZXN0cxgBIAMoCzISLnNsdWljZS52MS5SZXF1ZXN0IjYKDFdvcmtSZXNwb25zZRImCglyZXNwb25zZXMYASADKAsyEy5zbHVpY2UudjEuUmVzcG9uc2UioQIKB1JlcXVlc3QSCgoCaWQYASABKAQSKQoJaGVhcnRiZWF0GAIgASgLMhQuc2x1aWNlLnYxLkhlYXJ0YmVhdEgAEigKBWJlZ2luGAMgASgLMhcuc2x1aWNlLnYxLkJlZ2luUmVxdWVzdEgAEiYKBGNhbGwYBCABKAsyFi5zbHVpY2UudjEuQ2FsbFJlcXVlc3RIABIqCgZjb21taXQYBSABKAsyGC5zbHVpY2UudjEuQ29tbWl0UmVxdWVzdEgAEigKBWFib3J0GAYgASgLMhcuc2x1aWNlLnYxLkFib3J0UmVxdWVzdEgAEi8KB291dGNvbWUYByABKAsyHC5zbHVpY2UudjEuR2V0T3V0Y29tZVJlcXVlc3RIAEIGCgRib2R5IrECCghSZXNwb25zZRIKCgJpZBgBIAEoBBIhCgVsZWFzZRgCIAEoCzIQLnNsdWljZS52MS5MZWFzZUgAEikKBWJlZ2luGAMgASgLMhguc2x1aWNlLnYxLkJlZ2luUmVzcG9uc2VIABInCgRjYWxsGAQgASgLMhcuc2x1aWNlLnYxLkNhbGxSZXNwb25zZUgAEisKBmNvbW1pdBgFIAEoCzIZLnNsdWljZS52MS5Db21taXRSZXNwb25zZUgAEiMKBWFib3J0GAYgASgLMhIuc2x1aWNlLnYxLk91dGNvbWVIABIhCgVlcnJvchgHIAEoCzIQLnNsdWljZS52MS5FcnJvckgAEiUKB291dGNvbWUYCCABKAsyEi5zbHVpY2UudjEuT3V0Y29tZUgAQgYKBGJvZHkiPAoJSGVhcnRiZWF0Eg0KBWxlYXNlGAEgASgEEg4KBndvcmtlchgCIAEoCRIQCghjbG9ja191cxgDIAEoAyI1CgVMZWFzZRIKCgJpZBgBIAEoBBIQCghjbG9ja191cxgCIAEoAxIOCgZ3b3JrZXIYAyABKAkipwEKDEJlZ2luUmVxdWVzdBIQCgh3b3JrZmxvdxgBIAEoCRILCgN0cnkYAiABKA0SEgoKaW5wdXRfanNvbhgDIAEoCRINCgVzY29wZRgEIAMoCRISCgp0aW1lb3V0X21zGAUgASgNEg0KBWxlYXNlGAYgASgEEgsKA2hvcBgHIAEoDRIQCghyZWNlaXB0cxgIIAMoDBITCgt0cmFjZXBhcmVudBgJIAEoCSJBCg1CZWdpblJlc3BvbnNlEgsKA3RyeRgBIAEoDRIjCgdvdXRjb21lGAIgASgLMhIuc2x1aWNlLnYxLk91dGNvbWUikQEKC0NhbGxSZXF1ZXN0EhAKCHdvcmtmbG93GAEgASgJEgsKA3RyeRgCIAEoDRIMCgR0b29sGAMgASgJEhYKDmFyZ3VtZW50c19qc29uGAQgASgJEgsKA3J1bhgFIAEoDRINCgVpbmRleBgGIAEoDRIhCgRtYWRlGAcgAygLMhMuc2x1aWNlLnYxLk1hZGVDYWxsIkwKCE1hZGVDYWxsEg0KBWluZGV4GAEgASgNEgwKBHRvb2wYAiABKAkSFgoOYXJndW1lbnRzX2pzb24YAyABKAkSCwoDdGFnGAQgASgGIlYKDENhbGxSZXNwb25zZRIhCgZhbnN3ZXIYASABKAsyES5zbHVpY2UudjEuQW5zd2VyEiMKB291dGNvbWUYAiABKAsyEi5zbHVpY2UudjEuT3V0Y29tZSKBAgoGQW5zd2VyEiQKBGtpbmQYASABKA4yFi5zbHVpY2UudjEuQW5zd2VyLktpbmQSEgoKdmFsdWVfanNvbhgCIAEoCRIfCgVlcnJvchgDIAEoCzIQLnNsdWljZS52MS5FcnJvchILCgN0YWcYBCABKAYSDgoGc3RlYWR5GAUgASgIEg8KB3JlY2VpcHQYBiABKAwSJQoFd2FpdHMYByADKAsyFi5zbHVpY2UudjEuU2VydmljZVdhaXQiRwoES2luZBIUChBLSU5EX1VOU1BFQ0lGSUVEEAASBgoCT0sQARILCgdSRUZVU0VEEAISCAoESEVMRBADEgoKBkZBSUxFRBAEIkcKC1NlcnZpY2VXYWl0EhAKCGFuc3dlcmVkGAEgASgIEhIKCmVsYXBzZWRfdXMYAiABKA0SEgoKc2VydmljZV91cxgDIAEoDSKbAQoNQ29tbWl0UmVxdWVzdBIQCgh3b3JrZmxvdxgBIAEoCRILCgN0cnkYAiABKA0SEwoLcmVzdWx0X2pzb24YAyABKAkSCwoDcnVuGAQgASgNEg0KBWNhbGxzGAUgASgNEiEKBG1hZGUYBiADKAsyEy5zbHVpY2UudjEuTWFkZUNhbGwSFwoPc2xvd2VzdF9zdGVwX21zGAcgASgNIlgKDkNvbW1pdFJlc3BvbnNlEiMKB291dGNvbWUYASABKAsyEi5zbHVpY2UudjEuT3V0Y29tZRIhCgZyZXBhaXIYAiABKAsyES5zbHVpY2UudjEuUmVwYWlyIlAKBlJlcGFpchIiCgdhbnN3ZXJzGAEgAygLMhEuc2x1aWNlLnYxLkFuc3dlchIiCgdjaGFuZ2VzGAIgAygLMhEuc2x1aWNlLnYxLkNoYW5nZSJSCgZDaGFuZ2USDQoFaW5kZXgYASABKA0SDAoEdG9vbBgCIAEoCRIWCg5hcmd1bWVudHNfanNvbhgDIAEoCRITCgtkZXNjcmlwdGlvbhgEIAEoCSI9CgxBYm9ydFJlcXVlc3QSEAoId29ya2Zsb3cYASABKAkSCwoDdHJ5GAIgASgNEg4KBnJlYXNvbhgDIAEoCSIlChFHZXRPdXRjb21lUmVxdWVzdBIQCgh3b3JrZmxvdxgBIAEoCSLVAQoHT3V0Y29tZRInCgVzdGF0ZRgBIAEoDjIYLnNsdWljZS52MS5PdXRjb21lLlN0YXRlEgsKA3RyeRgCIAEoDRINCgVlcG9jaBgDIAEoBBITCgtyZXN1bHRfanNvbhgEIAEoCRIfCgVlcnJvchgFIAEoCzIQLnNsdWljZS52MS5FcnJvchITCgthcHByb3ZlZF9ieRgGIAEoCSI6CgVTdGF0ZRILCgdVTktOT1dOEAASCAoET1BFThABEg0KCUNPTU1JVFRFRBACEgsKB0FCT1JURUQQAyL7AgoFRXJyb3ISIwoEY29kZRgBIAEoDjIVLnNsdWljZS52MS5FcnJvci5Db2RlEg8KB21lc3NhZ2UYAiABKAkSEQoJcmV0cnlhYmxlGAMgASgIEhYKDnJldHJ5X2FmdGVyX21zGAQgASgNIpACCgRDb2RlEhQKEENPREVfVU5TUEVDSUZJRUQQABILCgdJTlZBTElEEAESEAoMVU5LTk9XTl9UT09MEAISDQoJVE9PX0xBUkdFEAMSDQoJSURfUkVVU0VEEAQSDQoJTk9UX0ZPVU5EEAUSCgoGU0VBTEVEEAYSCwoHUkVGVVNFRBAHEhIKDlNFUlZJQ0VfRkFJTEVEEAgSDgoKT1ZFUkxPQURFRBAJEg4KCkxFQVNFX0xPU1QQChIMCghERUFETElORRALEgwKCERFQURMT0NLEAwSDQoJUkVRVUVTVEVEEA0SEQoNRk9SRUlHTl9XUklURRAOEg8KC1VOQVZBSUxBQkxFEA8SCgoGREVOSUVEEBAiEgoQTGlzdFRvb2xzUmVxdWVzdCIzChFMaXN0VG9vbHNSZXNwb25zZRIeCgV0b29scxgBIAMoCzIPLnNsdWljZS52MS5Ub29sIoEBCgRUb29sEgwKBG5hbWUYASABKAkSEwoLZGVzY3JpcHRpb24YAiABKAkSDAoEdGllchgDIAEoCRITCgtzY2hlbWFfanNvbhgEIAEoCRINCgVibGluZBgFIAEoCBIMCgRoZWxkGAYgASgIEhYKDm5lZWRzX2FwcHJvdmFsGAcgASgIIiMKEEdldFN0YXR1c1JlcXVlc3QSDwoHbWVtYmVycxgBIAEoCCL0AgoGU3RhdHVzEg4KBmxlYWRlchgBIAEoBBINCgVlcG9jaBgCIAEoBBIQCghjbG9ja191cxgDIAEoAxIRCgljb21taXR0ZWQYBCABKAQSDwoHYWJvcnRlZBgFIAEoBBIPCgdyZXBhaXJzGAYgASgEEgwKBG9wZW4YByABKAQSDwoHd2FpdGluZxgIIAEoBBIUCgxoZWxkX2VmZmVjdHMYCSABKAQSDgoGcGFya2VkGAogASgEEg8KB3dvcmtlcnMYCyABKA0SEAoIZ2F0ZXdheXMYDCABKA0SKgoIc2VydmljZXMYDSADKAsyGC5zbHVpY2UudjEuU2VydmljZVN0YXR1cxIQCghjb21tYW5kcxgOIAEoBBIkCghyZXBsaWNhcxgPIAMoCzISLnNsdWljZS52MS5SZXBsaWNhEiUKCWNvbm5lY3RlZBgQIAMoCzISLnNsdWljZS52MS5HYXRld2F5EhEKCWFwcHJvdmFscxgRIAEoBCK+AQoHUmVwbGljYRIKCgJpZBgBIAEoBBIPCgdhZGRyZXNzGAIgASgJEicKBXN0YXRlGAMgASgOMhguc2x1aWNlLnYxLlJlcGxpY2EuU3RhdGUSDgoGcmVhc29uGAQgASgJEgwKBHRlcm0YBSABKAQSDwoHYXBwbGllZBgGIAEoBCI+CgVTdGF0ZRIPCgtVTlJFQUNIQUJMRRAAEgoKBkJFSElORBABEgwKCEZPTExPV0VSEAISCgoGTEVBREVSEAMiLQoHR2F0ZXdheRIMCgRuYW1lGAEgASgJEhQKDGNvbm5lY3RlZF9tcxgCIAEoAyI+Cg1TZXJ2aWNlU3RhdHVzEgwKBG5hbWUYASABKAkSDAoEb3dlZBgCIAEoBBIRCglpbl9mbGlnaHQYAyABKAQiNgoSR2V0QWN0aXZpdHlSZXF1ZXN0EhEKCXdpbmRvd19tcxgBIAEoDRINCgVsaW1pdBgCIAEoDSKYAQoIQWN0aXZpdHkSEQoJd2luZG93X21zGAEgASgDEg8KB2NvbW1pdHMYAiABKA0SEwoLd2FpdF9wNTBfdXMYAyABKAMSEwoLd2FpdF9wOTlfdXMYBCABKAMSEwoLd2FpdF9tYXhfdXMYBSABKAMSKQoJcmVzb3VyY2VzGAYgAygLMhYuc2x1aWNlLnYxLkhvdFJlc291cmNlImIKC0hvdFJlc291cmNlEhAKCHJlc291cmNlGAEgASgJEg8KB3dhaXRpbmcYAiABKA0SEAoIZnJvbnRpZXIYAyABKAkSDwoHcmVwYWlycxgEIAEoDRINCgVjYWxscxgFIAEoDSImChJHZXRUaW1lbGluZVJlcXVlc3QSEAoId29ya2Zsb3cYASABKAkiPQoIVGltZWxpbmUSIAoGZXZlbnRzGAEgAygLMhAuc2x1aWNlLnYxLkV2ZW50Eg8KB2tlcHRfbXMYAiABKAMiowIKBUV2ZW50EiMKBGtpbmQYASABKA4yFS5zbHVpY2UudjEuRXZlbnQuS2luZBILCgN0cnkYAiABKA0SDgoGYWdvX3VzGAMgASgDEg8KB3Rvb2tfdXMYBCABKAMSEgoKc2VydmljZV91cxgFIAEoAxIMCgRuYW1lGAYgASgJEgwKBHRpZXIYByABKAkSEAoIcmVzb3VyY2UYCCABKAkSDgoGcmVzdWx0GAkgASgJInUKBEtpbmQSFAoQS0lORF9VTlNQRUNJRklFRBAAEgkKBUJFR0lOEAESCAoEQ0FMTBACEggKBFNFQUwQAxIKCgZSRVBBSVIQBBIKCgZDT01NSVQQBRIJCgVBQk9SVBAGEgsKB1JFTEVBU0UQBxIICgRVTkRPEAgiEwoRTGlzdExlYXNlc1JlcXVlc3QiNgoSTGlzdExlYXNlc1Jlc3BvbnNlEiAKBmxlYXNlcxgBIAMoCzIQLnNsdWljZS52MS5MZWFzZSJIChRMaXN0V29ya2Zsb3dzUmVxdWVzdBIQCgh3b3JrZmxvdxgBIAEoCRINCgVsaW1pdBgCIAEoDRIPCgd3YWl0aW5nGAMgASgIIj8KFUxpc3RXb3JrZmxvd3NSZXNwb25zZRImCgl3b3JrZmxvd3MYASADKAsyEy5zbHVpY2UudjEuV29ya2Zsb3ci0QEKCFdvcmtmbG93EhAKCHdvcmtmbG93GAEgASgJEgsKA3RyeRgCIAEoDRIOCgZ3b3JrZXIYAyABKAkSDgoGdGlja2V0GAQgASgEEg4KBmFnZV9tcxgFIAEoAxIOCgZzZWFsZWQYBiABKAgSDwoHcmVwYWlycxgHIAEoDRIOCgZjbGFpbXMYCCADKAkSHgoFd2FpdHMYCSADKAsyDy5zbHVpY2UudjEuV2FpdBIlCghhcHByb3ZhbBgKIAEoCzITLnNsdWljZS52MS5BcHByb3ZhbCJKCgRXYWl0EhAKCHJlc291cmNlGAEgASgJEg4KBmhvbGRlchgCIAEoCRIOCgZmb3JfbXMYAyABKAMSEAoIZnJvbnRpZXIYBCABKAkiMQoRTGlzdFBhcmtlZFJlcXVlc3QSDQoFYWZ0ZXIYASABKAQSDQoFbGltaXQYAiABKA0iNwoSTGlzdFBhcmtlZFJlc3BvbnNlEiEKBnBhcmtlZBgBIAMoCzIRLnNsdWljZS52MS5QYXJrZWQiuwEKBlBhcmtlZBIOCgZlZmZlY3QYASABKAQSEAoId29ya2Zsb3cYAiABKAkSDwoHc2VydmljZRgDIAEoCRIMCgR0b29sGAQgASgJEhYKDmFyZ3VtZW50c19qc29uGAUgASgJEhQKDGNvbXBlbnNhdGlvbhgGIAEoCBIQCghpbl9kb3VidBgHIAEoCBIOCgZyZWFzb24YCCABKAkSEQoJZm9sbG93ZXJzGAkgAygEEg0KBXJvdW5kGAogASgNIsYBCg5SZXNvbHZlUmVxdWVzdBIOCgZlZmZlY3QYASABKAQSMAoGYWN0aW9uGAIgASgOMiAuc2x1aWNlLnYxLlJlc29sdmVSZXF1ZXN0LkFjdGlvbhITCgtyZXN1bHRfanNvbhgDIAEoCRINCgVyb3VuZBgEIAEoDRIKCgJieRgFIAEoCSJCCgZBY3Rpb24SFgoSQUNUSU9OX1VOU1BFQ0lGSUVEEAASCQoFUkVUUlkQARIICgRET05FEAISCwoHR0lWRV9VUBADIhEKD1Jlc29sdmVSZXNwb25zZSInChZMaXN0UmVzb2x1dGlvbnNSZXF1ZXN0Eg0KBWxpbWl0GAEgASgNIkUKF0xpc3RSZXNvbHV0aW9uc1Jlc3BvbnNlEioKC3Jlc29sdXRpb25zGAEgAygLMhUuc2x1aWNlLnYxLlJlc29sdXRpb24ijgEKClJlc29sdXRpb24SDgoGZWZmZWN0GAEgASgEEhAKCHdvcmtmbG93GAIgASgJEg8KB3NlcnZpY2UYAyABKAkSMAoGYWN0aW9uGAQgASgOMiAuc2x1aWNlLnYxLlJlc29sdmVSZXF1ZXN0LkFjdGlvbhIKCgJieRgFIAEoCRIPCgd3YWxsX21zGAYgASgDIjQKFExpc3RBcHByb3ZhbHNSZXF1ZXN0Eg0KBWFmdGVyGAEgASgEEg0KBWxpbWl0GAIgASgNImMKFUxpc3RBcHByb3ZhbHNSZXNwb25zZRIkCgdwZW5kaW5nGAEgAygLMhMuc2x1aWNlLnYxLkFwcHJvdmFsEiQKCHZlcmRpY3RzGAIgAygLMhIuc2x1aWNlLnYxLlZlcmRpY3QikQEKCEFwcHJvdmFsEhAKCHdvcmtmbG93GAEgASgJEgsKA3RyeRgCIAEoDRIjCgdwcmV2aWV3GAMgASgLMhIuc2x1aWNlLnYxLlByZXZpZXcSDgoGZGlnZXN0GAQgASgJEhAKCHBvc2l0aW9uGAUgASgEEg4KBmFnZV9tcxgGIAEoAxIPCgdsZWZ0X21zGAcgASgDIi0KB1ByZXZpZXcSIgoHZWZmZWN0cxgBIAMoCzIRLnNsdWljZS52MS5FZmZlY3QidQoGRWZmZWN0EgwKBHRvb2wYASABKAkSFgoOYXJndW1lbnRzX2pzb24YAiABKAkSDAoEdGllchgDIAEoCRIMCgRob2xkGAQgASgJEhEKCXF1b3RlZF9hcxgFIAEoCRIWCg5uZWVkc19hcHByb3ZhbBgGIAEoCCK0AQoHVmVyZGljdBIQCgh3b3JrZmxvdxgBIAEoCRIOCgZkaWdlc3QYAiABKAkSJQoEa2luZBgDIAEoDjIXLnNsdWljZS52MS5WZXJkaWN0LktpbmQSDgoGcmVhc29uGAQgASgJEgoKAmJ5GAUgASgJEg8KB3dhbGxfbXMYBiABKAMiMwoES2luZBIUChBLSU5EX1VOU1BFQ0lGSUVEEAASCwoHQVBQUk9WRRABEggKBERFTlkQAiIPCg1KdWRnZVJlc3BvbnNlMrcDCgZTbHVpY2USOwoEV29yaxIWLnNsdWljZS52MS5Xb3JrUmVxdWVzdBoXLnNsdWljZS52MS5Xb3JrUmVzcG9uc2UoATABEjoKBUJlZ2luEhcuc2x1aWNlLnYxLkJlZ2luUmVxdWVzdBoYLnNsdWljZS52MS5CZWdpblJlc3BvbnNlEjcKBENhbGwSFi5zbHVpY2UudjEuQ2FsbFJlcXVlc3QaFy5zbHVpY2UudjEuQ2FsbFJlc3BvbnNlEj0KBkNvbW1pdBIYLnNsdWljZS52MS5Db21taXRSZXF1ZXN0Ghkuc2x1aWNlLnYxLkNvbW1pdFJlc3BvbnNlEjQKBUFib3J0Ehcuc2x1aWNlLnYxLkFib3J0UmVxdWVzdBoSLnNsdWljZS52MS5PdXRjb21lEj4KCkdldE91dGNvbWUSHC5zbHVpY2UudjEuR2V0T3V0Y29tZVJlcXVlc3QaEi5zbHVpY2UudjEuT3V0Y29tZRJGCglMaXN0VG9vbHMSGy5zbHVpY2UudjEuTGlzdFRvb2xzUmVxdWVzdBocLnNsdWljZS52MS5MaXN0VG9vbHNSZXNwb25zZTLbBQoFQWRtaW4SOwoJR2V0U3RhdHVzEhsuc2x1aWNlLnYxLkdldFN0YXR1c1JlcXVlc3QaES5zbHVpY2UudjEuU3RhdHVzEkEKC0dldEFjdGl2aXR5Eh0uc2x1aWNlLnYxLkdldEFjdGl2aXR5UmVxdWVzdBoTLnNsdWljZS52MS5BY3Rpdml0eRJBCgtHZXRUaW1lbGluZRIdLnNsdWljZS52MS5HZXRUaW1lbGluZVJlcXVlc3QaEy5zbHVpY2UudjEuVGltZWxpbmUSSQoKTGlzdExlYXNlcxIcLnNsdWljZS52MS5MaXN0TGVhc2VzUmVxdWVzdBodLnNsdWljZS52MS5MaXN0TGVhc2VzUmVzcG9uc2USUgoNTGlzdFdvcmtmbG93cxIfLnNsdWljZS52MS5MaXN0V29ya2Zsb3dzUmVxdWVzdBogLnNsdWljZS52MS5MaXN0V29ya2Zsb3dzUmVzcG9uc2USSQoKTGlzdFBhcmtlZBIcLnNsdWljZS52MS5MaXN0UGFya2VkUmVxdWVzdBodLnNsdWljZS52MS5MaXN0UGFya2VkUmVzcG9uc2USQAoHUmVzb2x2ZRIZLnNsdWljZS52MS5SZXNvbHZlUmVxdWVzdBoaLnNsdWljZS52MS5SZXNvbHZlUmVzcG9uc2USWAoPTGlzdFJlc29sdXRpb25zEiEuc2x1aWNlLnYxLkxpc3RSZXNvbHV0aW9uc1JlcXVlc3QaIi5zbHVpY2UudjEuTGlzdFJlc29sdXRpb25zUmVzcG9uc2USUgoNTGlzdEFwcHJvdmFscxIfLnNsdWljZS52MS5MaXN0QXBwcm92YWxzUmVxdWVzdBogLnNsdWljZS52MS5MaXN0QXBwcm92YWxzUmVzcG9uc2USNQoFSnVkZ2USEi5zbHVpY2UudjEuVmVyZGljdBoYLnNsdWljZS52MS5KdWRnZVJlc3BvbnNlQgxaCnNsdWljZS9hcGliBnByb3RvMw");
+
+/**
+ * Hello opens a Work stream without gRPC, on the same port and inside the same TLS.
+ * The worker sends the 8 bytes "sluice/1", and from then on both ends send frames: a
+ * message's length in 4 bytes, big-endian, and the message. First come a Hello of at most
+ * 4 KiB and a Welcome, and then WorkRequests and WorkResponses of at most 16 MiB.
+ *
+ * @generated from message sluice.v1.Hello
+ */
+export type Hello = Message<"sluice.v1.Hello"> & {
+  /**
+   * as in the header of this name
+   *
+   * @generated from field: string authorization = 1;
+   */
+  authorization: string;
+};
+
+/**
+ * Describes the message sluice.v1.Hello.
+ * Use `create(HelloSchema)` to create a new message.
+ */
+export const HelloSchema: GenMessage<Hello> = /*@__PURE__*/
+  messageDesc(file_sluice, 0);
+
+/**
+ * @generated from message sluice.v1.Welcome
+ */
+export type Welcome = Message<"sluice.v1.Welcome"> & {
+  /**
+   * a gRPC status code. Unless it is 0, the gateway hangs up
+   *
+   * @generated from field: uint32 status = 1;
+   */
+  status: number;
+
+  /**
+   * why
+   *
+   * @generated from field: string message = 2;
+   */
+  message: string;
+
+  /**
+   * as ListTools has them
+   *
+   * @generated from field: repeated sluice.v1.Tool tools = 3;
+   */
+  tools: Tool[];
+};
+
+/**
+ * Describes the message sluice.v1.Welcome.
+ * Use `create(WelcomeSchema)` to create a new message.
+ */
+export const WelcomeSchema: GenMessage<Welcome> = /*@__PURE__*/
+  messageDesc(file_sluice, 1);
 
 /**
  * @generated from message sluice.v1.WorkRequest
@@ -32,7 +90,7 @@ export type WorkRequest = Message<"sluice.v1.WorkRequest"> & {
  * Use `create(WorkRequestSchema)` to create a new message.
  */
 export const WorkRequestSchema: GenMessage<WorkRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 0);
+  messageDesc(file_sluice, 2);
 
 /**
  * @generated from message sluice.v1.WorkResponse
@@ -49,7 +107,7 @@ export type WorkResponse = Message<"sluice.v1.WorkResponse"> & {
  * Use `create(WorkResponseSchema)` to create a new message.
  */
 export const WorkResponseSchema: GenMessage<WorkResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 1);
+  messageDesc(file_sluice, 3);
 
 /**
  * Request gets exactly one Response, in any order.
@@ -97,6 +155,12 @@ export type Request = Message<"sluice.v1.Request"> & {
      */
     value: AbortRequest;
     case: "abort";
+  } | {
+    /**
+     * @generated from field: sluice.v1.GetOutcomeRequest outcome = 7;
+     */
+    value: GetOutcomeRequest;
+    case: "outcome";
   } | { case: undefined; value?: undefined };
 };
 
@@ -105,7 +169,7 @@ export type Request = Message<"sluice.v1.Request"> & {
  * Use `create(RequestSchema)` to create a new message.
  */
 export const RequestSchema: GenMessage<Request> = /*@__PURE__*/
-  messageDesc(file_sluice, 2);
+  messageDesc(file_sluice, 4);
 
 /**
  * @generated from message sluice.v1.Response
@@ -155,6 +219,12 @@ export type Response = Message<"sluice.v1.Response"> & {
      */
     value: Error;
     case: "error";
+  } | {
+    /**
+     * @generated from field: sluice.v1.Outcome outcome = 8;
+     */
+    value: Outcome;
+    case: "outcome";
   } | { case: undefined; value?: undefined };
 };
 
@@ -163,7 +233,7 @@ export type Response = Message<"sluice.v1.Response"> & {
  * Use `create(ResponseSchema)` to create a new message.
  */
 export const ResponseSchema: GenMessage<Response> = /*@__PURE__*/
-  messageDesc(file_sluice, 3);
+  messageDesc(file_sluice, 5);
 
 /**
  * Heartbeat takes or renews a worker's lease, and is answered once that is on a
@@ -202,7 +272,7 @@ export type Heartbeat = Message<"sluice.v1.Heartbeat"> & {
  * Use `create(HeartbeatSchema)` to create a new message.
  */
 export const HeartbeatSchema: GenMessage<Heartbeat> = /*@__PURE__*/
-  messageDesc(file_sluice, 4);
+  messageDesc(file_sluice, 6);
 
 /**
  * @generated from message sluice.v1.Lease
@@ -231,7 +301,7 @@ export type Lease = Message<"sluice.v1.Lease"> & {
  * Use `create(LeaseSchema)` to create a new message.
  */
 export const LeaseSchema: GenMessage<Lease> = /*@__PURE__*/
-  messageDesc(file_sluice, 5);
+  messageDesc(file_sluice, 7);
 
 /**
  * BeginRequest starts one try of a workflow, or resumes it on another stream.
@@ -311,7 +381,7 @@ export type BeginRequest = Message<"sluice.v1.BeginRequest"> & {
  * Use `create(BeginRequestSchema)` to create a new message.
  */
 export const BeginRequestSchema: GenMessage<BeginRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 6);
+  messageDesc(file_sluice, 8);
 
 /**
  * @generated from message sluice.v1.BeginResponse
@@ -335,7 +405,7 @@ export type BeginResponse = Message<"sluice.v1.BeginResponse"> & {
  * Use `create(BeginResponseSchema)` to create a new message.
  */
 export const BeginResponseSchema: GenMessage<BeginResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 7);
+  messageDesc(file_sluice, 9);
 
 /**
  * A run is one pass of the workflow's function, and its calls are numbered from
@@ -390,7 +460,7 @@ export type CallRequest = Message<"sluice.v1.CallRequest"> & {
  * Use `create(CallRequestSchema)` to create a new message.
  */
 export const CallRequestSchema: GenMessage<CallRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 8);
+  messageDesc(file_sluice, 10);
 
 /**
  * MadeCall is a call that was answered from a transcript.
@@ -427,7 +497,7 @@ export type MadeCall = Message<"sluice.v1.MadeCall"> & {
  * Use `create(MadeCallSchema)` to create a new message.
  */
 export const MadeCallSchema: GenMessage<MadeCall> = /*@__PURE__*/
-  messageDesc(file_sluice, 9);
+  messageDesc(file_sluice, 11);
 
 /**
  * @generated from message sluice.v1.CallResponse
@@ -452,7 +522,7 @@ export type CallResponse = Message<"sluice.v1.CallResponse"> & {
  * Use `create(CallResponseSchema)` to create a new message.
  */
 export const CallResponseSchema: GenMessage<CallResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 10);
+  messageDesc(file_sluice, 12);
 
 /**
  * @generated from message sluice.v1.Answer
@@ -509,7 +579,7 @@ export type Answer = Message<"sluice.v1.Answer"> & {
  * Use `create(AnswerSchema)` to create a new message.
  */
 export const AnswerSchema: GenMessage<Answer> = /*@__PURE__*/
-  messageDesc(file_sluice, 11);
+  messageDesc(file_sluice, 13);
 
 /**
  * @generated from enum sluice.v1.Answer.Kind
@@ -554,7 +624,7 @@ export enum Answer_Kind {
  * Describes the enum sluice.v1.Answer.Kind.
  */
 export const Answer_KindSchema: GenEnum<Answer_Kind> = /*@__PURE__*/
-  enumDesc(file_sluice, 11, 0);
+  enumDesc(file_sluice, 13, 0);
 
 /**
  * @generated from message sluice.v1.ServiceWait
@@ -587,7 +657,7 @@ export type ServiceWait = Message<"sluice.v1.ServiceWait"> & {
  * Use `create(ServiceWaitSchema)` to create a new message.
  */
 export const ServiceWaitSchema: GenMessage<ServiceWait> = /*@__PURE__*/
-  messageDesc(file_sluice, 12);
+  messageDesc(file_sluice, 14);
 
 /**
  * CommitRequest seals a run. Send it once all of the run's calls are answered.
@@ -644,7 +714,7 @@ export type CommitRequest = Message<"sluice.v1.CommitRequest"> & {
  * Use `create(CommitRequestSchema)` to create a new message.
  */
 export const CommitRequestSchema: GenMessage<CommitRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 13);
+  messageDesc(file_sluice, 15);
 
 /**
  * @generated from message sluice.v1.CommitResponse
@@ -670,7 +740,7 @@ export type CommitResponse = Message<"sluice.v1.CommitResponse"> & {
  * Use `create(CommitResponseSchema)` to create a new message.
  */
 export const CommitResponseSchema: GenMessage<CommitResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 14);
+  messageDesc(file_sluice, 16);
 
 /**
  * Repair asks for another run, while what the last one read is claimed for it.
@@ -708,7 +778,7 @@ export type Repair = Message<"sluice.v1.Repair"> & {
  * Use `create(RepairSchema)` to create a new message.
  */
 export const RepairSchema: GenMessage<Repair> = /*@__PURE__*/
-  messageDesc(file_sluice, 15);
+  messageDesc(file_sluice, 17);
 
 /**
  * @generated from message sluice.v1.Change
@@ -742,7 +812,7 @@ export type Change = Message<"sluice.v1.Change"> & {
  * Use `create(ChangeSchema)` to create a new message.
  */
 export const ChangeSchema: GenMessage<Change> = /*@__PURE__*/
-  messageDesc(file_sluice, 16);
+  messageDesc(file_sluice, 18);
 
 /**
  * @generated from message sluice.v1.AbortRequest
@@ -771,7 +841,7 @@ export type AbortRequest = Message<"sluice.v1.AbortRequest"> & {
  * Use `create(AbortRequestSchema)` to create a new message.
  */
 export const AbortRequestSchema: GenMessage<AbortRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 17);
+  messageDesc(file_sluice, 19);
 
 /**
  * @generated from message sluice.v1.GetOutcomeRequest
@@ -788,7 +858,7 @@ export type GetOutcomeRequest = Message<"sluice.v1.GetOutcomeRequest"> & {
  * Use `create(GetOutcomeRequestSchema)` to create a new message.
  */
 export const GetOutcomeRequestSchema: GenMessage<GetOutcomeRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 18);
+  messageDesc(file_sluice, 20);
 
 /**
  * @generated from message sluice.v1.Outcome
@@ -838,7 +908,7 @@ export type Outcome = Message<"sluice.v1.Outcome"> & {
  * Use `create(OutcomeSchema)` to create a new message.
  */
 export const OutcomeSchema: GenMessage<Outcome> = /*@__PURE__*/
-  messageDesc(file_sluice, 19);
+  messageDesc(file_sluice, 21);
 
 /**
  * @generated from enum sluice.v1.Outcome.State
@@ -874,7 +944,7 @@ export enum Outcome_State {
  * Describes the enum sluice.v1.Outcome.State.
  */
 export const Outcome_StateSchema: GenEnum<Outcome_State> = /*@__PURE__*/
-  enumDesc(file_sluice, 19, 0);
+  enumDesc(file_sluice, 21, 0);
 
 /**
  * Error is also attached to a gRPC status as a detail, and is the body of an HTTP error.
@@ -910,7 +980,7 @@ export type Error = Message<"sluice.v1.Error"> & {
  * Use `create(ErrorSchema)` to create a new message.
  */
 export const ErrorSchema: GenMessage<Error> = /*@__PURE__*/
-  messageDesc(file_sluice, 20);
+  messageDesc(file_sluice, 22);
 
 /**
  * @generated from enum sluice.v1.Error.Code
@@ -1020,7 +1090,7 @@ export enum Error_Code {
  * Describes the enum sluice.v1.Error.Code.
  */
 export const Error_CodeSchema: GenEnum<Error_Code> = /*@__PURE__*/
-  enumDesc(file_sluice, 20, 0);
+  enumDesc(file_sluice, 22, 0);
 
 /**
  * @generated from message sluice.v1.ListToolsRequest
@@ -1033,7 +1103,7 @@ export type ListToolsRequest = Message<"sluice.v1.ListToolsRequest"> & {
  * Use `create(ListToolsRequestSchema)` to create a new message.
  */
 export const ListToolsRequestSchema: GenMessage<ListToolsRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 21);
+  messageDesc(file_sluice, 23);
 
 /**
  * @generated from message sluice.v1.ListToolsResponse
@@ -1050,7 +1120,7 @@ export type ListToolsResponse = Message<"sluice.v1.ListToolsResponse"> & {
  * Use `create(ListToolsResponseSchema)` to create a new message.
  */
 export const ListToolsResponseSchema: GenMessage<ListToolsResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 22);
+  messageDesc(file_sluice, 24);
 
 /**
  * @generated from message sluice.v1.Tool
@@ -1105,7 +1175,7 @@ export type Tool = Message<"sluice.v1.Tool"> & {
  * Use `create(ToolSchema)` to create a new message.
  */
 export const ToolSchema: GenMessage<Tool> = /*@__PURE__*/
-  messageDesc(file_sluice, 23);
+  messageDesc(file_sluice, 25);
 
 /**
  * @generated from message sluice.v1.GetStatusRequest
@@ -1125,7 +1195,7 @@ export type GetStatusRequest = Message<"sluice.v1.GetStatusRequest"> & {
  * Use `create(GetStatusRequestSchema)` to create a new message.
  */
 export const GetStatusRequestSchema: GenMessage<GetStatusRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 24);
+  messageDesc(file_sluice, 26);
 
 /**
  * @generated from message sluice.v1.Status
@@ -1234,7 +1304,7 @@ export type Status = Message<"sluice.v1.Status"> & {
  * Use `create(StatusSchema)` to create a new message.
  */
 export const StatusSchema: GenMessage<Status> = /*@__PURE__*/
-  messageDesc(file_sluice, 25);
+  messageDesc(file_sluice, 27);
 
 /**
  * Replica is what a replica says of itself to the gateway that was asked.
@@ -1282,7 +1352,7 @@ export type Replica = Message<"sluice.v1.Replica"> & {
  * Use `create(ReplicaSchema)` to create a new message.
  */
 export const ReplicaSchema: GenMessage<Replica> = /*@__PURE__*/
-  messageDesc(file_sluice, 26);
+  messageDesc(file_sluice, 28);
 
 /**
  * @generated from enum sluice.v1.Replica.State
@@ -1313,7 +1383,7 @@ export enum Replica_State {
  * Describes the enum sluice.v1.Replica.State.
  */
 export const Replica_StateSchema: GenEnum<Replica_State> = /*@__PURE__*/
-  enumDesc(file_sluice, 26, 0);
+  enumDesc(file_sluice, 28, 0);
 
 /**
  * @generated from message sluice.v1.Gateway
@@ -1337,7 +1407,7 @@ export type Gateway = Message<"sluice.v1.Gateway"> & {
  * Use `create(GatewaySchema)` to create a new message.
  */
 export const GatewaySchema: GenMessage<Gateway> = /*@__PURE__*/
-  messageDesc(file_sluice, 27);
+  messageDesc(file_sluice, 29);
 
 /**
  * @generated from message sluice.v1.ServiceStatus
@@ -1368,7 +1438,7 @@ export type ServiceStatus = Message<"sluice.v1.ServiceStatus"> & {
  * Use `create(ServiceStatusSchema)` to create a new message.
  */
 export const ServiceStatusSchema: GenMessage<ServiceStatus> = /*@__PURE__*/
-  messageDesc(file_sluice, 28);
+  messageDesc(file_sluice, 30);
 
 /**
  * @generated from message sluice.v1.GetActivityRequest
@@ -1394,7 +1464,7 @@ export type GetActivityRequest = Message<"sluice.v1.GetActivityRequest"> & {
  * Use `create(GetActivityRequestSchema)` to create a new message.
  */
 export const GetActivityRequestSchema: GenMessage<GetActivityRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 29);
+  messageDesc(file_sluice, 31);
 
 /**
  * Activity is what one gateway has seen lately.
@@ -1444,7 +1514,7 @@ export type Activity = Message<"sluice.v1.Activity"> & {
  * Use `create(ActivitySchema)` to create a new message.
  */
 export const ActivitySchema: GenMessage<Activity> = /*@__PURE__*/
-  messageDesc(file_sluice, 30);
+  messageDesc(file_sluice, 32);
 
 /**
  * @generated from message sluice.v1.HotResource
@@ -1489,7 +1559,7 @@ export type HotResource = Message<"sluice.v1.HotResource"> & {
  * Use `create(HotResourceSchema)` to create a new message.
  */
 export const HotResourceSchema: GenMessage<HotResource> = /*@__PURE__*/
-  messageDesc(file_sluice, 31);
+  messageDesc(file_sluice, 33);
 
 /**
  * @generated from message sluice.v1.GetTimelineRequest
@@ -1506,7 +1576,7 @@ export type GetTimelineRequest = Message<"sluice.v1.GetTimelineRequest"> & {
  * Use `create(GetTimelineRequestSchema)` to create a new message.
  */
 export const GetTimelineRequestSchema: GenMessage<GetTimelineRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 32);
+  messageDesc(file_sluice, 34);
 
 /**
  * Timeline is what one gateway saw of a workflow, among its latest 262,144 events.
@@ -1534,7 +1604,7 @@ export type Timeline = Message<"sluice.v1.Timeline"> & {
  * Use `create(TimelineSchema)` to create a new message.
  */
 export const TimelineSchema: GenMessage<Timeline> = /*@__PURE__*/
-  messageDesc(file_sluice, 33);
+  messageDesc(file_sluice, 35);
 
 /**
  * Event has the middle cut out of a name of over 27 bytes, or a resource of over 48.
@@ -1603,7 +1673,7 @@ export type Event = Message<"sluice.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_sluice, 34);
+  messageDesc(file_sluice, 36);
 
 /**
  * @generated from enum sluice.v1.Event.Kind
@@ -1665,7 +1735,7 @@ export enum Event_Kind {
  * Describes the enum sluice.v1.Event.Kind.
  */
 export const Event_KindSchema: GenEnum<Event_Kind> = /*@__PURE__*/
-  enumDesc(file_sluice, 34, 0);
+  enumDesc(file_sluice, 36, 0);
 
 /**
  * @generated from message sluice.v1.ListLeasesRequest
@@ -1678,7 +1748,7 @@ export type ListLeasesRequest = Message<"sluice.v1.ListLeasesRequest"> & {
  * Use `create(ListLeasesRequestSchema)` to create a new message.
  */
 export const ListLeasesRequestSchema: GenMessage<ListLeasesRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 35);
+  messageDesc(file_sluice, 37);
 
 /**
  * @generated from message sluice.v1.ListLeasesResponse
@@ -1697,7 +1767,7 @@ export type ListLeasesResponse = Message<"sluice.v1.ListLeasesResponse"> & {
  * Use `create(ListLeasesResponseSchema)` to create a new message.
  */
 export const ListLeasesResponseSchema: GenMessage<ListLeasesResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 36);
+  messageDesc(file_sluice, 38);
 
 /**
  * @generated from message sluice.v1.ListWorkflowsRequest
@@ -1730,7 +1800,7 @@ export type ListWorkflowsRequest = Message<"sluice.v1.ListWorkflowsRequest"> & {
  * Use `create(ListWorkflowsRequestSchema)` to create a new message.
  */
 export const ListWorkflowsRequestSchema: GenMessage<ListWorkflowsRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 37);
+  messageDesc(file_sluice, 39);
 
 /**
  * @generated from message sluice.v1.ListWorkflowsResponse
@@ -1747,7 +1817,7 @@ export type ListWorkflowsResponse = Message<"sluice.v1.ListWorkflowsResponse"> &
  * Use `create(ListWorkflowsResponseSchema)` to create a new message.
  */
 export const ListWorkflowsResponseSchema: GenMessage<ListWorkflowsResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 38);
+  messageDesc(file_sluice, 40);
 
 /**
  * Workflow is an open try that the log knows of.
@@ -1813,7 +1883,7 @@ export type Workflow = Message<"sluice.v1.Workflow"> & {
  * Use `create(WorkflowSchema)` to create a new message.
  */
 export const WorkflowSchema: GenMessage<Workflow> = /*@__PURE__*/
-  messageDesc(file_sluice, 39);
+  messageDesc(file_sluice, 41);
 
 /**
  * @generated from message sluice.v1.Wait
@@ -1849,7 +1919,7 @@ export type Wait = Message<"sluice.v1.Wait"> & {
  * Use `create(WaitSchema)` to create a new message.
  */
 export const WaitSchema: GenMessage<Wait> = /*@__PURE__*/
-  messageDesc(file_sluice, 40);
+  messageDesc(file_sluice, 42);
 
 /**
  * @generated from message sluice.v1.ListParkedRequest
@@ -1875,7 +1945,7 @@ export type ListParkedRequest = Message<"sluice.v1.ListParkedRequest"> & {
  * Use `create(ListParkedRequestSchema)` to create a new message.
  */
 export const ListParkedRequestSchema: GenMessage<ListParkedRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 41);
+  messageDesc(file_sluice, 43);
 
 /**
  * @generated from message sluice.v1.ListParkedResponse
@@ -1892,7 +1962,7 @@ export type ListParkedResponse = Message<"sluice.v1.ListParkedResponse"> & {
  * Use `create(ListParkedResponseSchema)` to create a new message.
  */
 export const ListParkedResponseSchema: GenMessage<ListParkedResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 42);
+  messageDesc(file_sluice, 44);
 
 /**
  * @generated from message sluice.v1.Parked
@@ -1960,7 +2030,7 @@ export type Parked = Message<"sluice.v1.Parked"> & {
  * Use `create(ParkedSchema)` to create a new message.
  */
 export const ParkedSchema: GenMessage<Parked> = /*@__PURE__*/
-  messageDesc(file_sluice, 43);
+  messageDesc(file_sluice, 45);
 
 /**
  * @generated from message sluice.v1.ResolveRequest
@@ -2004,7 +2074,7 @@ export type ResolveRequest = Message<"sluice.v1.ResolveRequest"> & {
  * Use `create(ResolveRequestSchema)` to create a new message.
  */
 export const ResolveRequestSchema: GenMessage<ResolveRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 44);
+  messageDesc(file_sluice, 46);
 
 /**
  * @generated from enum sluice.v1.ResolveRequest.Action
@@ -2041,7 +2111,7 @@ export enum ResolveRequest_Action {
  * Describes the enum sluice.v1.ResolveRequest.Action.
  */
 export const ResolveRequest_ActionSchema: GenEnum<ResolveRequest_Action> = /*@__PURE__*/
-  enumDesc(file_sluice, 44, 0);
+  enumDesc(file_sluice, 46, 0);
 
 /**
  * @generated from message sluice.v1.ResolveResponse
@@ -2054,7 +2124,7 @@ export type ResolveResponse = Message<"sluice.v1.ResolveResponse"> & {
  * Use `create(ResolveResponseSchema)` to create a new message.
  */
 export const ResolveResponseSchema: GenMessage<ResolveResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 45);
+  messageDesc(file_sluice, 47);
 
 /**
  * @generated from message sluice.v1.ListResolutionsRequest
@@ -2073,7 +2143,7 @@ export type ListResolutionsRequest = Message<"sluice.v1.ListResolutionsRequest">
  * Use `create(ListResolutionsRequestSchema)` to create a new message.
  */
 export const ListResolutionsRequestSchema: GenMessage<ListResolutionsRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 46);
+  messageDesc(file_sluice, 48);
 
 /**
  * @generated from message sluice.v1.ListResolutionsResponse
@@ -2090,7 +2160,7 @@ export type ListResolutionsResponse = Message<"sluice.v1.ListResolutionsResponse
  * Use `create(ListResolutionsResponseSchema)` to create a new message.
  */
 export const ListResolutionsResponseSchema: GenMessage<ListResolutionsResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 47);
+  messageDesc(file_sluice, 49);
 
 /**
  * Resolution is what somebody decided about a parked effect.
@@ -2136,7 +2206,7 @@ export type Resolution = Message<"sluice.v1.Resolution"> & {
  * Use `create(ResolutionSchema)` to create a new message.
  */
 export const ResolutionSchema: GenMessage<Resolution> = /*@__PURE__*/
-  messageDesc(file_sluice, 48);
+  messageDesc(file_sluice, 50);
 
 /**
  * @generated from message sluice.v1.ListApprovalsRequest
@@ -2162,7 +2232,7 @@ export type ListApprovalsRequest = Message<"sluice.v1.ListApprovalsRequest"> & {
  * Use `create(ListApprovalsRequestSchema)` to create a new message.
  */
 export const ListApprovalsRequestSchema: GenMessage<ListApprovalsRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 49);
+  messageDesc(file_sluice, 51);
 
 /**
  * @generated from message sluice.v1.ListApprovalsResponse
@@ -2188,7 +2258,7 @@ export type ListApprovalsResponse = Message<"sluice.v1.ListApprovalsResponse"> &
  * Use `create(ListApprovalsResponseSchema)` to create a new message.
  */
 export const ListApprovalsResponseSchema: GenMessage<ListApprovalsResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 50);
+  messageDesc(file_sluice, 52);
 
 /**
  * Approval is a sealed run's request for a person's yes.
@@ -2241,7 +2311,7 @@ export type Approval = Message<"sluice.v1.Approval"> & {
  * Use `create(ApprovalSchema)` to create a new message.
  */
 export const ApprovalSchema: GenMessage<Approval> = /*@__PURE__*/
-  messageDesc(file_sluice, 51);
+  messageDesc(file_sluice, 53);
 
 /**
  * Preview is all that a run changes, in the order of its calls.
@@ -2260,7 +2330,7 @@ export type Preview = Message<"sluice.v1.Preview"> & {
  * Use `create(PreviewSchema)` to create a new message.
  */
 export const PreviewSchema: GenMessage<Preview> = /*@__PURE__*/
-  messageDesc(file_sluice, 52);
+  messageDesc(file_sluice, 54);
 
 /**
  * @generated from message sluice.v1.Effect
@@ -2308,7 +2378,7 @@ export type Effect = Message<"sluice.v1.Effect"> & {
  * Use `create(EffectSchema)` to create a new message.
  */
 export const EffectSchema: GenMessage<Effect> = /*@__PURE__*/
-  messageDesc(file_sluice, 53);
+  messageDesc(file_sluice, 55);
 
 /**
  * Verdict answers an Approval. It is NOT_FOUND unless that very preview is waiting.
@@ -2358,7 +2428,7 @@ export type Verdict = Message<"sluice.v1.Verdict"> & {
  * Use `create(VerdictSchema)` to create a new message.
  */
 export const VerdictSchema: GenMessage<Verdict> = /*@__PURE__*/
-  messageDesc(file_sluice, 54);
+  messageDesc(file_sluice, 56);
 
 /**
  * @generated from enum sluice.v1.Verdict.Kind
@@ -2384,7 +2454,7 @@ export enum Verdict_Kind {
  * Describes the enum sluice.v1.Verdict.Kind.
  */
 export const Verdict_KindSchema: GenEnum<Verdict_Kind> = /*@__PURE__*/
-  enumDesc(file_sluice, 54, 0);
+  enumDesc(file_sluice, 56, 0);
 
 /**
  * @generated from message sluice.v1.JudgeResponse
@@ -2397,7 +2467,7 @@ export type JudgeResponse = Message<"sluice.v1.JudgeResponse"> & {
  * Use `create(JudgeResponseSchema)` to create a new message.
  */
 export const JudgeResponseSchema: GenMessage<JudgeResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 55);
+  messageDesc(file_sluice, 57);
 
 /**
  * Sluice runs tool calls as transactions.

@@ -1,0 +1,70 @@
+package front
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"sluice/api"
+	"sluice/internal/codec"
+)
+
+// framed is a transport without gRPC: see api.Hello.
+type framed struct {
+	*codec.Frames
+	hangUp context.CancelFunc
+}
+
+func (f framed) Recv() (*api.WorkRequest, error) {
+	batch := &api.WorkRequest{}
+	return batch, f.Read(batch)
+}
+
+func (f framed) Send(batch *api.WorkResponse) error {
+	err := f.Write(batch)
+	if err != nil {
+		f.hangUp()
+	}
+	return err
+}
+
+// serveFrames returns once the listener is closed and the gateway's life has ended every connection.
+func (s *server) serveFrames(listener net.Listener) error {
+	var open sync.WaitGroup
+	defer open.Wait()
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return err
+		}
+		open.Go(func() { s.serveFramed(conn) })
+	}
+}
+
+func (s *server) serveFramed(conn net.Conn) {
+	ctx, hangUp := context.WithCancel(s.life)
+	defer hangUp()
+	context.AfterFunc(ctx, func() { conn.Close() })
+	f := framed{codec.NewFrames(conn), hangUp}
+	_ = conn.SetDeadline(time.Now().Add(greetingTimeout)) // fails only if it is closed
+	hello, err := f.ReadHello()
+	if err != nil {
+		return
+	}
+	if ctx, err = s.admit(ctx, "Work", hello.Authorization); err == nil {
+		defer callerOf(ctx).closeStream()
+		err = callerOf(ctx).openStream()
+	}
+	if err != nil {
+		refusal := status.Convert(err)
+		_ = f.Write(&api.Welcome{Status: uint32(refusal.Code()), Message: refusal.Message()})
+		return
+	}
+	list, _ := s.ListTools(ctx, nil)
+	if f.Write(&api.Welcome{Tools: list.Tools}) == nil && conn.SetDeadline(time.Time{}) == nil {
+		s.work(ctx, f)
+	}
+}

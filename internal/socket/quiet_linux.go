@@ -1,0 +1,107 @@
+package socket
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"unsafe"
+)
+
+// maxCallBytes keeps one system call short, since nothing can preempt it.
+const maxCallBytes = 128 << 10
+
+// Quiet makes a TCP connection read and write without telling Go's scheduler. The
+// socket never blocks, so there is no need; and in a process that was idle, telling
+// it wakes the monitor thread, which then takes turns sleeping for 20 µs.
+func Quiet(conn net.Conn) net.Conn {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return conn
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return conn
+	}
+	return &quiet{Conn: conn, in: newDirection(syscall.SYS_READ, raw.Read), out: newDirection(syscall.SYS_WRITE, raw.Write)}
+}
+
+type quiet struct {
+	net.Conn
+	in, out *direction
+}
+
+func (q *quiet) Read(p []byte) (int, error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	q.in.Lock()
+	defer q.in.Unlock()
+	n, err := q.in.move(p, true)
+	if n == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return n, q.explain("read", err)
+}
+
+func (q *quiet) Write(p []byte) (written int, err error) {
+	q.out.Lock()
+	defer q.out.Unlock()
+	for n := 0; written < len(p) && err == nil; written += n {
+		n, err = q.out.move(p[written:], true)
+	}
+	return written, q.explain("write", err)
+}
+
+// writeNow returns how much of p the socket took without waiting.
+func (q *quiet) writeNow(p []byte) int {
+	q.out.Lock()
+	defer q.out.Unlock()
+	n, _ := q.out.move(p, false)
+	return n
+}
+
+// explain gives a system call's error the form that package net would.
+func (q *quiet) explain(op string, err error) error {
+	if errno, ok := err.(syscall.Errno); ok {
+		return &net.OpError{Op: op, Net: "tcp", Source: q.LocalAddr(), Addr: q.RemoteAddr(), Err: os.NewSyscallError(op, errno)}
+	}
+	return err
+}
+
+// direction holds a system call's arguments and results, which a closure would allocate each time.
+type direction struct {
+	sync.Mutex
+	poll    func(func(fd uintptr) (done bool)) error
+	attempt func(fd uintptr) (done bool)
+
+	bytes []byte
+	wait  bool
+	moved uintptr
+	errno syscall.Errno
+}
+
+func newDirection(trap uintptr, poll func(func(uintptr) bool) error) *direction {
+	d := &direction{poll: poll}
+	d.attempt = func(fd uintptr) bool {
+		for d.errno = syscall.EINTR; d.errno == syscall.EINTR; {
+			d.moved, _, d.errno = syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(d.bytes))), uintptr(len(d.bytes)))
+		}
+		return d.errno != syscall.EAGAIN || !d.wait
+	}
+	return d
+}
+
+func (d *direction) move(p []byte, wait bool) (int, error) {
+	d.bytes, d.wait = p[:min(len(p), maxCallBytes)], wait
+	err := d.poll(d.attempt)
+	d.bytes = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case d.errno != 0:
+		return 0, d.errno
+	}
+	return int(d.moved), nil
+}

@@ -1,0 +1,80 @@
+// Package socket has TCP connections for a process that is often idle, and whose
+// cost is therefore in waking threads. See journal/stream.md.
+package socket
+
+import (
+	"net"
+	"sync"
+)
+
+// Listener applies [Quiet] to what it accepts.
+func Listener(l net.Listener) net.Listener { return listener{l} }
+
+type listener struct{ net.Listener }
+
+func (l listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return Quiet(conn), nil
+}
+
+// Spool is a connection whose Write can be made never to block. It goes beneath
+// TLS, which cannot carry on after a partial write. What is kept has no bound but the
+// writer's own: it should write no more until the spool is drained.
+type Spool struct {
+	net.Conn
+
+	mu       sync.Mutex
+	eager    bool
+	draining bool
+	kept     []byte
+}
+
+// NewSpool returns an ordinary connection, until StopBlocking.
+func NewSpool(conn net.Conn) *Spool { return &Spool{Conn: Quiet(conn)} }
+
+// StopBlocking has Write keep for Drain whatever the socket cannot take at once.
+func (s *Spool) StopBlocking() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.eager = true
+}
+
+// Write implements net.Conn. After StopBlocking it leaves errors for Drain to find.
+func (s *Spool) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.eager {
+		return s.Conn.Write(p)
+	}
+	n := 0
+	if conn, ok := s.Conn.(interface{ writeNow([]byte) int }); ok && len(s.kept) == 0 && !s.draining {
+		n = conn.writeNow(p)
+	}
+	s.kept = append(s.kept, p[n:]...)
+	return len(p), nil
+}
+
+// Drained reports whether nothing is kept for Drain.
+func (s *Spool) Drained() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.kept) == 0
+}
+
+// Drain blocks until all that was kept is written. One goroutine at a time may call it.
+func (s *Spool) Drain() (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.draining = true; len(s.kept) > 0 && err == nil; {
+		out := s.kept
+		s.kept = nil
+		s.mu.Unlock()
+		_, err = s.Conn.Write(out)
+		s.mu.Lock()
+	}
+	s.draining = err != nil // nothing may follow a gap
+	return err
+}
