@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"sluice/api"
 	"sluice/internal/codec"
 	"sluice/internal/operator"
 )
@@ -27,6 +28,9 @@ func adminCommands() []*cobra.Command {
 		adminCommand("why ID", "Show what a workflow waits for, who holds it, and since when", 1,
 			func(ctx context.Context, o *operator.Operator, args []string) error { return o.Why(ctx, args[0]) }),
 		toolsCommand(), hotCommand(), workflowsCommand(), abortCommand(), parkedCommand(), resolveCommand(), resolvedCommand(),
+		approvalsCommand(),
+		judgeCommand("approve", "Let a workflow commit the effects that you were shown", api.Verdict_APPROVE),
+		judgeCommand("deny", "End a workflow that waits for approval, for good, and undo what it did", api.Verdict_DENY),
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"sluice/internal/wire"
 )
@@ -52,6 +53,9 @@ var mistakes = map[string]string{
 	"[runtime]\nclaims = 'never'":      `runtime.claims: must be one of "begin", "lazy"`,
 	"[runtime]\noutcome_memory = '1m'": "runtime.outcome_memory: must be at least max_timeout",
 	"[runtime]\ntimeout = '2h'":        "runtime.timeout: must be at most max_timeout",
+
+	opaque("x", "approval = true"):                "tools.x.approval: must be a duration",
+	opaque("x", "tier = 'read'\napproval = '1h'"): "tools.x.approval: is for tools that change something",
 
 	"[services.b]":                                           "services.b.url: must be an http",
 	"[services.'a/b']\nurl = 'http://b'":                     "services.a/b: a name must be",
@@ -178,5 +182,12 @@ func TestFill(t *testing.T) {
 		if got, err := Fill([]byte(arguments), quotes); string(got) != want || (err != nil) != (want == "") {
 			t.Errorf("%s: got %s, %v", arguments, got, err)
 		}
+	}
+}
+
+func TestAToolNeedsApprovalIfItsHoldDoes(t *testing.T) {
+	c := parse(t, opaque("buy", "hold = 'keep'")+opaque("keep", reversible+"approval = '2h'"))
+	if got := c.Tools["buy"].Approval; got != 2*time.Hour {
+		t.Errorf("got %v", got)
 	}
 }

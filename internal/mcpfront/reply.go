@@ -20,6 +20,7 @@ const (
 	statusRefused   = "refused"
 	statusFailed    = "failed"
 	statusStale     = "stale"
+	statusWaiting   = "waiting"
 	statusCommitted = "committed"
 	statusAborted   = "aborted"
 	statusUnknown   = "unknown"
@@ -155,6 +156,10 @@ func aborted(id string, cause error) reply {
 	if e, ok := errors.AsType[*api.Error](cause); ok {
 		if reason = e.GetMessage(); e.GetCode() == api.Error_DEADLINE {
 			reason = "it timed out"
+		}
+		if e.GetCode() == api.Error_DENIED {
+			return reply{Status: statusAborted, Message: fmt.Sprintf(
+				"The workflow was %s. Nothing that it held will happen, and what it did is being undone. That answer is final: do not try the same work again.", reason)}
 		}
 	}
 	return reply{Status: statusAborted, Message: fmt.Sprintf(

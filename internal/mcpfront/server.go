@@ -37,13 +37,16 @@ type Config struct {
 	Client client.Config
 	// Timeout is how long a workflow may stay open. begin may ask for less.
 	Timeout time.Duration
+	// Patience is how long a request waits for a person before it says so. The default is 20 s.
+	Patience time.Duration
 }
 
 // A server serves the callers that have one bearer token.
 type server struct {
-	mcp     *mcp.Server
-	client  *client.Client
-	timeout time.Duration
+	mcp      *mcp.Server
+	client   *client.Client
+	timeout  time.Duration
+	patience time.Duration // 0 if no tool needs approval
 
 	mu        sync.Mutex
 	open      int // counts those that are still beginning
@@ -70,6 +73,9 @@ func dial(ctx context.Context, config Config) (*server, error) {
 		return nil, err
 	}
 	s := &server{client: c, timeout: cmp.Or(config.Timeout, DefaultTimeout), workflows: map[tryKey]*workflow{}}
+	if slices.ContainsFunc(c.Tools(), needsApproval) {
+		s.patience = cmp.Or(config.Patience, defaultPatience)
+	}
 	s.mcp = mcp.NewServer(&mcp.Implementation{Name: "sluice", Title: "Sluice", Version: "1"}, &mcp.ServerOptions{
 		Instructions: instructions,
 		Capabilities: &mcp.ServerCapabilities{Tools: &mcp.ToolCapabilities{}},
@@ -183,6 +189,9 @@ func (s *server) begin(ctx context.Context, arguments json.RawMessage) reply {
 		return invalid(fmt.Errorf("%d workflows are open already; commit or abort some", maxOpen))
 	}
 	w := newWorkflow(spec)
+	if s.patience > 0 {
+		w.keepOwnTime(s.patience)
+	}
 	life, end := context.WithCancel(context.Background())
 	go func() {
 		defer end()

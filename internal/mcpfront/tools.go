@@ -88,9 +88,13 @@ func offer(tool *api.Tool, catalog []*api.Tool) (offered *mcp.Tool, handleName s
 	for handleName = "workflow"; properties[handleName] != nil; {
 		handleName = "sluice_" + handleName
 	}
+	note := tierNotes[tool.Tier]
+	if tool.NeedsApproval {
+		note += approvalNote
+	}
 	return &mcp.Tool{
 		Name:        freeName(tool, catalog),
-		Description: strings.TrimSpace(tool.Description + " " + tierNotes[tool.Tier]),
+		Description: strings.TrimSpace(tool.Description + " " + note),
 		Annotations: &mcp.ToolAnnotations{ReadOnlyHint: tool.Tier == tierRead, DestructiveHint: new(false)}, // only commit is
 		InputSchema: withHandle(schema, handleName),
 	}, handleName, nil

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"sluice/api"
@@ -48,6 +49,10 @@ type workflow struct {
 	ended    chan struct{}
 	verdict  reply // set before ended is closed
 
+	timeout     time.Duration
+	patience    time.Duration             // how long a request waits for a person; 0 if no tool needs one
+	askingSince atomic.Pointer[time.Time] // set while a commit that needs a yes has no answer
+
 	// Only run's goroutine uses these.
 	handle     handle
 	deadline   time.Time
@@ -57,14 +62,20 @@ type workflow struct {
 }
 
 func newWorkflow(spec client.Workflow) *workflow {
-	return &workflow{spec: spec, requests: make(chan *request), ended: make(chan struct{}), deadline: time.Now().Add(spec.Timeout)}
+	return &workflow{spec: spec, timeout: spec.Timeout, requests: make(chan *request), ended: make(chan struct{}), deadline: time.Now().Add(spec.Timeout)}
 }
 
 func (w *workflow) ask(r *request) reply {
 	r.reply = make(chan reply, 1)
-	for queue := w.requests; ; queue = nil {
+	impatient := time.Tick(w.patience) // nil for 0
+	for queue := w.requests; ; {
 		select {
 		case queue <- r:
+			queue = nil
+		case <-impatient:
+			if w.askingSince.Load() != nil && len(r.reply) == 0 {
+				return waiting()
+			}
 		case answer := <-r.reply:
 			return answer
 		case <-w.ended:
@@ -102,10 +113,13 @@ func (w *workflow) run(ctx context.Context, c *client.Client, begun func()) {
 
 // serve does what the model asks until that is to commit, and returns the result to commit with.
 func (w *workflow) serve(ctx context.Context, tx *client.Tx) (json.RawMessage, error) {
-	for {
+	w.stopAsking()
+	for overdue := w.overdue(); ; {
 		var r *request
 		select {
 		case r = <-w.requests:
+		case <-overdue:
+			return nil, errTimedOut
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}
@@ -117,11 +131,12 @@ func (w *workflow) serve(ctx context.Context, tx *client.Tx) (json.RawMessage, e
 		case r.run < w.handle.run:
 			r.reply <- outdated(w.stale)
 		case r.do == doBegin:
-			r.reply <- begun(w.handle, w.spec.Timeout)
+			r.reply <- begun(w.handle, w.timeout)
 		case r.do == doPreview:
 			r.reply <- previewed(w.handle, w.calls, time.Until(w.deadline))
 		case r.do == doCommit:
 			w.committing = r
+			w.startAsking()
 			return r.result, nil
 		default:
 			// If the caller gives up meanwhile the try aborts, since the model cannot know what the call did.

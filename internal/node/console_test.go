@@ -225,3 +225,28 @@ func TestTheConsoleStaysSmallWith20000OpenWorkflows(t *testing.T) {
 	b.sees("#open", "stock/c, held by holder")
 	t.Log("the slowest request took", b.evaluate(`Math.max(...performance.getEntriesByType("resource").map(e => e.duration)).toFixed()`), "ms")
 }
+
+func TestTheConsoleApprovesAndDeniesWhatItShowed(t *testing.T) {
+	t.Parallel()
+	c := startApproving(t)
+	b := c.browse()
+	for kind, state := range map[string]string{"APPROVE": "COMMITTED", "DENY": "ABORTED"} {
+		w := c.begin(kind + "<i id=evil>")
+		w.call("charge", "{'key':'ann','n':30}")
+		w.call("book", "{'key':'"+kind+"'}")
+		w.call("mail", `{'key':'{{sluice:1.reference}}','text':'<img id=evil src=x>\u202e'}`)
+		_, verdict := w.ask("")
+		effects := []string{`charge {"key":"ann","n":30} made; a no undoes it`, "book {{sluice:1}}", `<img id=evil src=x>\u{202e}`}
+		b.sees("#approvals", effects...)
+		b.sees("#open", "a person's approval")
+		b.click("#approvals [data-kind=" + kind + "]")
+		b.sees("#judge", effects...)
+		if n := b.evaluate(`document.querySelectorAll("#evil").length`); n != "0" {
+			t.Errorf("an agent's text became %s elements", n)
+		}
+		b.enter("#judge [name=by]", "ann")
+		(<-verdict).has("outcome.state", state)
+		b.sees("#approvals", "Nothing waits")
+		b.sees("#verdicts", ":ann "+strings.ToLower(kind)+" "+kind)
+	}
+}

@@ -136,6 +136,21 @@ EFFECT  WORKFLOW  SERVICE  TOOL      STATE     FOLLOWERS  REASON   ARGUMENTS
 5       w         s        undo pay  in doubt  1          silence  {}
 Use --after 5 to see any others.
 [] <nil>`},
+		{"approvals hide nothing", map[string]string{"ListApprovals": `
+			pending{workflow:"w" try:1 position:9 digest:"d1" age_ms:2000 left_ms:60000 preview{
+				effects{tool:"pay" tier:"reversible" arguments_json:'{"to":"a\u202eb"}'} effects{tool:"book" hold:"keep" quoted_as:"{{sluice:1}}" needs_approval:true arguments_json:"{}"}}}
+			verdicts{workflow:"v" digest:"d0" kind:DENY by:"ops:ann" reason:"too dear"}`},
+			false, func(o op) error { return o.Approvals(ctx, 0, 20) }, `
+w (try 1) is at position 9.
+It has waited 2s for approval of these effects, and may wait 1m0s more.
+TOOL               NEEDS A YES  WHEN                         ARGUMENTS
+pay                -            made; a no undoes it         {"to":"a\u202eb"}
+book {{sluice:1}}  yes          at the commit; keep is made  {}
+Its digest is d1
+
+ANSWERED              BY       VERDICT  WORKFLOW  DIGEST  REASON
+1970-01-01T00:00:00Z  ops:ann  DENY     v         d0      too dear
+[] <nil>`},
 		{"resolve", nil, false, func(o op) error { return o.Resolve(ctx, "5", "done", `{"a":1}`, "ann") }, `
 Effect 5 is recorded as done.
 [{"effect":5,"action":"DONE","result":{"a":1},"round":0,"by":"ann"}] <nil>`},

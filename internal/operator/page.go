@@ -53,6 +53,9 @@ func (p *page) status(s *api.Status) {
 	p.row("open", fmt.Sprintf("%d tries, %d of them waiting", s.Open, s.Waiting))
 	p.row("so far", fmt.Sprintf("%d committed, %d aborted, %d repairs", s.Committed, s.Aborted, s.Repairs))
 	p.row("effects", fmt.Sprintf("%d held, %d parked", s.HeldEffects, s.Parked))
+	if s.Approvals > 0 {
+		p.row("approvals", fmt.Sprintf("%d wait for a person", s.Approvals))
+	}
 	if len(s.Services) > 0 {
 		p.row()
 		p.row("SERVICE", "OWED", "IN FLIGHT")
@@ -125,6 +128,10 @@ func (p *page) why(w *api.Workflow) {
 	if len(w.Claims) > 0 {
 		p.line("With ticket %d it claims %q.", w.Ticket, w.Claims)
 	}
+	if w.Approval != nil {
+		p.approval(w.Approval)
+		return
+	}
 	if len(w.Waits) == 0 {
 		p.line("It waits for no resource.")
 		return
@@ -139,6 +146,9 @@ func (p *page) outcome(id string, o *api.Outcome) {
 	switch o.State {
 	case api.Outcome_COMMITTED:
 		p.line("%s committed at epoch %d, with the result %s", id, o.Epoch, cmp.Or(o.ResultJson, "null"))
+		if o.ApprovedBy != "" {
+			p.line("It was approved by %s.", o.ApprovedBy)
+		}
 	case api.Outcome_ABORTED:
 		p.line("%s aborted (try %d, %v): %s", id, o.Try, o.Error.GetCode(), o.Error.GetMessage())
 	case api.Outcome_OPEN:

@@ -28,6 +28,8 @@ type Rig struct {
 	*cluster.Cluster
 	Group *cluster.Group
 	Admin *cluster.Admin
+
+	binary string
 }
 
 // Build compiles a command of this module, and returns its path.
@@ -54,7 +56,7 @@ func Start(t testing.TB, binary, config string) *Rig {
 		}
 		group.Close()
 	})
-	r := &Rig{Group: group}
+	r := &Rig{Group: group, binary: binary}
 	r.Cluster, err = cluster.Start(ctx, group, cluster.Options{Dir: dir, Config: file, Gateways: 2})
 	must(t, err)
 	r.Admin, err = cluster.DialAdmin(r.GatewayAddrs(), nil)
@@ -63,11 +65,11 @@ func Start(t testing.TB, binary, config string) *Rig {
 	return r
 }
 
-// StartShop starts a [Shop], and a cluster that has its tools and gives workers this lease.
-func StartShop(t testing.TB, binary string, lease time.Duration) (*Rig, *Shop) {
+// StartShop starts a [Shop], and a cluster that has its tools, and any more, and gives workers this lease.
+func StartShop(t testing.TB, binary string, lease time.Duration, more ...string) (*Rig, *Shop) {
 	t.Helper()
 	shop := newShop(t)
-	return Start(t, binary, strings.NewReplacer("$URL", shop.URL, "$LEASE", lease.String()).Replace(shopConfig)), shop
+	return Start(t, binary, strings.NewReplacer("$URL", shop.URL, "$LEASE", lease.String()).Replace(shopConfig)+strings.Join(more, "")), shop
 }
 
 // GatewayList returns the gateways' addresses with commas between them.

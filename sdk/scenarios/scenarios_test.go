@@ -50,6 +50,7 @@ func testRunner(t *testing.T, command ...string) {
 			return // what it left open would stall the rest
 		}
 	}
+	t.Run("approval", func(t *testing.T) { testApproval(t, binary, command) })
 	t.Run("lease-loss", func(t *testing.T) {
 		rig, shop := StartShop(t, binary, 3*time.Second)
 		leaseLoss(stage{startRunner(t, command, rig.GatewayList()), rig, shop, "lease-loss"})

@@ -1,12 +1,12 @@
 // Each panel asks for one bounded page, so the work here does not grow with the cluster's.
 
+import "./approvals.js";
 import { call, keep, parse } from "./api.js";
-import { $, chart, count, duration, html, span, svg, table } from "./view.js";
+import { $, chart, count, duration, html, link, span, svg, table } from "./view.js";
 
 const pageSize = 100;
 const windowMs = 10_000;
 
-const link = (workflow) => (workflow ? html("a", { href: `#${new URLSearchParams({ workflow })}` }, workflow) : "");
 const word = (name) => span(name, name.toLowerCase());
 const firstOf = (total, which) => (total > pageSize ? `. The ${which} ${pageSize} are shown` : "");
 
@@ -51,7 +51,7 @@ function listTries(id, tries, whenEmpty) {
   const state = (w) => (w.sealed ? span("amber", "sealed") : w.repairs ? "repairing" : "running");
   const claims = (w) => w.claims.slice(0, 3).join(", ") + (w.claims.length > 3 ? ` and ${w.claims.length - 3} more` : "");
   table(id, ["Workflow", "Worker", "Age", "State", "Repairs", "Claims", "Waits for"], tries.map((w) =>
-    [link(w.workflow), w.worker, duration(w.age_ms), state(w), w.repairs, claims(w), span("long", ...w.waits.slice(0, 3).map(describeWait))]), whenEmpty);
+    [link(w.workflow), w.worker, duration(w.age_ms), state(w), w.repairs, claims(w), w.approval ? "a person's approval" : span("long", ...w.waits.slice(0, 3).map(describeWait))]), whenEmpty);
 }
 
 $("waiting").onchange = keep(async () => {
@@ -59,8 +59,8 @@ $("waiting").onchange = keep(async () => {
   listTries("open", workflows, "None. One that has only read so far is not logged.");
 });
 
-function describeOutcome({ state, epoch, error }) {
-  if (state === "COMMITTED") return `committed at epoch ${epoch}`;
+function describeOutcome({ state, epoch, error, approved_by }) {
+  if (state === "COMMITTED") return `committed at epoch ${epoch}${approved_by ? `, approved by ${approved_by}` : ""}`;
   if (state === "ABORTED") return `aborted: ${error?.message ?? ""}`;
   return state === "OPEN" ? "open" : "not in the log";
 }

@@ -12,6 +12,7 @@ export const html = (tag, attributes, ...children) => fill(document.createElemen
 export const svg = (tag, attributes, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 export const span = (name, ...children) => html("span", { class: name }, ...children);
+export const link = (workflow) => (workflow ? html("a", { href: `#${new URLSearchParams({ workflow })}` }, workflow) : "");
 
 export const count = (n) => Math.round(n).toLocaleString("en");
 

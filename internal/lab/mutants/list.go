@@ -89,6 +89,14 @@ var mutants = []mutant{
 		{"if o := m.blocker(t, resource, mode); o != nil {", "if o := m.blocker(t, resource, mode); false {"},
 	}},
 
+	// Nothing commits without its yes.
+	{name: "yes-covers-other-effects", file: "internal/txn/approval.go", edits: []edit{
+		{"t.Yes != nil && t.Yes.Digest == seal.Ask.Digest", "t.Yes != nil"},
+	}},
+	{name: "approval-keeps-its-postings", file: "internal/txn/approval.go", edits: []edit{
+		{"m.undo(t, func(*wire.Posting) bool { return true })", ""},
+	}},
+
 	// Delayed or refused, never wrong.
 	{name: "leases-never-expire", file: "internal/txn/lease.go", edits: []edit{
 		{"if lease.ExpiresUs <= m.now() {", "if false {"},

@@ -28,11 +28,12 @@ type audit struct {
 	rows    history
 	buffer  []byte
 
-	clock   time.Duration            // the log's
-	parked  uint64                   // as of the last pulse
-	heard   map[uint64]time.Duration // for each lease, the clock when its last heartbeat was sent
-	leases  []*api.Lease             // the live ones
-	expired map[uint64]bool
+	clock     time.Duration            // the log's
+	parked    uint64                   // as of the last pulse
+	approvals uint64                   // likewise
+	heard     map[uint64]time.Duration // for each lease, the clock when its last heartbeat was sent
+	leases    []*api.Lease             // the live ones
+	expired   map[uint64]bool
 }
 
 type audited struct {
@@ -113,6 +114,9 @@ func (a *audit) commit(e *pb.Entry) {
 	})
 	a.applier.Saved()
 	a.checkLeases()
+	if len(a.world.plan.Approval.Guarded) > 0 {
+		a.checkQuestions()
+	}
 }
 
 func (a *audit) checkMajority(p core.Position) {
@@ -130,7 +134,7 @@ func (a *audit) checkMajority(p core.Position) {
 func (a *audit) observe(gateway uint64, reply *wire.Reply) {
 	w := a.world
 	if reply.Status != nil {
-		a.parked = reply.Status.Parked
+		a.parked, a.approvals = reply.Status.Parked, reply.Status.Approvals
 		return
 	}
 	w.traceMessage("   reply to %x/%d: %s", gateway>>48, reply.Id, reply)
@@ -142,6 +146,9 @@ func (a *audit) observe(gateway uint64, reply *wire.Reply) {
 	}
 	if reply.Stale != nil {
 		w.count("log: a seal was stale")
+	}
+	if reply.Stale.GetUndone() {
+		w.count("log: a seal had yielded its postings")
 	}
 	for _, job := range reply.Jobs {
 		if len(job.GetEffects()) > 1 {

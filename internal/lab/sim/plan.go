@@ -30,6 +30,8 @@ type plan struct {
 	// The share of workflows with each trait.
 	Scoped, Branched, Fickle, Sloppy, Hanging, Impatient, Quitting float64
 
+	Approval approvalPlan
+
 	Storm, FaultGap          time.Duration
 	Faults                   []string
 	Latency, Disk            time.Duration

@@ -89,7 +89,10 @@ func (p *promises) committed(outcome *api.Outcome) {
 		w.fail("%v is decided after %v, and has no later epoch", r, p.commits[last].run)
 	}
 	w.count("workflow: committed")
-	p.checkOrder(r)
+	p.checkConsent(r)
+	if !t.consent.asked { // which gives its claims up
+		p.checkOrder(r)
+	}
 	t.flow.committed, p.commits = r, append(p.commits, commit{r, outcome.Epoch})
 	p.serial = append(p.serial, p.replay(r, p.serial[len(p.serial)-1]))
 }
@@ -221,6 +224,11 @@ func (p *promises) told(t *try, outcome *api.Outcome) {
 		return
 	}
 	w.count("aborted: " + outcome.Error.GetCode().String())
+	if outcome.Error.GetCode() == api.Error_DENIED {
+		if t.flow.denied = true; !t.flow.unwanted || winner != nil {
+			w.fail("%s.%d is told of a no, which nobody gave or which came after a commit", t.flow.id, t.number)
+		}
+	}
 	if t.aborted = true; winner != nil && winner.try == t {
 		w.fail("%v is told that it aborted, but it committed", winner)
 	}

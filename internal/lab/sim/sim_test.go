@@ -35,6 +35,7 @@ func TestFixedSeeds(t *testing.T) {
 	for _, path := range []string{
 		"workflow: committed", "workflow: repaired", "call refused", "service: compensated a call",
 		"replica: restarted from a checkpoint", "worker: resumed a try on another stream",
+		"workflow: committed with a yes", "log: a seal had yielded its postings",
 	} {
 		if summary.Paths[path].Times == 0 {
 			t.Errorf("no seed reached %q", path)

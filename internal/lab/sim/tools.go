@@ -241,6 +241,7 @@ func (p *plan) catalog() *catalog.Catalog {
 	c, err := catalog.Parse("tools.toml", text.Bytes())
 	must(err)
 	c.Services["store"].Atomic = p.Atomic
+	p.Approval.configure(c)
 	return c
 }
 

@@ -36,6 +36,7 @@ type try struct {
 	sentAt, begunAt time.Duration // when its Begin was first sent, and first answered
 	commitsBefore   int
 	aborted         bool
+	consent         consent
 }
 
 // run is one pass of the function, and all that it was told.
@@ -100,7 +101,7 @@ func (t *try) play() (final bool) {
 		r = t.abort(r.err)
 	}
 	t.world.promises.told(t, r.outcome)
-	return final || r.outcome.State == api.Outcome_COMMITTED
+	return final || r.outcome.State == api.Outcome_COMMITTED || t.flow.denied
 }
 
 var (

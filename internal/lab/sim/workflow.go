@@ -27,6 +27,9 @@ type workflow struct {
 	quitting  bool // it aborts instead of committing
 	rival     bool // another follows it, for as long as there are workflows to starve
 
+	judged, unwanted, ghost bool // a person has seen it, and says no, or leaves it waiting
+	denied                  bool // a worker has been told of that no
+
 	tries     int
 	committed *run
 	done      bool

@@ -89,6 +89,9 @@ func (w *world) play() {
 	w.build()
 	w.every(nil, settleEvery, w.progress)
 	w.every(nil, operateEvery, w.operate)
+	if len(w.plan.Approval.Guarded) > 0 {
+		w.every(nil, operateEvery, w.review)
+	}
 	for !w.over {
 		if w.step(); w.serial > maxEvents {
 			w.fail("%d events have not settled it:\n%s", maxEvents, w.describe())
@@ -98,6 +101,7 @@ func (w *world) play() {
 
 func (w *world) build() {
 	w.plan = drawPlan(w.dice)
+	w.plan.drawApproval(diceOf(^w.result.Seed))
 	w.trace(nil, "%+v", *w.plan)
 	if w.plan.Files {
 		w.count("replica: ran on the real log and Pebble")

@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"sluice/api"
+	"sluice/internal/catalog"
+	"sluice/internal/wire"
+)
+
+// approvalPlan has dice of its own, so that it moves nothing in the seeds that lack it.
+type approvalPlan struct {
+	Guarded        []string // the tools that need a yes
+	Wait, Ponder   time.Duration
+	MaxApprovals   int
+	Denying, Ghost float64 // the shares of workflows that get a no, and that are never answered while another is unfinished
+}
+
+func (p *plan) drawApproval(d dice) {
+	if d.chance(0.25) {
+		p.Approval = approvalPlan{
+			Guarded: some(d, 0.4, p.Tools), Wait: pick(d, time.Second, time.Hour, time.Hour), Ponder: pick(d, 20*ms, 500*ms, 3000*ms),
+			MaxApprovals: pick(d, 2, 1000, 1000), Denying: pick(d, 0, 0.2), Ghost: pick(d, 0, 0.3),
+		}
+	}
+}
+
+func (a approvalPlan) configure(c *catalog.Catalog) {
+	c.Runtime.MaxApprovals = a.MaxApprovals
+	for _, name := range a.Guarded {
+		if tool := c.Tools[name]; tool.Tier != catalog.Read {
+			tool.Approval = a.Wait
+		}
+	}
+}
+
+// consent is what the person knows of one try.
+type consent struct {
+	asked    bool       // the log has had a question of it
+	approved [][]string // the effects that they were shown, each time that they said yes
+}
+
+// review has a person look at what waits, through any gateway, and answer when it may be out of date.
+func (w *world) review() {
+	f := pick(w.dice, w.fronts...)
+	if !f.running() || f.gateway == nil || w.audit.approvals == 0 {
+		return
+	}
+	w.spawn(f.process, func() {
+		ctx := context.Background()
+		reply, err := f.Ask(ctx, &wire.Query{Body: &wire.Query_Approvals{Approvals: &api.ListApprovalsRequest{}}})
+		must(err)
+		_ = w.sleep(ctx, w.upTo(w.plan.Approval.Ponder))
+		for _, a := range reply.Approvals.Pending {
+			if v := w.judge(a); v != nil {
+				answer, err := f.Do(ctx, &wire.Command{Body: &wire.Command_Verdict{Verdict: v}})
+				must(err)
+				w.count("person: " + v.Kind.String() + ", answered with " + answer.Error.GetCode().String())
+			}
+		}
+	})
+}
+
+// judge returns nil for a ghost, for as long as any other workflow is unfinished. So one that blocks others fails the run.
+func (w *world) judge(a *api.Approval) *api.Verdict {
+	t, plan := w.tries[a.Try-1], w.plan.Approval
+	if !t.flow.judged {
+		t.flow.judged, t.flow.unwanted = true, w.chance(plan.Denying)
+		t.flow.ghost = plan.MaxApprovals > 2 && w.plan.MaxOpen > 6 && !t.flow.rival && w.chance(plan.Ghost) // or they fill the cluster
+	}
+	if t.flow.ghost && slices.ContainsFunc(w.workflows, func(other *workflow) bool { return !other.done && !other.ghost && !other.rival }) {
+		return nil
+	}
+	v := &api.Verdict{Workflow: a.Workflow, Digest: a.Digest, Kind: api.Verdict_DENY, By: "ann"}
+	if !t.flow.unwanted {
+		var shown []string
+		for _, e := range a.Preview.Effects {
+			shown = append(shown, e.Tool+e.ArgumentsJson)
+		}
+		v.Kind, t.consent.approved = api.Verdict_APPROVE, append(t.consent.approved, shown)
+	}
+	return v
+}
+
+// checkQuestions sees that a try which waits for a person claims nothing.
+func (a *audit) checkQuestions() {
+	for _, open := range a.open() {
+		if open.Approval == nil {
+			continue
+		}
+		if a.world.tries[open.Try-1].consent.asked = true; open.Sealed && len(open.Claims) > 0 {
+			a.world.fail("%s.%d claims %v while it waits for a person", open.Workflow, open.Try, open.Claims)
+		}
+	}
+}
+
+// checkConsent holds a commit to a yes for the very calls that its worker made, and to no no.
+func (p *promises) checkConsent(r *run) {
+	var effects []string
+	guarded := false
+	for _, m := range r.calls {
+		if tool := p.declared(m.call); m.stands() && tool.Tier != catalog.Read {
+			effects, guarded = append(effects, tool.Name+m.arguments), guarded || tool.Approval > 0
+		}
+	}
+	switch {
+	case r.try.flow.denied:
+		p.world.fail("%v commits after a no", r)
+	case !guarded:
+	case slices.ContainsFunc(r.try.consent.approved, func(shown []string) bool { return slices.Equal(shown, effects) }):
+		p.world.count("workflow: committed with a yes")
+	default:
+		p.world.fail("%v commits %q, and the person said yes to %q", r, effects, r.try.consent.approved)
+	}
+}

@@ -1,0 +1,123 @@
+package node_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"sluice/internal/replica"
+)
+
+// startApproving starts a cluster whose mail needs a yes. It takes more changes, as configure does.
+func startApproving(t *testing.T, changes ...string) *cluster {
+	c := prepare(t)
+	c.configure(append(changes, "[tools.mail]", "[tools.mail]\napproval = '1h'")...)
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	return c
+}
+
+// ask commits in the background, and returns the request for approval that follows.
+func (t try) ask(more string) (asked response, verdict <-chan response) {
+	answered := make(chan response, 1)
+	go func() { answered <- t.send("Commit", more) }()
+	t.await("it asks", func() bool {
+		asked = t.curlAt(1, "ListApprovals", "{}")
+		asked.Result = asked.Get("pending.0")
+		if len(answered) > 0 {
+			t.t.Fatalf("it did not ask: %s", (<-answered).Raw)
+		}
+		return asked.Exists()
+	})
+	return asked, answered
+}
+
+func (c *cluster) judge(kind string, asked response) response {
+	return c.curlAt(1, "Judge", "{'workflow':"+asked.Get("workflow").Raw+",'digest':"+asked.Get("digest").Raw+",'kind':'"+kind+"','by':'bob','reason':'too dear'}")
+}
+
+func TestAWorkflowThatWaitsForApprovalBlocksNobody(t *testing.T) {
+	t.Parallel()
+	for _, claims := range []string{"lazy", "begin"} {
+		t.Run(claims, func(t *testing.T) {
+			t.Parallel()
+			c := startApproving(t, "'lazy'", "'"+claims+"'")
+			w := c.begin("w")
+			calls := func() {
+				w.call("take", "{'key':'a','n':1}")
+				w.call("charge", "{'key':'ann','n':80}")
+				w.call("book", "{'key':'1'}")
+				w.call("mail", "{'key':'{{sluice:2.reference}}'}")
+			}
+			calls()
+			asked, verdict := w.ask("")
+			asked.has("preview.effects.#.tool", `["take","charge","book","mail"]`, "preview.effects.1.tier", "reversible", "preview.effects.1.arguments.n", "80",
+				"preview.effects.2.hold", "sit", "preview.effects.2.quoted_as", "{{sluice:2}}", "preview.effects.3.needs_approval", "true")
+			c.awaitMetrics("sluice_pending_approvals 1")
+			w.commit().fails(http.StatusConflict, "SEALED", `"w"`)
+
+			c.once("writer", "put", "{'key':'a','n':5}")
+			rival := c.begin("rival")
+			rival.call("seats", "{}").has("answer.kind", "OK", "answer.value", "")
+			rival.call("charge", "{'key':'ann','n':90}").has("answer.kind", "OK")
+			rival.send("Abort", "")
+			c.await("the rival is refunded", func() bool { return c.status().Get("services.0.owed").Int() == 0 })
+
+			c.judge("APPROVE", asked).has("code", "")
+			(<-verdict).has("repair.changes.#.tool", `["charge","book"]`)
+			calls()
+			w.commit().has("outcome.state", "COMMITTED", "outcome.approved_by", ":bob")
+			c.curl("ListApprovals", "{}").has("pending.#", "0", "verdicts.0.by", ":bob", "verdicts.0.digest", asked.Get("digest").Str)
+			c.delivered("ann-80", "sit 1", "a=5", "stand 1", "ann+80", "ann-90", "ann+90", "ann-80", "sit 1", "a=4", "book 1", "mail ref-1")
+		})
+	}
+}
+
+func TestNoTranscriptGetsPastApproval(t *testing.T) {
+	t.Parallel()
+	c := startApproving(t)
+	made := func(key string) string {
+		return "'run':1,'calls':1,'made':[{'tool':'mail','arguments':{'key':'" + key + "'}}]"
+	}
+	w := c.begin("w")
+	small, _ := w.ask(made("small"))
+
+	// It is resumed with other arguments, behind the back of a person who is reading the first.
+	w.gateway = 1
+	w.send("Begin", "'hop':1")
+	verdict := make(chan response, 1)
+	go func() { verdict <- w.send("Commit", made("large")) }()
+	var large response
+	c.await("it asks anew", func() bool {
+		large = c.curl("ListApprovals", "{}")
+		large.Result = large.Get("pending.0")
+		return large.Get("preview.effects.0.arguments.key").Str == "large"
+	})
+	c.judge("APPROVE", small).fails(http.StatusNotFound, "NOT_FOUND", "changed")
+	c.judge("KIND_UNSPECIFIED", large).fails(http.StatusBadRequest, "INVALID", "kind")
+	c.judge("DENY", large).has("code", "")
+	(<-verdict).has("outcome.error.code", "DENIED", "outcome.error.message", "denied by :bob: too dear", "outcome.error.retryable", "false")
+	c.curl("Begin", "{'workflow':'w','try':2}").has("outcome.error.code", "DENIED")
+	c.delivered()
+}
+
+func TestAWaitForApprovalOutlastsTheDefaultTimeOutAndTheIdleLimit(t *testing.T) {
+	t.Parallel()
+	const timeout = 5 * time.Second
+	c := startApproving(t, "'lazy'", "'lazy'\nidle = '100ms'\ntimeout = '"+timeout.String()+"'")
+	w := c.begin("w")
+	w.call("get", "{'key':'a'}")
+	w.call("mail", "{'key':'1'}")
+	asked, verdict := w.ask("")
+	c.once("rival", "take", "{'key':'a','n':1}")
+	c.await("the time-out has passed", func() bool {
+		return c.curl("ListApprovals", "{}").Get("pending.0.age_ms").Int() > timeout.Milliseconds()+500
+	})
+	c.judge("APPROVE", asked)
+	(<-verdict).has("repair.changes.0.tool", "get")
+	w.call("get", "{'key':'a'}").has("answer.value", "9")
+	w.call("mail", "{'key':'1'}")
+	w.commit().has("outcome.state", "COMMITTED")
+	c.delivered("a=9", "mail 1")
+}
