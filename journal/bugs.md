@@ -226,3 +226,10 @@ Both were found by the third audit, and neither changed a commit, an effect or a
   and the gateway took silence for a yes. The reply now names such heartbeats, and their senders get `LEASE_LOST`.
 - **After an operator's abort, an HTTP try's reads still answered** (F6). A read logs nothing, so its gateway never heard.
   A unary call now asks the leader first. A stream's calls do not, since that would add a query to every one; the API says when they hear.
+
+## A breaker that never closed
+
+- **Symptom.** Simulator seed 474139833733. Two mails were parked in doubt in turn, over 50 times each, long after their service was back.
+- **Cause.** The breaker was open, and the service took one job at a time. Each job waited longer than its key's lifetime of 1.5 s,
+  took the probe's turn, and gave up without sending. The next job came too soon after that for a turn of its own, and did the same.
+- **Fix.** A turn that is not used is handed back.

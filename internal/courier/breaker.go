@@ -46,3 +46,11 @@ func (b *breaker) record(now time.Time, answered bool) {
 		b.opened = now
 	}
 }
+
+// forgo hands back a turn that was not used. Otherwise errands that each give up after
+// their wait could take every probe, one just before the next asks, and none would be sent.
+func (b *breaker) forgo() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.lastProbe = time.Time{}
+}

@@ -98,6 +98,7 @@ func (d *delivery) underKey(ctx context.Context, copyAbroad bool) (*wire.Result,
 		}
 		deadline := d.deadline()
 		if d.forgottenBy(deadline) {
+			d.breaker.forgo()
 			return ended(wire.Result_IN_DOUBT, "there was no answer within the key's lifetime of %s", d.service.KeyLifetime), nil
 		}
 		switch answer := d.sendOnce(ctx, deadline); {
