@@ -49,3 +49,7 @@ groups:
       - alert: SluiceEffectsParked
         expr: max(sluice_parked_effects) > 0
         annotations: { summary: "{{ $value }} effects wait for an operator. See `sluice parked`." }
+      - alert: SluiceApprovalsWaiting
+        expr: max(sluice_pending_approvals) > 0
+        for: 15m
+        annotations: { summary: "{{ $value }} workflows wait for a yes. See `sluice approvals`." }

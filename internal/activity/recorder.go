@@ -161,6 +161,9 @@ func (t *Try) Seal(response *api.CommitResponse, asked time.Duration) {
 	t.End(response.Outcome)
 }
 
+// Discount keeps a seal that is about to be recorded out of the try's wait. One person's lunch would be the p99.
+func (t *Try) Discount(asked time.Duration) { t.waited.Add(int64(asked - t.recorder.Now())) }
+
 func (t *Try) repair(changes []*api.Change, now time.Duration) {
 	t.recorder.repairs.Inc()
 	for _, change := range changes[:min(len(changes), maxChanges)] {

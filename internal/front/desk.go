@@ -195,6 +195,9 @@ func (d *desk) commit(r *api.CommitRequest) (*api.CommitResponse, error) {
 	}
 	asked := d.Recorder.Now()
 	response, err := t.Commit(d.ctx, r)
+	if response != nil && t.Asked() {
+		t.seen.Discount(asked)
+	}
 	t.seen.Seal(response, asked)
 	if response.GetOutcome() != nil {
 		d.remove(key)

@@ -54,7 +54,7 @@ func (t *Try) submit(ctx context.Context, seal *wire.Seal) (*wire.Reply, error) 
 		if size := ask.Preview.SizeVT(); size > maxPreviewBytes {
 			return nil, api.Errorf(api.Error_TOO_LARGE, "the effects to approve take %d bytes, and the limit is %d", size, maxPreviewBytes)
 		}
-		if ask.StopsClock {
+		if t.asked.Store(true); ask.StopsClock {
 			sinceUs := t.gateway.clockUs.Load()
 			t.graceUs.Add(ask.WaitUs)
 			defer func() { t.graceUs.Add(t.gateway.clockUs.Load() - sinceUs - ask.WaitUs) }()
@@ -62,3 +62,6 @@ func (t *Try) submit(ctx context.Context, seal *wire.Seal) (*wire.Reply, error) 
 	}
 	return t.log(ctx, &wire.Command{Body: &wire.Command_Seal{Seal: seal}})
 }
+
+// Asked reports whether the try has sealed a run that needs approval.
+func (t *Try) Asked() bool { return t.asked.Load() }

@@ -31,6 +31,7 @@ type Try struct {
 	// Under the default time-out, the time that it waits for approval moves its deadline by graceUs.
 	patient bool
 	graceUs atomic.Int64
+	asked   atomic.Bool
 
 	// mu is held except while waiting for the leader, a service or another call.
 	mu       sync.Mutex

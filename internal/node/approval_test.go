@@ -120,4 +120,7 @@ func TestAWaitForApprovalOutlastsTheDefaultTimeOutAndTheIdleLimit(t *testing.T) 
 	w.call("mail", "{'key':'1'}")
 	w.commit().has("outcome.state", "COMMITTED")
 	c.delivered("a=9", "mail 1")
+	if waited := c.curl("GetActivity", "{}").Get("wait_max_us").Int(); waited >= timeout.Microseconds() {
+		t.Errorf("the person's time counts as a wait, of %d µs", waited)
+	}
 }

@@ -1,0 +1,47 @@
+# Approval
+
+**The problem.** A person takes minutes or hours, and everything else in Sluice assumes that a sealed try is decided in
+milliseconds. Whatever it holds for that long is an outage for someone else. Nothing here was chosen by a benchmark: the
+evidence is the scripts `approval_*` and the simulator.
+
+## When to ask
+
+| option | |
+| --- | --- |
+| at the call | the person would see one call, and not the effects that follow it |
+| before the gate | they may be shown a run that is stale already |
+| **where it would have committed** | chosen. The preview was true when it was put. After the yes the same seal goes through the gate again |
+
+The gateway makes the preview from the same calls as the seal, so no transcript can separate the two. The state machine
+only compares digests, and a workflow that needs no yes pays a few nil checks and one pass over its calls.
+
+## What it holds while it waits
+
+Claims were easy: it gives them all up, and its scope does not come back. Reversible calls were not. An opaque one holds
+its resources, and a pending debit can leave too little for another.
+
+| option | |
+| --- | --- |
+| say that this is an exception | whoever waits also claims the resource, so one absent person starts a convoy |
+| undo them all before asking | every approved workflow would charge, refund and charge again |
+| **undo them when somebody would have to wait** | chosen. The other waits for a compensation. After the yes a repair makes the calls again |
+
+So the digest covers tools and arguments, and leaves out results. A hold that is made again gets a new reference, and
+on a busy resource a digest that covered it would ask for ever. The price is that a hold can be lost while a person thinks.
+
+## Smaller choices
+
+- **A no ends the id**, and not the try. Otherwise a branch that the log has not heard of yet could ask again, or commit without the tool.
+- **The default time-out stops** during the wait. One that the caller chose does not, since each SDK enforces that by itself.
+  `sluice mcp` therefore keeps the model's time by itself, and answers `waiting` before a client gives the request up.
+- **The wait metric leaves the person out.** The first look at the console showed one approval as a p99 wait of 1,193 ms.
+
+## The check
+
+A quarter of the simulator's seeds guard some tools. A person lists the requests, thinks, and answers what may be out of
+date by then. Each commit's calls, as its worker made them, must equal a preview that got a yes. Some workflows are not
+answered until all the others have finished, so one that blocks anybody fails the liveness check.
+
+In 30,000 seeds, 36,129 workflows committed with a yes, 27,393 yeses were refused as out of date, and the log told a seal
+18,640 times that its calls had been undone. One seed failed, which had no approval in it: see
+[the breaker](bugs.md#a-breaker-that-never-closed).
