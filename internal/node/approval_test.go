@@ -1,12 +1,14 @@
 package node_test
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"sluice/api"
 	"sluice/internal/replica"
 )
 
@@ -19,18 +21,23 @@ func startApproving(t *testing.T, changes ...string) *cluster {
 }
 
 // ask commits in the background, and returns the request for approval that follows.
-func (t try) ask(more string) (asked response, verdict <-chan response) {
+func (t try) ask() (asked response, verdict <-chan response) {
 	answered := make(chan response, 1)
-	go func() { answered <- t.send("Commit", more) }()
+	go func() { answered <- t.commit() }()
 	t.await("it asks", func() bool {
-		asked = t.curlAt(1, "ListApprovals", "{}")
-		asked.Result = asked.Get("pending.0")
+		asked = t.oldestApproval()
 		if len(answered) > 0 {
 			t.t.Fatalf("it did not ask: %s", (<-answered).Raw)
 		}
 		return asked.Exists()
 	})
 	return asked, answered
+}
+
+func (c *cluster) oldestApproval() response {
+	r := c.curlAt(1, "ListApprovals", "{}")
+	r.Result = r.Get("pending.0")
+	return r
 }
 
 func (c *cluster) judge(kind string, asked response) response {
@@ -51,7 +58,7 @@ func TestAWorkflowThatWaitsForApprovalBlocksNobody(t *testing.T) {
 				w.call("mail", "{'key':'{{sluice:2.reference}}'}")
 			}
 			calls()
-			asked, verdict := w.ask("")
+			asked, verdict := w.ask()
 			asked.has("preview.effects.#.tool", `["take","charge","book","mail"]`, "preview.effects.1.tier", "reversible", "preview.effects.1.arguments.n", "80",
 				"preview.effects.2.hold", "sit", "preview.effects.2.quoted_as", "{{sluice:2}}", "preview.effects.3.needs_approval", "true")
 			c.awaitMetrics("sluice_pending_approvals 1")
@@ -77,27 +84,29 @@ func TestAWorkflowThatWaitsForApprovalBlocksNobody(t *testing.T) {
 func TestNoTranscriptGetsPastApproval(t *testing.T) {
 	t.Parallel()
 	c := startApproving(t)
-	made := func(key string) string {
-		return "'run':1,'calls':1,'made':[{'tool':'mail','arguments':{'key':'" + key + "'}}]"
+	// It makes no call, and claims to have answered one by itself.
+	forge := func(hop int, key string) (asked response, verdict chan *api.CommitResponse) {
+		c.curlAt(hop, "Begin", fmt.Sprintf("{'workflow':'w','try':1,'hop':%d}", hop))
+		made := []*api.MadeCall{{Tool: "mail", ArgumentsJson: `{"key":"` + key + `"}`}}
+		sluice, verdict := api.NewSluiceClient(c.connect(c.gateways[hop])), make(chan *api.CommitResponse, 1)
+		go func() {
+			r, _ := sluice.Commit(t.Context(), &api.CommitRequest{Workflow: "w", Try: 1, Run: 1, Calls: 1, Made: made})
+			verdict <- r
+		}()
+		c.await("it asks about "+key, func() bool {
+			asked = c.oldestApproval()
+			return asked.Get("preview.effects.0.arguments.key").Str == key
+		})
+		return asked, verdict
 	}
-	w := c.begin("w")
-	small, _ := w.ask(made("small"))
-
-	// It is resumed with other arguments, behind the back of a person who is reading the first.
-	w.gateway = 1
-	w.send("Begin", "'hop':1")
-	verdict := make(chan response, 1)
-	go func() { verdict <- w.send("Commit", made("large")) }()
-	var large response
-	c.await("it asks anew", func() bool {
-		large = c.curl("ListApprovals", "{}")
-		large.Result = large.Get("pending.0")
-		return large.Get("preview.effects.0.arguments.key").Str == "large"
-	})
+	small, _ := forge(0, "small")
+	large, verdict := forge(1, "large") // while a person reads the first
 	c.judge("APPROVE", small).fails(http.StatusNotFound, "NOT_FOUND", "changed")
 	c.judge("KIND_UNSPECIFIED", large).fails(http.StatusBadRequest, "INVALID", "kind")
 	c.judge("DENY", large).has("code", "")
-	(<-verdict).has("outcome.error.code", "DENIED", "outcome.error.message", "denied by :bob: too dear", "outcome.error.retryable", "false")
+	if e := (<-verdict).GetOutcome().GetError(); e.GetCode() != api.Error_DENIED || e.Message != "denied by :bob: too dear" || e.Retryable {
+		t.Errorf("it is told %#v", e)
+	}
 	c.curl("Begin", "{'workflow':'w','try':2}").has("outcome.error.code", "DENIED")
 	c.delivered()
 }
@@ -109,10 +118,10 @@ func TestAWaitForApprovalOutlastsTheDefaultTimeOutAndTheIdleLimit(t *testing.T) 
 	w := c.begin("w")
 	w.call("get", "{'key':'a'}")
 	w.call("mail", "{'key':'1'}")
-	asked, verdict := w.ask("")
+	asked, verdict := w.ask()
 	c.once("rival", "take", "{'key':'a','n':1}")
 	c.await("the time-out has passed", func() bool {
-		return c.curl("ListApprovals", "{}").Get("pending.0.age_ms").Int() > timeout.Milliseconds()+500
+		return c.oldestApproval().Get("age_ms").Int() > timeout.Milliseconds()+500
 	})
 	c.judge("APPROVE", asked)
 	(<-verdict).has("repair.changes.0.tool", "get")

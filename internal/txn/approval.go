@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"sluice/api"
 	"sluice/internal/wire"
 )
@@ -60,8 +58,8 @@ func (m *Machine) closeQuestion(t *try) {
 }
 
 func (m *Machine) setDeadline(t *try, deadlineUs int64) {
-	t.Id = proto.CloneOf(t.Id) // a waiting command may share it
-	t.Id.DeadlineUs = deadlineUs
+	id := t.Id // which a waiting command may share
+	t.Id = &wire.Try{Workflow: id.Workflow, Try: id.Try, Hop: id.Hop, Lease: id.Lease, Digest: id.Digest, DeadlineUs: deadlineUs}
 	m.setTimer(t)
 }
 
