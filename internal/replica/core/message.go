@@ -29,6 +29,8 @@ type Hello struct {
 	Challenge, Echo uint64 // an echo shows that its Boot is newer than any seen before
 	Term, Leader    uint64
 	Last            Position
+	Applied         uint64   // how far its machine has come
+	Stuck           bool     // its disk or its machine is
 	Found           bool     // the sender may found a cluster
 	Borrow          bool     // the sender asks for what follows Last, or else
 	Cursor, Commit  Position // one of these

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -122,10 +123,10 @@ func (n *Node) Lost(id uint64) {
 }
 
 func (n *Node) stuck() bool {
-	return n.writing != nil && n.clock-n.writeStart >= stuckAfter ||
-		n.applying != nil && n.clock-n.taskStart >= stuckAfter ||
-		n.diskLags()
+	return n.writing != nil && n.clock-n.writeStart >= stuckAfter || n.machineStuck() || n.diskLags()
 }
+
+func (n *Node) machineStuck() bool { return n.applying != nil && n.clock-n.taskStart >= stuckAfter }
 
 // Stop makes the replica hand over its leadership, and campaign no more. It
 // reports whether there is a successor to wait for.
@@ -134,21 +135,47 @@ func (n *Node) Stop() bool {
 	return n.handOver()
 }
 
-func (n *Node) handOver() bool {
-	var successor, best uint64
-	n.followers(func(p *peer, progress tracker.Progress) {
-		if n.isAlive(p) && !p.lost && progress.Match > best {
-			successor, best = p.id, progress.Match
-		}
-	})
-	// When every disk is slow, a change of leader only makes things worse.
-	allSlow := n.writing != nil && best <= n.log.written
-	if successor == raft.None || allSlow && !n.stopping {
+// successor is a live follower, by how well it would lead.
+type successor struct {
+	id             uint64
+	stuck          bool
+	applied, match uint64
+}
+
+// beats prefers whoever has both saved and applied the most: either alone may hide a stuck disk or machine.
+func (s successor) beats(other successor) bool {
+	if other.id == raft.None || s.stuck != other.stuck {
+		return other.id == raft.None || other.stuck
+	}
+	return cmp.Or(cmp.Compare(min(s.applied, s.match), min(other.applied, other.match)), cmp.Compare(s.match, other.match)) > 0
+}
+
+// wouldDoBetter reports whether s has got past what this replica is stuck in.
+// When every replica is slow, a change of leader only makes things worse.
+func (n *Node) wouldDoBetter(s successor) bool {
+	if s.stuck || n.writing != nil && s.match <= n.log.written {
 		return false
 	}
-	n.cfg.Logger.Info("handing over leadership", "to", successor, "stuck", !n.stopping)
+	if !n.machineStuck() || len(n.applying.Entries) == 0 {
+		return true
+	}
+	return s.applied >= n.applying.Entries[len(n.applying.Entries)-1].GetIndex()
+}
+
+func (n *Node) handOver() bool {
+	var best successor
+	n.followers(func(p *peer, progress tracker.Progress) {
+		s := successor{p.id, p.hello.Stuck, p.hello.Applied, progress.Match}
+		if n.isAlive(p) && !p.lost && s.match > 0 && s.beats(best) {
+			best = s
+		}
+	})
+	if best.id == raft.None || !n.stopping && !n.wouldDoBetter(best) {
+		return false
+	}
+	n.cfg.Logger.Info("handing over leadership", "to", best.id, "stuck", !n.stopping)
 	n.handoverEnd = n.clock + electionTimeout + 2*heartbeat // by when Raft has given up
-	n.raft.TransferLeader(successor)
+	n.raft.TransferLeader(best.id)
 	n.drain()
 	return true
 }

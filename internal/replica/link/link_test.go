@@ -21,7 +21,7 @@ func TestAnyFlippedBitIsNoticed(t *testing.T) {
 
 func TestGreetingIsChecked(t *testing.T) {
 	for want, g := range map[string]Greeting{
-		"speaks version 1, not 2":  {Version: 2},
+		"speaks version 2, not 1":  {Version: 1},
 		"this is replica 1, not 3": {Version: version, To: 3},
 	} {
 		near, far := net.Pipe()
