@@ -64,6 +64,8 @@ type deployment struct {
 	t                  *testing.T
 	dir, certs, tokens string
 	worker             string // its token
+	apart              bool   // the gateways are processes of their own
+	group              *cluster.Group
 	nodes              []*cluster.Process
 	replicas, gateways []string
 }
@@ -110,18 +112,49 @@ func (d *deployment) found() {
 	group, _, err := cluster.NewGroup(context.Background(), binary, filepath.Join(d.dir, "logs"))
 	d.must(err)
 	d.t.Cleanup(group.Close)
-	free := func() string {
-		address, err := group.FreeAddr()
-		d.must(err)
-		return address
+	d.group, d.nodes, d.replicas, d.gateways = group, make([]*cluster.Process, 3), make([]string, 3), make([]string, 3)
+	for i := range d.nodes {
+		d.gateways[i] = d.freeAddr()
+		d.place(i)
 	}
-	d.replicas, d.gateways = []string{free(), free(), free()}, []string{free(), free(), free()}
-	for i, gateway := range d.gateways {
-		d.nodes = append(d.nodes, group.Add(fmt.Sprint("node-", i+1), cluster.Replica, "serve",
-			"--replicas", fmt.Sprintf("1=%s,2=%s,3=%s", d.replicas[0], d.replicas[1], d.replicas[2]), "--id", fmt.Sprint(i+1), "--data", d.data(i),
-			"--config", "testdata/operations.toml", "--listen", gateway, "--certs", d.certs, "--tokens", d.tokens))
+	for i := 0; d.apart && i < len(d.gateways); i++ {
+		d.must(group.Add(fmt.Sprint("gateway-", i+1), cluster.Gateway, append(d.serve(), d.gatewayFlags(i)...)...).Start())
 	}
 	d.startAll("--found")
+}
+
+func (d *deployment) freeAddr() string {
+	address, err := d.group.FreeAddr()
+	d.must(err)
+	return address
+}
+
+// place gives a node's replica a new address, and tells the others through the file that they all read.
+func (d *deployment) place(i int) {
+	d.replicas[i] = d.freeAddr()
+	d.must(os.WriteFile(d.roster(), fmt.Appendf(nil, "1=%s\n2=%s\n3=%s\n", d.replicas[0], d.replicas[1], d.replicas[2]), 0o644))
+	args := append(d.serve(), "--id", fmt.Sprint(i+1), "--data", d.data(i))
+	if !d.apart {
+		args = append(args, d.gatewayFlags(i)...)
+	}
+	d.nodes[i] = d.group.Add(fmt.Sprint("node-", i+1), cluster.Replica, args...)
+}
+
+func (d *deployment) roster() string { return filepath.Join(d.dir, "replicas") }
+
+func (d *deployment) serve() []string {
+	return []string{"serve", "--replicas", "@" + d.roster(), "--certs", d.certs}
+}
+
+func (d *deployment) gatewayFlags(i int) []string {
+	return []string{"--config", "testdata/operations.toml", "--listen", d.gateways[i], "--tokens", d.tokens}
+}
+
+// leader returns an index of nodes.
+func (d *deployment) leader() int {
+	var id int64
+	d.await("there is a leader", func() bool { id = d.status("leader"); return id != 0 })
+	return int(id - 1)
 }
 
 func (d *deployment) startAll(flags ...string) {
@@ -184,36 +217,90 @@ func holdAndSend(ctx context.Context, worker *client.Client, id string) error {
 	return err
 }
 
-func TestARollingRestartAndANewDiskFailNoWorkflowAndABackupRestores(t *testing.T) {
-	var requests atomic.Int64
+// desk is the service of testdata/operations.toml.
+type desk struct {
+	*httptest.Server
+	requests atomic.Int64
+}
+
+func newDesk(t *testing.T) *desk {
+	s := new(desk)
 	var paths sync.Map
-	desk := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		requests.Add(1)
+	s.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.requests.Add(1)
 		if _, again := paths.LoadOrStore(r.URL.Path, true); again {
 			t.Errorf("%s is sent twice", r.URL.Path)
 		}
 		time.Sleep(200 * time.Millisecond)
 		fmt.Fprint(w, "{}")
 	}))
-	t.Cleanup(desk.Close)
-	d := newDeployment(t, desk.URL)
+	t.Cleanup(s.Close)
+	return s
+}
+
+func (s *desk) awaitLoad(d *deployment) {
+	before := s.requests.Load()
+	d.await("there is load", func() bool { return s.requests.Load() > before+100 })
+}
+
+func (s *desk) checkAllOnce(d *deployment, workflows int64) {
+	d.await("all is delivered", func() bool { return d.status("held_effects") == d.status("parked") })
+	if d.status("committed") != workflows || d.status("aborted") != 0 || d.status("parked") != 0 || s.requests.Load() != 2*workflows {
+		d.t.Fatalf("%d workflows made %d requests: %s", workflows, s.requests.Load(), d.run("status", "--gateway", d.gateways[0]))
+	}
+}
+
+// The gateways run apart from the replicas here, and none restarts: they too must find the new machine.
+func TestADeadReplicaIsReplacedAtANewAddressUnderLoadAndLeads(t *testing.T) {
+	service := newDesk(t)
+	d := newDeployment(t, service.URL)
+	d.apart = true
+	d.found()
+	stop := d.work()
+	service.awaitLoad(d)
+
+	dead := d.leader()
+	d.nodes[dead].Kill()
+	d.must(os.RemoveAll(d.data(dead)))
+	service.awaitLoad(d)
+	d.place(dead)
+	d.must(d.nodes[dead].Start())
+	d.awaitReady(dead)
+
+	if leader := d.leader(); leader != dead {
+		third := d.nodes[3-leader-dead]
+		third.Pause()
+		service.awaitLoad(d) // which only the new replica can make a majority for
+		d.nodes[leader].Stop()
+		third.Resume()
+	}
+	if leader := d.leader(); leader != dead {
+		t.Errorf("replica %d leads, though the new one has more of the log", leader+1)
+	}
+	service.awaitLoad(d)
+	for _, gateway := range d.gateways {
+		if status := d.run("status", "--gateway", gateway); !strings.Contains(status, d.replicas[dead]) {
+			t.Errorf("the gateway at %s does not know of %s: %s", gateway, d.replicas[dead], status)
+		}
+	}
+	service.checkAllOnce(d, stop())
+}
+
+func TestARollingRestartAndANewDiskFailNoWorkflowAndABackupRestores(t *testing.T) {
+	service := newDesk(t)
+	d := newDeployment(t, service.URL)
 	d.found()
 
 	stop := d.work()
 	for i, node := range d.nodes {
-		before := requests.Load()
-		d.await("there is load", func() bool { return requests.Load() > before+100 })
+		service.awaitLoad(d)
 		if node.Stop(); i == 2 {
 			d.must(os.RemoveAll(d.data(i)))
 		}
 		d.must(node.Start())
 		d.awaitReady(i)
 	}
-	workflows := stop()
-	d.await("all is delivered", func() bool { return d.status("held_effects") == d.status("parked") })
-	if d.status("committed") != workflows || d.status("aborted") != 0 || d.status("parked") != 0 || requests.Load() != 2*workflows {
-		t.Fatalf("%d workflows made %d requests: %s", workflows, requests.Load(), d.run("status", "--gateway", d.gateways[0]))
-	}
+	service.checkAllOnce(d, stop())
 
 	backup := filepath.Join(d.dir, "backup")
 	d.await("there is a checkpoint", func() bool {

@@ -5,10 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	_ "net/http/pprof"
-	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,7 +20,7 @@ import (
 )
 
 type serveFlags struct {
-	replicas                    map[string]string
+	replicas                    []string
 	replica                     replica.Config
 	gateway                     node.GatewayConfig
 	config, listen, debugListen string
@@ -40,7 +39,7 @@ func serveCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return f.serve(command.Context()) },
 	}
 	flags := command.Flags()
-	flags.StringToStringVar(&f.replicas, "replicas", nil, "every replica, as ID=HOST:PORT,...")
+	flags.StringSliceVar(&f.replicas, "replicas", nil, "every replica, as ID=HOST:PORT,..., or @FILE to read that from a file, and again when it changes")
 	flags.Uint64Var(&f.replica.ID, "id", 0, "be the replica with this id")
 	flags.StringVar(&f.replica.Dir, "data", "", "the replica's directory")
 	flags.StringVar(&f.replica.Listen, "peer-listen", "", "where the replica listens (default: its entry in --replicas)")
@@ -60,10 +59,12 @@ func serveCommand() *cobra.Command {
 	return command
 }
 
-func (f *serveFlags) serve(ctx context.Context) (err error) {
-	if f.replica.Peers, err = parseReplicas(f.replicas); err != nil {
-		return err
+func (f *serveFlags) serve(ctx context.Context) error {
+	roster, err := newRoster(strings.Join(f.replicas, ","))
+	if err != nil {
+		return fmt.Errorf("--replicas: %w", err)
 	}
+	f.replica.Peers, f.replica.Locate, f.gateway.Locate = roster.addresses, roster.locate, roster.locate
 	if f.replica.Dir != "" && f.replica.Peers[f.replica.ID] == "" {
 		return fmt.Errorf("--id %d is not in --replicas", f.replica.ID)
 	}
@@ -122,17 +123,4 @@ func (f *serveFlags) openGateway() (err error) {
 	}
 	f.gateway.Listener, err = listen("--listen", f.listen, f.insecure || f.certs != "" && f.tokens != "", "give --certs and --tokens")
 	return err
-}
-
-func parseReplicas(flag map[string]string) (map[uint64]string, error) {
-	replicas := map[uint64]string{}
-	for name, address := range flag {
-		id, idErr := strconv.ParseUint(name, 10, 64)
-		_, _, addressErr := net.SplitHostPort(address)
-		if errors.Join(idErr, addressErr) != nil || id == 0 {
-			return nil, fmt.Errorf("--replicas: %s=%s is not ID=HOST:PORT with an id above 0", name, address)
-		}
-		replicas[id] = address
-	}
-	return replicas, nil
 }

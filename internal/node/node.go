@@ -48,8 +48,9 @@ func Restore(config replica.Config, backup io.Reader) error {
 type GatewayConfig struct {
 	Catalog  *catalog.Catalog
 	Replicas map[uint64]string
-	Listener net.Listener // closed when the gateway stops
-	TLS      *tls.Config  // this node's, from access.NodeTLS
+	Locate   func(id uint64) string // see uplink.Config
+	Listener net.Listener           // closed when the gateway stops
+	TLS      *tls.Config            // this node's, from access.NodeTLS
 	// Strand lets it start though its catalog cannot deliver something that is owed, which is then parked.
 	Strand bool
 	front.Config
@@ -77,7 +78,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	id := binary.BigEndian.Uint64(random(8)) | 1
 	host, _ := os.Hostname() // without one, the address must do
 	link := uplink.Dial(uplink.Config{
-		Gateway: id, Name: fmt.Sprint(host, " ", config.Listener.Addr()), Replicas: config.Replicas, TLS: config.TLS,
+		Gateway: id, Name: fmt.Sprint(host, " ", config.Listener.Addr()), Replicas: config.Replicas, Locate: config.Locate, TLS: config.TLS,
 		OnJobs: func(jobs []*wire.Job) {
 			select {
 			case <-joined:
@@ -127,6 +128,9 @@ const explainAfter = 5 * time.Second
 // explainWait logs what each replica says, since a wrong certificate looks just like no leader.
 func explainWait(ctx context.Context, config GatewayConfig) {
 	for id, address := range config.Replicas {
+		if config.Locate != nil {
+			address = config.Locate(id)
+		}
 		status, err := replica.Ask(ctx, address, config.TLS)
 		slog.Warn("the gateway has not joined yet", "replica", id, "waiting", status.Waiting, "error", err)
 	}

@@ -95,7 +95,7 @@ func (s *server) servePeer(conn *link.Conn, id uint64) {
 }
 
 func (s *server) dial(id uint64, role link.Role) (*link.Conn, error) {
-	conn, _, err := link.Dial(s.ctx, s.cfg.Peers[id], s.cfg.TLS, link.Greeting{Role: role, From: s.cfg.ID, To: id})
+	conn, _, err := link.Dial(s.ctx, s.cfg.Locate(id), s.cfg.TLS, link.Greeting{Role: role, From: s.cfg.ID, To: id})
 	return conn, err
 }
 

@@ -33,6 +33,9 @@ type (
 	Status = core.Status
 )
 
+// DefaultCacheBytes is the default of Config.CacheBytes.
+const DefaultCacheBytes = 128 << 20
+
 // Config describes one replica.
 type Config struct {
 	ID       uint64
@@ -53,7 +56,8 @@ type Config struct {
 	Load func(Store) Machine
 
 	// The rest is optional.
-	TLS        *tls.Config // used to accept and to dial
+	Locate     func(id uint64) string // where a peer is now, asked at each dial; by default, its entry in Peers
+	TLS        *tls.Config            // used to accept and to dial
 	Logger     *slog.Logger
 	FS         vfs.FS
 	Limits     core.Limits
@@ -64,9 +68,12 @@ func (cfg Config) withDefaults() Config {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default()).With("replica", cfg.ID)
 	cfg.FS = cmp.Or(cfg.FS, vfs.Default)
 	cfg.Limits = cmp.Or(cfg.Limits, core.DefaultLimits())
-	cfg.CacheBytes = cmp.Or(cfg.CacheBytes, 128<<20)
+	cfg.CacheBytes = cmp.Or(cfg.CacheBytes, DefaultCacheBytes)
 	cfg.Peers = maps.Clone(cfg.Peers)
 	delete(cfg.Peers, cfg.ID)
+	if cfg.Locate == nil {
+		cfg.Locate = func(id uint64) string { return cfg.Peers[id] }
+	}
 	return cfg
 }
 

@@ -15,7 +15,7 @@ import (
 func (l *Link) Replicas(ctx context.Context) (replicas []*api.Replica) {
 	var asking sync.WaitGroup
 	for _, id := range slices.Sorted(maps.Keys(l.cfg.Replicas)) {
-		r := &api.Replica{Id: id, Address: l.cfg.Replicas[id]}
+		r := &api.Replica{Id: id, Address: l.cfg.Locate(id)}
 		replicas = append(replicas, r)
 		asking.Go(func() { l.describe(ctx, r) })
 	}

@@ -31,6 +31,8 @@ type Config struct {
 	Gateway  uint64
 	Name     string // for operators
 	Replicas map[uint64]string
+	// Locate says where a replica is now, at each dial. By default that is its entry in Replicas.
+	Locate func(id uint64) string
 	// OnJobs gets the jobs that the leader pushes. Replies wait while it runs.
 	OnJobs func([]*wire.Job)
 	// OnConnect is called after each new connection to a leader, on its own goroutine.
@@ -52,6 +54,9 @@ type Link struct {
 
 // Dial starts looking for the leader, and returns at once.
 func Dial(cfg Config) *Link {
+	if cfg.Locate == nil {
+		cfg.Locate = func(id uint64) string { return cfg.Replicas[id] }
+	}
 	l := &Link{cfg: cfg, leaders: newLeaders(), ordered: newLane(link.Ordered), urgent: newLane(link.Urgent)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	for id := range cfg.Replicas {
