@@ -35,6 +35,7 @@ func benchCommand() *cobra.Command {
 	flags.StringVar(&options.HTML, "html", "", "also write the figures to this `file`, as one page with plots and the faults marked")
 	flags.StringVar(&options.Out, "out", "", "keep the run's files in this `directory`")
 	flags.IntVar(&options.Gateways, "gateways", 0, "how many gateways to start (default: by the rate, and at least 2)")
+	flags.StringVar(&options.Aged, "aged", "", "start the replicas on the disk that sluice age made in this `directory`, on the run's file system")
 	flags.BoolVar(&options.TLS, "tls", false, "use mutual TLS between the nodes, and TLS from the workers")
 	flags.BoolVar(&options.Profile, "profile", false, "save CPU profiles of the runtime's processes, from the middle of the load")
 	return cmd

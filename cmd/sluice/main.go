@@ -18,6 +18,7 @@ import (
 
 // commands builds the subcommands.
 var commands = []func() *cobra.Command{
+	ageCommand,
 	backupCommand,
 	benchCommand,
 	certsCommand,

@@ -33,7 +33,7 @@ func Backup(ctx context.Context, addr string, secure *tls.Config, to io.Writer) 
 	if !status.CaughtUp {
 		return fmt.Errorf("replica %d has no leader or has not caught up, so its data may be old", status.ID)
 	}
-	if _, err := fmt.Fprintf(to, backupText, diskVersion, time.Now().Unix()); err != nil {
+	if err := BeginBackup(to); err != nil {
 		return err
 	}
 	for empty := true; ; {
@@ -50,6 +50,12 @@ func Backup(ctx context.Context, addr string, secure *tls.Config, to io.Writer) 
 			return err
 		}
 	}
+}
+
+// BeginBackup writes the first line of a backup that is taken now.
+func BeginBackup(to io.Writer) error {
+	_, err := fmt.Fprintf(to, backupText, diskVersion, time.Now().Unix())
+	return err
 }
 
 func (s *server) sendBackup(conn *link.Conn) error {

@@ -32,6 +32,7 @@ type Options struct {
 	Out      string // the run directory; if empty, a temporary one that a clean run removes
 	Report   string // a file for the figures as JSON, or empty
 	HTML     string // a file for them as a page with plots, or empty
+	Aged     string // a disk from age.Fill for the replicas to start on, or empty
 	Profile  bool
 	TLS      bool
 	// Progress is told how the run goes, and Results what it came to.
@@ -138,7 +139,7 @@ func (r *run) record(ctx context.Context) (manifest history.Manifest, err error)
 }
 
 func (r *run) startServers(ctx context.Context) (err error) {
-	options := cluster.Options{TLS: r.TLS, Dir: filepath.Join(r.dir, "disks"), Gateways: cmp.Or(r.Gateways, max(2, processesFor(r.workload)))}
+	options := cluster.Options{TLS: r.TLS, Aged: r.Aged, Dir: filepath.Join(r.dir, "disks"), Gateways: cmp.Or(r.Gateways, max(2, processesFor(r.workload)))}
 	if r.schedule.Isolates(workload.Leader, workload.Follower, workload.Replicas, workload.Gateway) {
 		options.Network = r.network
 	}

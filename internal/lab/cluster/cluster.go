@@ -30,6 +30,8 @@ type Options struct {
 	// Network, if set, carries all traffic between the cluster's processes.
 	Network *Network
 	TLS     bool
+	// Aged, if set, is a disk from age.Fill. Every replica starts on a copy of it.
+	Aged string
 }
 
 // Cluster is three replicas and their gateways. The [Group] that it was started in ends it.
@@ -69,7 +71,8 @@ func Start(ctx context.Context, group *Group, options Options) (*Cluster, error)
 		}
 	}
 	for _, gateway := range c.Gateways {
-		if err := c.awaitReady(ctx, gateway); err != nil {
+		web, url := c.readiness(gateway)
+		if err := awaitOK(ctx, web, url); err != nil {
 			return nil, err
 		}
 	}
@@ -88,12 +91,12 @@ func (c *Cluster) certify() (err error) {
 	return err
 }
 
-func (c *Cluster) awaitReady(ctx context.Context, gateway *Process) error {
+// readiness returns how to ask whether a gateway is ready.
+func (c *Cluster) readiness(gateway *Process) (web *http.Client, url string) {
 	if c.Secure == nil {
-		return AwaitHTTP(ctx, "http://"+gateway.Addr+"/ready")
+		return http.DefaultClient, "http://" + gateway.Addr + "/ready"
 	}
-	web := &http.Client{Transport: &http.Transport{TLSClientConfig: c.Secure, DisableKeepAlives: true}}
-	return awaitOK(ctx, web, "https://"+gateway.Addr+"/ready")
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: c.Secure, DisableKeepAlives: true}}, "https://" + gateway.Addr + "/ready"
 }
 
 func replicaName(i int) string { return "replica-" + strconv.Itoa(i+1) }
@@ -105,6 +108,11 @@ func (c *Cluster) startReplica(i int) error {
 		return err
 	}
 	c.Replicas = append(c.Replicas, p)
+	if c.options.Aged != "" {
+		if err := copyDisk(c.diskOf(name), c.options.Aged, i+1); err != nil {
+			return fmt.Errorf("the aged disk: %w", err)
+		}
+	}
 	return p.Start("--found")
 }
 
@@ -185,8 +193,16 @@ func (c *Cluster) Leader(ctx context.Context) *Process {
 	return leader
 }
 
-// CaughtUp reports whether a replica says that it has all it needs to vote again.
-func CaughtUp(ctx context.Context, replica *Process) bool { return statusOf(ctx, replica).CaughtUp }
+// CaughtUp reports whether a replica says that it has all it needs to vote again, or a gateway that it is ready.
+func (c *Cluster) CaughtUp(ctx context.Context, p *Process) bool {
+	if p.Role == Replica {
+		return statusOf(ctx, p).CaughtUp
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	web, url := c.readiness(p)
+	return answersOK(ctx, web, url)
+}
 
 // statusOf returns the zero status for a replica that does not answer.
 func statusOf(ctx context.Context, p *Process) replica.Status {

@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -26,7 +28,7 @@ func (c *Cluster) Backup(replica *Process) (string, error) {
 		defer replica.Resume()
 		time.Sleep(10 * time.Millisecond) // Its threads stop as they leave their system calls.
 	}
-	return backup, copyTree(backup, c.diskOf(replica.Name))
+	return backup, CopyTree(backup, c.diskOf(replica.Name))
 }
 
 // Restore makes a backup the disk of a replica that is down.
@@ -37,7 +39,21 @@ func (c *Cluster) Restore(replica *Process, backup string) error {
 	return os.Rename(backup, c.diskOf(replica.Name))
 }
 
-func copyTree(dst, src string) error {
+// copyDisk gives a replica a copy of replica 1's disk, on which no replica has run yet.
+func copyDisk(dst, src string, id int) error {
+	if err := CopyTree(dst, src); err != nil {
+		return err
+	}
+	path := filepath.Join(dst, "data", "FORMAT")
+	format, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, bytes.Replace(format, []byte("replica 1"), fmt.Append(nil, "replica ", id), 1), 0o644)
+}
+
+// CopyTree copies a disk, or a part of one, within one file system.
+func CopyTree(dst, src string) error {
 	return fs.WalkDir(os.DirFS(src), ".", func(path string, entry fs.DirEntry, err error) error {
 		from, to := filepath.Join(src, path), filepath.Join(dst, path)
 		switch {

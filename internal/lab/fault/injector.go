@@ -43,7 +43,7 @@ type Injector struct {
 // Record is what really happened.
 type Record struct {
 	Faults []history.Fault // in order of time
-	Notes  []string        // faults that never found a target
+	Notes  []string        // faults that never found a target, and how long catching up took
 	Stuck  []string        // replicas that never caught up
 }
 
@@ -86,6 +86,9 @@ func (in *Injector) play(ctx context.Context, index int, event Event) error {
 		in.write(func(r *Record) { r.Notes = append(r.Notes, note) })
 	}
 	targets, ctx := errgroup.WithContext(ctx)
+	if event.Do == workload.Restart {
+		targets.SetLimit(1)
+	}
 	for _, b := range blows {
 		targets.Go(func() error { return in.land(ctx, b) })
 	}
@@ -131,8 +134,8 @@ func (b blow) String() string {
 // land does a fault, undoes it after its time, and records it.
 func (in *Injector) land(ctx context.Context, b blow) error {
 	fault := history.Fault{Do: string(b.Do), Target: string(b.Target), Process: b.process.Name, At: history.Now(), PutOff: b.putOff}
-	in.do(b)
 	in.Say(b.String())
+	in.do(b)
 	var watching sync.WaitGroup
 	if b.Target == workload.Worker {
 		watching.Go(func() { fault.LeaseExpired = in.watchLease(ctx, b) })
@@ -157,6 +160,8 @@ func (in *Injector) do(b blow) {
 		b.process.Pause()
 	case workload.Isolate:
 		in.Network.Isolate(b.process.Name)
+	case workload.Restart:
+		b.process.Stop()
 	default:
 		b.process.Kill()
 	}
@@ -184,13 +189,14 @@ func (in *Injector) undo(b blow) (err error) {
 	return b.process.Start()
 }
 
-// announceReturn first waits for a replica that lost its disk to catch up.
+// announceReturn first waits for a process that was restarted, or a replica that lost its disk, to catch up.
 func (in *Injector) announceReturn(ctx context.Context, b blow) {
-	if !b.losesDisk() || !onReplicas(b.Event) {
+	if b.Do != workload.Restart && (!b.losesDisk() || !onReplicas(b.Event)) {
 		in.Say(b.process.Name + " is back")
 		return
 	}
-	for start := time.Now(); !cluster.CaughtUp(ctx, b.process); {
+	start := time.Now()
+	for !in.Cluster.CaughtUp(ctx, b.process) {
 		if cluster.Sleep(ctx, pollInterval) != nil {
 			return
 		}
@@ -200,5 +206,7 @@ func (in *Injector) announceReturn(ctx context.Context, b blow) {
 			return
 		}
 	}
-	in.Say(b.process.Name + " is back and has caught up")
+	back := fmt.Sprintf("%s had caught up %.1f s after it came back from its %s", b.process.Name, time.Since(start).Seconds(), b.Do)
+	in.write(func(r *Record) { r.Notes = append(r.Notes, back) })
+	in.Say(back)
 }

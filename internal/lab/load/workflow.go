@@ -25,8 +25,12 @@ var (
 	errWithdrawn = errors.New("aborted by its own choice")
 )
 
-// WorkflowID is the id under which the runtime knows a workflow of a run.
-func WorkflowID(seed uint64, workflow history.ID) string { return fmt.Sprintf("%x-%d", seed, workflow) }
+// WorkflowID is the id under which the runtime knows a workflow of a run. Like a UUID it
+// starts at random, which is the hard case for a store that keeps outcomes in order.
+func WorkflowID(seed uint64, workflow history.ID) string {
+	draw := workload.NewRand(seed, "id", uint64(workflow))
+	return fmt.Sprintf("%016x-%d", draw.Uint64(), workflow)
+}
 
 // workflow drives one arrival through the Sluice SDK, and writes its history.
 type workflow struct {

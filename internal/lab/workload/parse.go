@@ -204,12 +204,13 @@ func (p *parser) service(key string, s Service, t serviceTable) Service {
 
 func (p *parser) fault(key string, t faultTable) Fault {
 	f := Fault{At: p.duration(key+".at", t.At), Do: t.Do, Target: t.Target, For: p.duration(key+".for", t.For), Count: orDefault(t.Count, 1)}
-	oneOf(p, key+".do", f.Do, Kill, Pause, Isolate, Wipe, Rollback, Outage)
+	oneOf(p, key+".do", f.Do, Kill, Pause, Isolate, Wipe, Rollback, Outage, Restart)
 	if f.Do == Outage {
 		oneOf(p, key+".target", string(f.Target), ServiceNames...)
 	} else {
 		oneOf(p, key+".target", f.Target, Leader, Follower, Replicas, Gateway, Worker)
 	}
+	p.require(f.Do != Restart || f.Target != Worker, key+".target", "a worker has no graceful restart")
 	p.require(f.Count >= 1, key+".count", "must be at least 1")
 	if t.Every != nil {
 		f.Every = p.duration(key+".every", t.Every)

@@ -208,6 +208,9 @@ const (
 	Wipe     Action = "wipe"
 	Rollback Action = "rollback"
 	Outage   Action = "outage"
+	// Restart is an extension of the format: SIGTERM, a start, and a wait until the
+	// process serves again, for one target after the other.
+	Restart Action = "restart"
 )
 
 // Target is what a fault hits: a role or, for an Outage, a service's name.
