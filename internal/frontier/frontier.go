@@ -9,8 +9,9 @@ package frontier
 import (
 	"iter"
 	"math"
-	"slices"
 	"strings"
+
+	"github.com/google/btree"
 )
 
 // Ticket is a workflow's seniority: the lower, the older.
@@ -54,19 +55,28 @@ type Claim struct {
 type Table struct {
 	on    map[string]*tickets // claims on exactly this resource
 	below map[string]*tickets // claims on anything strictly below it
+	nodes *btree.FreeListG[held]
 }
 
-// tickets has a sorted list for each mode, in which a ticket may repeat.
-type tickets [claimable][]Ticket
+// tickets is ordered by mode and then by age. Under claims = "begin" one has every open workflow.
+type tickets = btree.BTreeG[held]
+
+type held struct {
+	mode   Mode
+	ticket Ticket
+	times  int
+}
+
+func (a held) before(b held) bool { return a.mode < b.mode || a.mode == b.mode && a.ticket < b.ticket }
 
 // Add makes a claim live.
 func (t *Table) Add(c Claim) {
 	if t.on == nil {
-		t.on, t.below = map[string]*tickets{}, map[string]*tickets{}
+		t.on, t.below, t.nodes = map[string]*tickets{}, map[string]*tickets{}, btree.NewFreeListG[held](btree.DefaultFreeListSize)
 	}
-	insert(t.on, c.Resource, c)
+	t.insert(t.on, c.Resource, c)
 	for above := range Above(c.Resource) {
-		insert(t.below, above, c)
+		t.insert(t.below, above, c)
 	}
 }
 
@@ -88,9 +98,12 @@ func (t *Table) Blocker(c Claim) (blocker Ticket) {
 	}
 	for claims := range t.overlapping(c.Resource) {
 		for _, mode := range conflicts[c.Mode] {
-			if i, _ := slices.BinarySearch(claims[mode], c.Ticket); i > 0 {
-				blocker = max(blocker, claims[mode][i-1])
-			}
+			claims.DescendLessOrEqual(held{mode: mode, ticket: c.Ticket}, func(h held) bool {
+				if h.mode == mode && h.ticket < c.Ticket {
+					blocker = max(blocker, h.ticket)
+				}
+				return h.mode == mode && h.ticket == c.Ticket
+			})
 		}
 	}
 	return blocker
@@ -100,10 +113,11 @@ func (t *Table) Blocker(c Claim) (blocker Ticket) {
 func (t *Table) Frontier(resource string) Ticket {
 	oldest := Newest
 	for claims := range t.overlapping(resource) {
-		for _, list := range claims {
-			if len(list) > 0 {
-				oldest = min(oldest, list[0])
-			}
+		for mode := range claimable {
+			claims.AscendGreaterOrEqual(held{mode: mode}, func(h held) bool {
+				oldest = min(oldest, h.ticket)
+				return false
+			})
 		}
 	}
 	return oldest
@@ -123,24 +137,25 @@ func (t *Table) overlapping(resource string) iter.Seq[*tickets] {
 	}
 }
 
-func insert(index map[string]*tickets, resource string, c Claim) {
+func (t *Table) insert(index map[string]*tickets, resource string, c Claim) {
 	claims := index[resource]
 	if claims == nil {
-		claims = new(tickets)
+		claims = btree.NewWithFreeListG(16, held.before, t.nodes)
 		index[resource] = claims
 	}
-	i, _ := slices.BinarySearch(claims[c.Mode], c.Ticket)
-	claims[c.Mode] = slices.Insert(claims[c.Mode], i, c.Ticket)
+	if old, found := claims.ReplaceOrInsert(held{c.Mode, c.Ticket, 1}); found {
+		claims.ReplaceOrInsert(held{c.Mode, c.Ticket, old.times + 1})
+	}
 }
 
 func remove(index map[string]*tickets, resource string, c Claim) {
 	claims := index[resource]
-	i, found := slices.BinarySearch(claims[c.Mode], c.Ticket)
-	if !found {
+	switch old, found := claims.Delete(held{mode: c.Mode, ticket: c.Ticket}); {
+	case !found:
 		panic("frontier: no such claim")
-	}
-	claims[c.Mode] = slices.Delete(claims[c.Mode], i, i+1)
-	if !slices.ContainsFunc(claims[:], func(list []Ticket) bool { return len(list) > 0 }) {
+	case old.times > 1:
+		claims.ReplaceOrInsert(held{c.Mode, c.Ticket, old.times - 1})
+	case claims.Len() == 0:
 		delete(index, resource)
 	}
 }

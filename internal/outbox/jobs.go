@@ -25,7 +25,7 @@ func (o *Outbox) ready(e *wire.Effect) {
 	}
 	s := o.service(e.Service)
 	// An atomic effect queues even so, as the rest of its workflow is still being added.
-	if s.Head == s.Tail && o.hasRoom(s.Name) && !e.Links.Atomic {
+	if s.Head == s.Tail && o.hasRoom(s) && !e.Links.Atomic {
 		o.push(e)
 		return
 	}
@@ -40,7 +40,7 @@ func (o *Outbox) Dispatch() {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(o.stirred)) {
-		for s := o.service(name); s.Head < s.Tail && o.hasRoom(name); s.Head++ {
+		for s := o.service(name); s.Head < s.Tail && o.hasRoom(s); s.Head++ {
 			key := queueKey(name, s.Head)
 			id := o.queues.Get(key).Effect
 			o.queues.Delete(key)
@@ -64,8 +64,8 @@ func queueKey(service string, n uint64) string {
 	return string(binary.BigEndian.AppendUint64(append([]byte(service), 0), n))
 }
 
-func (o *Outbox) hasRoom(service string) bool {
-	return o.couriers.Len() > o.leaving && o.inFlight[service] < int(o.owner.Limits(service).Concurrency)
+func (o *Outbox) hasRoom(s *service) bool {
+	return o.couriers.Len() > o.leaving && s.inFlight < int(o.owner.Limits(s.Name).Concurrency)
 }
 
 func (o *Outbox) push(e *wire.Effect) {
@@ -125,28 +125,28 @@ func (o *Outbox) grant(e *wire.Effect, gateway uint64, direct bool) (grant uint6
 	s.Grants++
 	job := o.jobs.Insert(e.Id)
 	*job = wire.JobRow{Effect: e.Id, Grant: s.Grants, Service: e.Service, Gateway: gateway, Direct: direct}
-	o.index(job)
+	o.index(s, job)
 	return s.Grants
 }
 
-func (o *Outbox) index(job *wire.JobRow) {
-	o.inFlight[job.Service]++
+func (o *Outbox) index(s *service, job *wire.JobRow) {
+	s.inFlight++
 	o.load[job.Gateway]++
 	if job.Direct {
 		workflow := o.get(job.Effect).Workflow
-		o.calls[job.Service]++
+		s.calls++
 		o.direct[workflow] = append(o.direct[workflow], job.Effect)
 	}
 }
 
-func (o *Outbox) unindex(job *wire.JobRow) {
-	o.inFlight[job.Service]--
+func (o *Outbox) unindex(s *service, job *wire.JobRow) {
+	s.inFlight--
 	if o.load[job.Gateway]--; o.load[job.Gateway] == 0 {
 		delete(o.load, job.Gateway)
 	}
 	if job.Direct {
 		workflow := o.get(job.Effect).Workflow
-		o.calls[job.Service]--
+		s.calls--
 		o.direct[workflow] = slices.DeleteFunc(o.direct[workflow], func(id uint64) bool { return id == job.Effect })
 		if len(o.direct[workflow]) == 0 {
 			delete(o.direct, workflow)
@@ -161,8 +161,8 @@ func (o *Outbox) recall(id uint64) {
 		return
 	}
 	o.jobs.Delete(id)
-	o.unindex(job)
-	if s := o.services.Get(job.Service); s.Head < s.Tail {
+	s := o.peek(job.Service)
+	if o.unindex(s, job); s.Head < s.Tail {
 		o.stirred[job.Service] = true
 	}
 }

@@ -41,16 +41,14 @@ type Outbox struct {
 	lanes    *table.Table[string, wire.Pointer, *wire.Pointer]
 	queues   *table.Table[string, wire.Pointer, *wire.Pointer]
 	parked   *table.Table[uint64, wire.Pointer, *wire.Pointer]
-	services *table.Table[string, wire.ServiceRow, *wire.ServiceRow]
+	services *table.Table[string, service, *service]
 	jobs     *table.Table[uint64, wire.JobRow, *wire.JobRow]
 	couriers *table.Table[uint64, wire.CourierRow, *wire.CourierRow]
 
-	inFlight map[string]int      // jobs by service
-	calls    map[string]int      // direct jobs by service
-	load     map[uint64]int      // jobs by gateway
-	direct   map[string][]uint64 // the effects of direct jobs, by workflow
-	stirred  map[string]bool     // services that may have work and room for it
-	leaving  int                 // couriers that take no more jobs
+	load    map[uint64]int      // jobs by gateway
+	direct  map[string][]uint64 // the effects of direct jobs, by workflow
+	stirred map[string]bool     // services that may have work and room for it
+	leaving int                 // couriers that take no more jobs
 
 	given wire.Job // the job last given out, whose memory the next one uses
 }
@@ -63,20 +61,24 @@ func Load(set *table.Set, owner Owner) *Outbox {
 		lanes:    table.Spilling[string, wire.Pointer](set, 'L', kept),
 		queues:   table.Spilling[string, wire.Pointer](set, 'Q', kept),
 		parked:   table.Resident[uint64, wire.Pointer](set, 'P'),
-		services: table.Resident[string, wire.ServiceRow](set, 'S'),
+		services: table.Resident[string, service](set, 'S'),
 		jobs:     table.Resident[uint64, wire.JobRow](set, 'J'),
 		couriers: table.Resident[uint64, wire.CourierRow](set, 'C'),
-		inFlight: map[string]int{},
-		calls:    map[string]int{},
 		load:     map[uint64]int{},
 		direct:   map[string][]uint64{},
 		stirred:  map[string]bool{},
 	}
 	for job := range o.jobs.All() {
-		o.index(job)
+		o.index(o.peek(job.Service), job)
 	}
 	o.countLeaving()
 	return o
+}
+
+type service struct {
+	wire.ServiceRow
+	inFlight int // its jobs
+	calls    int // those that are direct
 }
 
 // effect is a row with room for its links, since the two are always used together.
@@ -189,7 +191,7 @@ func bequeath(e *wire.Effect, result *wire.Result, heir *wire.Effect) {
 	heir.Links.Moot = heir.Undo && !done
 }
 
-func (o *Outbox) service(name string) *wire.ServiceRow {
+func (o *Outbox) service(name string) *service {
 	s := o.services.Edit(name)
 	if s == nil {
 		s = o.services.Insert(name)
@@ -198,16 +200,25 @@ func (o *Outbox) service(name string) *wire.ServiceRow {
 	return s
 }
 
+// peek returns a service for reading, even one that has never been owed anything.
+func (o *Outbox) peek(name string) *service {
+	if s := o.services.Get(name); s != nil {
+		return s
+	}
+	return &service{}
+}
+
 // Owed counts a service's effects.
-func (o *Outbox) Owed(service string) uint64 { return o.services.Get(service).GetOwed() }
+func (o *Outbox) Owed(service string) uint64 { return o.peek(service).Owed }
 
 // InFlight counts a service's jobs.
-func (o *Outbox) InFlight(service string) int { return o.inFlight[service] }
+func (o *Outbox) InFlight(service string) int { return o.peek(service).inFlight }
 
 // MayCall reports whether a service has room for a reversible call. One always may
 // go, or a queue that never empties would keep them all out.
 func (o *Outbox) MayCall(service string) bool {
-	return o.calls[service] == 0 || o.inFlight[service] < int(o.owner.Limits(service).Concurrency)
+	s := o.peek(service)
+	return s.calls == 0 || s.inFlight < int(o.owner.Limits(service).Concurrency)
 }
 
 // Services lists the services that have ever been owed something.

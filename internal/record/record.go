@@ -90,18 +90,19 @@ func Number(value []byte, field string) (n int64, ok bool) {
 	if len(value) == 0 {
 		return 0, true
 	}
-	text := string(value)
-	if field != "" {
-		if value[0] != '{' {
-			return 0, false
-		}
-		found := gjson.Get(text, field)
-		if !found.Exists() {
-			return 0, hasRoomFor(text, field)
-		}
-		text = found.Raw
+	if field == "" {
+		n, err := strconv.ParseInt(string(value), 10, 64)
+		return n, err == nil
 	}
-	n, err := strconv.ParseInt(text, 10, 64)
+	if value[0] != '{' {
+		return 0, false
+	}
+	text := string(value)
+	found := gjson.Get(text, field)
+	if !found.Exists() {
+		return 0, hasRoomFor(text, field)
+	}
+	n, err := strconv.ParseInt(found.Raw, 10, 64)
 	return n, err == nil
 }
 
