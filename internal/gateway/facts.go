@@ -43,8 +43,12 @@ func (t *Try) resolve(ctx context.Context, c *Call, mayPost bool) (*api.Answer, 
 
 // load asks the leader for a record, since it may have commits that the service has not seen.
 func (t *Try) load(ctx context.Context, c *Call) error {
-	probe := &wire.Probe{Bases: []*wire.Base{{Resource: c.Resources[0]}}}
-	reply, err := t.ask(ctx, &wire.Query{Body: &wire.Query_Probe{Probe: probe}})
+	// A sealed run is repeating a read that was too old, and needs the newest position.
+	// An account's service shows entries that may never commit.
+	if position := t.gateway.guesses.unknown(c.Resources[0]); position != 0 && !t.sealed && !c.Tool.Records.Account {
+		return t.loadAtOnce(ctx, c, position)
+	}
+	reply, err := t.ask(ctx, probeOf(c))
 	if err != nil {
 		return err
 	}
@@ -52,6 +56,36 @@ func (t *Try) load(ctx context.Context, c *Call) error {
 		return t.loadFirm(ctx, c, nil)
 	}
 	return t.adopt(ctx, c, reply.Bases[0], false)
+}
+
+func probeOf(c *Call) *wire.Query {
+	return &wire.Query{Body: &wire.Query_Probe{Probe: &wire.Probe{Bases: []*wire.Base{{Resource: c.Resources[0]}}}}}
+}
+
+// loadAtOnce asks the service without waiting for the leader, and drops that read if the
+// leader knows the record after all. The read carries a position from before it was
+// sent. The leader's is later, and may follow a delivery that the read has missed.
+func (t *Try) loadAtOnce(ctx context.Context, c *Call, position uint64) error {
+	reading, drop := context.WithCancel(ctx)
+	defer drop()
+	wait := t.gateway.Uplink.AskAside(ctx, probeOf(c), func(reply *wire.Reply) {
+		if len(reply.Bases) > 0 && reply.Bases[0].State == wire.Base_KNOWN {
+			drop()
+		}
+	})
+	loaded, failure := t.loadFromService(reading, c, position)
+	reply, err := t.await(wait)
+	switch {
+	case err != nil:
+		return err
+	case reply.Bases[0].State == wire.Base_KNOWN:
+		t.gateway.guesses.learn(c.Resources[0])
+		loaded = reply.Bases[0]
+	case failure != nil:
+		return failure
+	}
+	t.bases[loaded.Resource] = &base{Base: loaded}
+	return nil
 }
 
 func (t *Try) loadFirm(ctx context.Context, c *Call, debit *wire.Op) error {
@@ -71,27 +105,32 @@ func (t *Try) adopt(ctx context.Context, c *Call, b *wire.Base, firm bool) error
 		t.bases[b.Resource] = &base{Base: b, firm: firm}
 		return nil
 	}
-	var loaded *wire.Base
+	loaded, err := t.loadFromService(ctx, c, b.Position)
+	if err == nil {
+		t.bases[b.Resource] = &base{Base: loaded}
+	}
+	return err
+}
+
+func (t *Try) loadFromService(ctx context.Context, c *Call, position uint64) (loaded *wire.Base, err error) {
 	if err := t.callService(ctx, c, func() (waits []*api.ServiceWait, err *api.Error) {
-		loaded, waits, err = t.gateway.Courier.Load(ctx, c.Tool.Records, b.Resource)
+		loaded, waits, err = t.gateway.Courier.Load(ctx, c.Tool.Records, c.Resources[0])
 		return waits, err
 	}); err != nil {
-		return err
+		return nil, err
 	}
-	loaded.Position = b.Position
-	t.bases[b.Resource] = &base{Base: loaded}
-	return nil
+	loaded.Position = position
+	return loaded, nil
 }
 
 func (t *Try) callService(ctx context.Context, c *Call, request func() ([]*api.ServiceWait, *api.Error)) error {
 	var waits []*api.ServiceWait
 	var failure *api.Error
 	t.unlocked(func() { waits, failure = request() })
-	c.waits = append(c.waits, waits...)
-	switch {
-	case ctx.Err() != nil:
-		return unavailable(ctx.Err())
-	case failure != nil:
+	if ctx.Err() != nil {
+		return unavailable(ctx.Err()) // so the time of a dropped read is not put down to its service
+	}
+	if c.waits = append(c.waits, waits...); failure != nil {
 		return failure
 	}
 	return nil

@@ -32,6 +32,9 @@ const maxUplinkBacklog = 20_000
 type Uplink interface {
 	courier.Log
 	Ask(ctx context.Context, q *wire.Query) (*wire.Reply, error)
+	// AskAside puts a query whose answer is not needed yet, and which may be held until
+	// wait is called, as it must be. heard is told of the reply first, and must not block.
+	AskAside(ctx context.Context, q *wire.Query, heard func(*wire.Reply)) (wait func() (*wire.Reply, error))
 	Backlog() int
 }
 
@@ -58,6 +61,7 @@ type Gateway struct {
 	leaving atomic.Bool
 	fragile atomic.Int32
 	status  atomic.Pointer[api.Status]
+	guesses guesses
 	macs    sync.Pool // of hash.Hash, keyed with the cluster's secret
 }
 

@@ -65,6 +65,15 @@ func (*slowWorld) Backlog() int                               { return 0 }
 func (*slowWorld) Now() time.Time                             { return time.Time{} }
 func (*slowWorld) Sleep(context.Context, time.Duration) error { return errors.ErrUnsupported }
 
+// put commits a write of 1 to a record.
+func (w *slowWorld) put(name string) (deliver func()) {
+	base := w.machine.Query(&wire.Query{Body: &wire.Query_Probe{Probe: &wire.Probe{Bases: []*wire.Base{{Resource: name}}}}}).Bases[0]
+	seal := &wire.Seal{Records: []*wire.Access{{Base: base, Service: "shop", Ops: []*wire.Op{{Kind: wire.Op_PUT, Value: []byte("1")}}}}}
+	_, jobs := w.apply(&wire.Command{Try: &wire.Try{Workflow: name, DeadlineUs: 1 << 60}, Body: &wire.Command_Seal{Seal: seal}}, 0)
+	report := &wire.Report{Effect: jobs[0].Effects[0].Id, Grant: jobs[0].Grant, Result: &wire.Result{}}
+	return func() { w.apply(&wire.Command{Body: &wire.Command_Report{Report: report}}, 0) }
+}
+
 type slowService struct {
 	driver.Driver
 	world *slowWorld
@@ -73,12 +82,7 @@ type slowService struct {
 func (s slowService) Load(ctx context.Context, _ time.Time, _ *catalog.Records, _ string) driver.Answer {
 	w := s.world
 	w.seconds++
-	name := fmt.Sprint("other/", w.seconds)
-	base := w.machine.Query(&wire.Query{Body: &wire.Query_Probe{Probe: &wire.Probe{Bases: []*wire.Base{{Resource: name}}}}}).Bases[0]
-	seal := &wire.Seal{Records: []*wire.Access{{Base: base, Service: "shop", Ops: []*wire.Op{{Kind: wire.Op_PUT, Value: []byte("1")}}}}}
-	_, jobs := w.apply(&wire.Command{Try: &wire.Try{Workflow: name, DeadlineUs: 1 << 60}, Body: &wire.Command_Seal{Seal: seal}}, 0)
-	report := &wire.Report{Effect: jobs[0].Effects[0].Id, Grant: jobs[0].Grant, Result: &wire.Result{}}
-	w.apply(&wire.Command{Body: &wire.Command_Report{Report: report}}, 0)
+	w.put(fmt.Sprint("other/", w.seconds))()
 	w.apply(&wire.Command{Body: &wire.Command_Pulse{Pulse: &wire.Pulse{}}}, time.Second)
 	if w.try != nil {
 		w.try.Refresh(ctx)

@@ -118,6 +118,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	defer cancel() // first, so that no call meets a closed driver
 	close(joined)
 	go recoverJobs(ctx, g, pool, connected)
+	go followWrites(ctx, g)
 	slog.Info("gateway joined", "cluster", g.Identity.Cluster, "listen", config.Listener.Addr())
 	return front.Serve(stop, g, access.ForClients(socket.Listener(config.Listener), config.TLS), config.Config, watch)
 }
@@ -165,6 +166,12 @@ func recoverJobs(ctx context.Context, g *gateway.Gateway, pool *courier.Pool, co
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+func followWrites(ctx context.Context, g *gateway.Gateway) {
+	for g.FollowWrites(ctx) == nil {
+		time.Sleep(gateway.FollowEvery)
 	}
 }
 

@@ -66,6 +66,7 @@ func (m *Machine) write(t *try, gateway uint64, a *wire.Access) {
 	}
 	m.owe(e, r)
 	m.outbox.Add(e, 0)
+	m.written.add(e.Id, r.Name)
 }
 
 // release owes a held effect to its service. chain is the last of the run's chained effects, before and after.

@@ -34,6 +34,7 @@ type Machine struct {
 	subtrees   map[string]*subtree
 	asking     map[*try]bool  // those with a question
 	idle       []idleResource // in the order they fell quiet
+	written    written
 
 	// Empty between commands.
 	woken, stale queue

@@ -61,7 +61,8 @@ func (m *Machine) resource(name string) *resource {
 //
 // A read of the service may be slow, and return after a newer write has been
 // delivered and forgotten. So it carries the position from before it was sent,
-// and counts only if nothing that changed since has been forgotten.
+// and counts only if nothing that changed since has been forgotten. Any such
+// position will do, even one at which a write was owed: its delivery is a change.
 func (m *Machine) base(had *wire.Base) *wire.Base {
 	b := &wire.Base{Resource: had.GetResource(), Position: m.cluster.Position}
 	r := m.resources.Get(b.Resource)
@@ -99,6 +100,9 @@ func (m *Machine) owe(e *wire.Effect, r *resource) {
 
 func (m *Machine) delivered(e *wire.Effect, r *resource) {
 	m.countOwed(e, r, -1)
+	if len(e.Writes) > 0 {
+		m.change(r) // a read that was sent after the commit may still have missed it
+	}
 	m.eased(r)
 }
 

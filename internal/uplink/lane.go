@@ -25,7 +25,8 @@ type call struct {
 	id      uint64
 	kind    link.Kind
 	payload []byte
-	reply   chan *wire.Reply // nil if nobody waits; closed if the link is
+	reply   chan *wire.Reply  // nil if nobody waits; closed if the link is
+	heard   func(*wire.Reply) // set for a query that is put aside
 
 	prev, next *call
 }
@@ -34,7 +35,7 @@ type call struct {
 type lane struct {
 	role    link.Role
 	wake    chan struct{}
-	ride    *time.Timer  // runs while there are riders
+	ride    *time.Timer  // runs while held
 	backlog atomic.Int64 // len(unsent), len(riders) and the sum of untaken
 
 	mu        sync.Mutex
@@ -44,6 +45,7 @@ type lane struct {
 	riders    []*call // follow unsent, with the next command that is waited for
 	untaken   []int   // the number of commands in each frame that the leader has not taken
 	abandoned int     // since unsent was last weeded
+	held      bool    // something is waiting for company
 	closed    bool
 }
 
@@ -64,21 +66,30 @@ func (l *lane) submit(c *call) bool {
 	l.byID[c.id] = c
 	l.enqueue(c)
 	l.mu.Unlock()
-	if c.reply != nil {
-		select {
-		case l.wake <- struct{}{}:
-		default:
-		}
+	if !c.rides() {
+		l.flush()
 	}
 	return true
 }
 
+// rides reports whether a call may be held, to leave with another.
+func (c *call) rides() bool { return c.reply == nil || c.heard != nil }
+
+func (l *lane) flush() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
 func (l *lane) enqueue(c *call) {
 	l.backlog.Add(1)
+	if c.rides() && !l.held {
+		l.held = true
+		l.ride.Reset(rideWait)
+	}
 	if c.reply == nil {
-		if l.riders = append(l.riders, c); len(l.riders) == 1 {
-			l.ride.Reset(rideWait)
-		}
+		l.riders = append(l.riders, c)
 		return
 	}
 	if c.kind != link.Query {
@@ -88,18 +99,22 @@ func (l *lane) enqueue(c *call) {
 }
 
 func (l *lane) board() {
-	if len(l.riders) > 0 {
-		l.ride.Stop()
-		l.unsent = append(l.unsent, l.riders...)
-		clear(l.riders)
-		l.riders = l.riders[:0]
+	l.unsent = append(l.unsent, l.riders...)
+	clear(l.riders)
+	l.riders = l.riders[:0]
+}
+
+// expect submits a call whose reply will be awaited.
+func (l *lane) expect(c *call) *call {
+	if c.reply = make(chan *wire.Reply, 1); !l.submit(c) {
+		close(c.reply)
 	}
+	return c
 }
 
 func (l *lane) await(c *call) (*wire.Reply, error) {
-	c.reply = make(chan *wire.Reply, 1)
-	if !l.submit(c) {
-		return nil, ErrClosed
+	if c.heard != nil && len(c.reply) == 0 {
+		l.flush()
 	}
 	select {
 	case reply, ok := <-c.reply:
@@ -166,7 +181,10 @@ func (l *lane) next(commands, queries []*call) (_, _ []*call) {
 		}
 	}
 	clear(l.unsent[:n])
-	l.unsent = l.unsent[n:]
+	if l.unsent = l.unsent[n:]; l.held && len(l.riders) == 0 {
+		l.held = false
+		l.ride.Stop()
+	}
 	l.backlog.Add(int64(len(commands) - n))
 	if len(commands) > 0 {
 		l.untaken = append(l.untaken, len(commands))
@@ -235,6 +253,9 @@ func (l *lane) read(conn *link.Conn, onJobs func([]*wire.Job)) {
 		if reply.Id == 0 && onJobs != nil {
 			onJobs(reply.Jobs)
 		} else if c := l.remove(reply.Id); c != nil && c.reply != nil {
+			if c.heard != nil {
+				c.heard(reply)
+			}
 			c.reply <- reply
 			reply = new(wire.Reply)
 		}

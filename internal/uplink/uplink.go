@@ -75,7 +75,7 @@ func (l *Link) Do(ctx context.Context, c *wire.Command) (*wire.Reply, error) {
 	if err != nil {
 		return nil, err
 	}
-	return lane.await(call)
+	return lane.await(lane.expect(call))
 }
 
 // Send is Do without waiting: the command is sent until it is answered or the
@@ -91,12 +91,20 @@ func (l *Link) Send(c *wire.Command) {
 
 // Ask puts a query to the leader without logging it. It sets the query's Id.
 func (l *Link) Ask(ctx context.Context, q *wire.Query) (*wire.Reply, error) {
+	return l.AskAside(ctx, q, nil)()
+}
+
+// AskAside is Ask for a caller that has something else to do first, and must then call wait.
+// Until then the query may be held for a few milliseconds, to leave with another
+// message. heard gets the reply as it comes, and other replies wait while it runs.
+func (l *Link) AskAside(ctx context.Context, q *wire.Query, heard func(*wire.Reply)) (wait func() (*wire.Reply, error)) {
 	q.Id = l.nextID()
 	payload, err := q.MarshalVT()
 	if err = errors.Join(err, checkSize(payload)); err != nil {
-		return nil, err
+		return func() (*wire.Reply, error) { return nil, err }
 	}
-	return l.ordered.await(&call{ctx: ctx, id: q.Id, kind: link.Query, payload: payload})
+	c := l.ordered.expect(&call{ctx: ctx, id: q.Id, kind: link.Query, payload: payload, heard: heard})
+	return func() (*wire.Reply, error) { return l.ordered.await(c) }
 }
 
 func (l *Link) nextID() uint64 { return l.count.Add(1) << 1 } // leaves room for link.UrgentID

@@ -662,7 +662,7 @@ func (x *Wait) GetInLine() bool {
 type ResourceRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Changed       uint64                 `protobuf:"varint,2,opt,name=changed,proto3" json:"changed,omitempty"`                // the last commit or compensation that touched it
+	Changed       uint64                 `protobuf:"varint,2,opt,name=changed,proto3" json:"changed,omitempty"`                // the last commit, compensation or delivered write that touched it
 	Owed          uint32                 `protobuf:"varint,3,opt,name=owed,proto3" json:"owed,omitempty"`                      // committed effects and compensations not yet delivered
 	QuietUs       int64                  `protobuf:"varint,4,opt,name=quiet_us,json=quietUs,proto3" json:"quiet_us,omitempty"` // when it last had nothing unsettled
 	Known         bool                   `protobuf:"varint,5,opt,name=known,proto3" json:"known,omitempty"`                    // value is its committed value

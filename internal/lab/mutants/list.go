@@ -80,6 +80,9 @@ var mutants = []mutant{
 	{name: "slow-read-believed", file: "internal/txn/resource.go", edits: []edit{
 		{"had.GetPosition() != 0 && had.Position >= m.cluster.Horizon:", "had.GetPosition() != 0:"},
 	}},
+	{name: "delivery-is-no-change", file: "internal/txn/resource.go", edits: []edit{
+		{"m.change(r) // a read that was sent after the commit", "// a read that was sent after the commit"},
+	}},
 	{name: "refusal-from-a-stale-value", file: "internal/gateway/answer.go", edits: []edit{
 		{"case isRefused && !b.firm:", "case false:"},
 	}},
