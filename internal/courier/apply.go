@@ -30,7 +30,7 @@ func (e *errand) apply(ctx context.Context, job *wire.Job) (*wire.Result, error)
 		if err := e.awaitTurn(ctx); err != nil {
 			return nil, err
 		}
-		switch answer := e.ask(e.deadline(), func(deadline time.Time) driver.Answer {
+		switch answer := e.ask(ctx, e.deadline(), func(deadline time.Time) driver.Answer {
 			return e.driver.(driver.Atomic).Apply(ctx, deadline, request)
 		}); {
 		case answer.Kind == driver.Mismatch:

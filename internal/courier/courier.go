@@ -138,7 +138,7 @@ func (e *errand) read(ctx context.Context, request func(deadline time.Time) driv
 		if err := e.awaitTurn(ctx); err != nil {
 			return driver.Answer{}, e.failed(true, "%v; last: %s", err, e.lastFailure())
 		}
-		if answer := e.ask(e.deadline(), request); answered(answer) {
+		if answer := e.ask(ctx, e.deadline(), request); answered(answer) {
 			return answer, nil
 		}
 	}

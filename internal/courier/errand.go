@@ -84,11 +84,13 @@ func (e *errand) jitter(pause time.Duration) time.Duration {
 }
 
 // ask makes one request, and notes how it went.
-func (e *errand) ask(deadline time.Time, request func(deadline time.Time) driver.Answer) driver.Answer {
+func (e *errand) ask(ctx context.Context, deadline time.Time, request func(deadline time.Time) driver.Answer) driver.Answer {
 	start := e.now()
 	answer := request(deadline)
 	end := e.now()
-	e.breaker.record(end, answered(answer))
+	if answered(answer) || ctx.Err() == nil { // one that was dropped says nothing of its service
+		e.breaker.record(end, answered(answer))
+	}
 	if len(e.waits) < maxWaits {
 		e.waits = append(e.waits, &api.ServiceWait{
 			Answered:  answered(answer),

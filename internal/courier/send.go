@@ -157,7 +157,7 @@ func (d *delivery) resolve(ctx context.Context) (*wire.Result, error) {
 			}
 			continue
 		}
-		answer := d.ask(d.deadline(), func(deadline time.Time) driver.Answer {
+		answer := d.ask(ctx, d.deadline(), func(deadline time.Time) driver.Answer {
 			return d.driver.Lookup(ctx, deadline, d.call)
 		})
 		switch {
@@ -241,5 +241,5 @@ func (d *delivery) logAttempt(ctx context.Context, deadline time.Time) error {
 }
 
 func (d *delivery) sendOnce(ctx context.Context, deadline time.Time) driver.Answer {
-	return d.ask(deadline, func(deadline time.Time) driver.Answer { return d.driver.Send(ctx, deadline, d.call) })
+	return d.ask(ctx, deadline, func(deadline time.Time) driver.Answer { return d.driver.Send(ctx, deadline, d.call) })
 }

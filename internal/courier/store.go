@@ -55,7 +55,7 @@ func (e *errand) storeBatch(ctx context.Context, b batch, begun bool) (*wire.Res
 		if err := e.awaitTurn(ctx); err != nil {
 			return nil, err
 		}
-		answer := e.ask(e.deadline(), func(deadline time.Time) driver.Answer {
+		answer := e.ask(ctx, e.deadline(), func(deadline time.Time) driver.Answer {
 			return e.driver.Store(ctx, deadline, records, writes)
 		})
 		switch answer.Kind {

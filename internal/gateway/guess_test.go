@@ -16,7 +16,6 @@ import (
 // race is a gateway whose queries aside reach the leader only when the test's service lets them, or when they are awaited.
 type race struct {
 	*slowWorld
-	driver.Driver
 	t       *testing.T
 	gateway *Gateway
 
@@ -29,7 +28,7 @@ func newRace(t *testing.T) *race {
 	config, err := catalog.Parse("sluice.toml", []byte(slowShop))
 	r.must(err)
 	r.gateway, err = Join(t.Context(), Config{
-		ID: 1, Catalog: config, Drivers: map[string]driver.Driver{"shop": r}, Uplink: r, Clock: r, Identity: &wire.Identity{Secret: []byte("s")},
+		ID: 1, Catalog: config, Drivers: map[string]driver.Driver{"shop": racingService{race: r}}, Uplink: r, Clock: r, Identity: &wire.Identity{Secret: []byte("s")},
 	})
 	r.must(err)
 	r.must(r.gateway.FollowWrites(t.Context()))
@@ -56,8 +55,13 @@ func (r *race) AskAside(ctx context.Context, q *wire.Query, heard func(*wire.Rep
 	}
 }
 
-func (r *race) Load(ctx context.Context, _ time.Time, _ *catalog.Records, _ string) driver.Answer {
-	return r.load(ctx)
+type racingService struct {
+	driver.Driver
+	race *race
+}
+
+func (s racingService) Load(ctx context.Context, _ time.Time, _ *catalog.Records, _ string) driver.Answer {
+	return s.race.load(ctx)
 }
 
 // get begins a try, and reads item/1.
