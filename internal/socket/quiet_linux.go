@@ -30,6 +30,7 @@ func Quiet(conn net.Conn) net.Conn {
 type quiet struct {
 	net.Conn
 	in, out *direction
+	scrap   [1]byte
 }
 
 func (q *quiet) Read(p []byte) (int, error) {
@@ -60,6 +61,14 @@ func (q *quiet) writeNow(p []byte) int {
 	defer q.out.Unlock()
 	n, _ := q.out.move(p, false)
 	return n
+}
+
+// silent reports whether a read would wait. If not, a byte may be lost.
+func (q *quiet) silent() bool {
+	q.in.Lock()
+	defer q.in.Unlock()
+	_, err := q.in.move(q.scrap[:], false)
+	return err == syscall.EAGAIN
 }
 
 // explain gives a system call's error the form that package net would.

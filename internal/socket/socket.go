@@ -5,6 +5,7 @@ package socket
 import (
 	"net"
 	"sync"
+	"syscall"
 )
 
 // Listener applies [Quiet] to what it accepts.
@@ -18,6 +19,21 @@ func (l listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	return Quiet(conn), nil
+}
+
+// Silent reports whether a connection from [Quiet] is open, and has been sent nothing
+// that is unread. If not, or if its read deadline has passed, it is of no further use.
+func Silent(conn net.Conn) bool {
+	if q, ok := conn.(interface{ silent() bool }); ok {
+		return q.silent()
+	}
+	raw, err := conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return false
+	}
+	var peeked error
+	err = raw.Control(func(fd uintptr) { _, peeked = syscall.Read(int(fd), make([]byte, 1)) })
+	return err == nil && peeked == syscall.EAGAIN
 }
 
 // Spool is a connection whose Write can be made never to block. It goes beneath

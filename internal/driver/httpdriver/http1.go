@@ -12,12 +12,12 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"sluice/internal/catalog"
+	"sluice/internal/socket"
 )
 
 // http1 keeps HTTP/1.1 connections, with no goroutine of its own. fasthttp
@@ -98,7 +98,7 @@ func (t *http1) connect(ctx context.Context, deadline time.Time) (*connection, e
 		return nil, context.DeadlineExceeded
 	}
 	for c := t.take(); c != nil; c = t.take() {
-		if c.alive() && c.conn.SetDeadline(deadline) == nil {
+		if c.conn.SetDeadline(deadline) == nil && c.alive() {
 			return c, nil
 		}
 		c.close()
@@ -108,7 +108,8 @@ func (t *http1) connect(ctx context.Context, deadline time.Time) (*connection, e
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{conn: tcp, tcp: tcp.(*net.TCPConn)}
+	tcp = socket.Quiet(tcp)
+	c := &connection{conn: tcp, tcp: tcp}
 	err = tcp.SetDeadline(deadline)
 	if err == nil && t.tls != nil {
 		secure := tls.Client(tcp, t.tls)
@@ -162,7 +163,7 @@ func (t *http1) close() {
 // at once. The large one that headers may need is borrowed when bytes arrive.
 type connection struct {
 	conn      net.Conn
-	tcp       *net.TCPConn // under conn, or the same
+	tcp       net.Conn // under conn, or the same
 	idleSince time.Time
 	first     [512]byte
 	unread    []byte // of first
@@ -176,20 +177,14 @@ func (c *connection) close() { _ = c.tcp.Close() }
 // this look, a call to a service that cannot deduplicate would end in doubt
 // whenever the service had restarted or dropped its idle connections.
 func (c *connection) alive() bool {
-	raw, err := c.tcp.SyscallConn()
-	if err != nil || time.Since(c.idleSince) > idleLifetime {
-		return false
-	}
-	var peeked error
-	err = raw.Control(func(fd uintptr) { _, peeked = syscall.Read(int(fd), c.first[:1]) })
-	return err == nil && errors.Is(peeked, syscall.EAGAIN)
+	return time.Since(c.idleSince) <= idleLifetime && socket.Silent(c.tcp)
 }
 
 func (c *connection) exchange(r *request, maxBody int) (got response, reusable bool, err error) {
 	n, err := c.conn.Write(r.encoded)
 	r.recycle()
 	if err != nil {
-		if n == 0 && c.conn == net.Conn(c.tcp) { // TLS does not count a record that left in part
+		if n == 0 && c.conn == c.tcp { // TLS does not count a record that left in part
 			err = errors.Join(errNotSent, err)
 		}
 		return response{}, false, err

@@ -18,6 +18,7 @@ import (
 
 	"sluice/internal/lab/history"
 	"sluice/internal/lab/workload"
+	"sluice/internal/socket"
 )
 
 const (
@@ -67,7 +68,7 @@ func NewServer(name string, w *workload.Workload, seed uint64, dir string) (*Ser
 
 // Serve speaks HTTP/1.1 and unencrypted HTTP/2 on l until ctx ends, and then finishes.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
-	port := cmux.New(l)
+	port := cmux.New(socket.Listener(l))
 	http2, http1 := port.Match(cmux.HTTP2()), port.Match(cmux.Any())
 	server := &http.Server{
 		Handler:   s,
