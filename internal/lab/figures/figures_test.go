@@ -226,3 +226,20 @@ func TestALeaseKeptThroughALongStallIsAViolation(t *testing.T) {
 		t.Errorf("got:\n%v", r)
 	}
 }
+
+func TestMemoryRisesFromAnOwnPeakBeforeTheFirstFault(t *testing.T) {
+	sample := func(ms int, replica, gateway, stub uint64) history.Sample {
+		return history.Sample{At: at(ms), Processes: []history.ProcessSample{
+			{Name: "r", Role: "replica", RSSBytes: replica << 20},
+			{Name: "g", Role: "gateway", RSSBytes: gateway << 20},
+			{Name: "s", Role: "stub", RSSBytes: stub << 20},
+		}}
+	}
+	run := tally{Report: &Report{manifest: history.Manifest{
+		Faults:  []history.Fault{{At: at(3500)}, {At: at(2500)}},
+		Samples: []history.Sample{sample(1000, 500, 100, 1), sample(2000, 400, 90, 1), sample(3000, 520, 170, 900), sample(4000, 510, 110, 900)},
+	}}}
+	if got := run.rssRise(); got != 70 {
+		t.Errorf("the rise is %v MB", got)
+	}
+}

@@ -31,10 +31,12 @@ type Report struct {
 	EndToEnd   Waits             `json:"end_to_end_ms"`
 	Shapes     map[string]*Group `json:"shapes"`
 
-	CPU                CPU     `json:"cpu_ms_per_workflow"`
-	PeakOpen           int     `json:"peak_open"`
-	PeakHeldEffects    uint64  `json:"peak_held_effects"`
-	PeakRSSMB          float64 `json:"peak_rss_mb"`
+	CPU             CPU     `json:"cpu_ms_per_workflow"`
+	PeakOpen        int     `json:"peak_open"`
+	PeakHeldEffects uint64  `json:"peak_held_effects"`
+	PeakRSSMB       float64 `json:"peak_rss_mb"`
+	// RSSRiseMB is the most that a runtime process grew beyond its peak before the first fault.
+	RSSRiseMB          float64 `json:"rss_rise_mb"`
 	SlowestLeaseExpiry Millis  `json:"slowest_lease_expiry_ms"`
 	SlowestRecovery    Millis  `json:"slowest_recovery_ms"`
 	DrainSeconds       float64 `json:"drain_s"`

@@ -1,6 +1,7 @@
 package figures
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -27,6 +28,7 @@ func (t *tally) finishRun() {
 		t.PeakHeldEffects = max(t.PeakHeldEffects, s.HeldEffects)
 		t.PeakRSSMB = max(t.PeakRSSMB, float64(s.RSSBytes)/(1<<20))
 	}
+	t.RSSRiseMB = t.rssRise()
 	t.Notes = append([]string{}, t.manifest.Notes...)
 	for _, f := range t.manifest.Faults {
 		t.addFault(f)
@@ -36,6 +38,26 @@ func (t *tally) finishRun() {
 	if t.loadEnd > t.warm {
 		t.BusiestRecord.CommitsPerSecond = rate(slices.Sorted(slices.Values(busiest.Commits)), t.warm, t.loadEnd)
 	}
+}
+
+func (t *tally) rssRise() (mb float64) {
+	if len(t.manifest.Faults) == 0 {
+		return 0
+	}
+	first := slices.MinFunc(t.manifest.Faults, func(a, b history.Fault) int { return cmp.Compare(a.At, b.At) })
+	before := map[string]uint64{}
+	for _, s := range t.manifest.Samples {
+		for _, p := range s.Processes {
+			switch {
+			case p.Role != "replica" && p.Role != "gateway":
+			case s.At < first.At:
+				before[p.Name] = max(before[p.Name], p.RSSBytes)
+			default:
+				mb = max(mb, (float64(p.RSSBytes)-float64(before[p.Name]))/(1<<20))
+			}
+		}
+	}
+	return mb
 }
 
 // peak is the most spans that were open at once.

@@ -62,6 +62,9 @@ func (r *Report) writeShapes(w io.Writer) {
 func (r *Report) writeRun(w io.Writer) {
 	fmt.Fprintf(w, "CPU per commit\t%.2f ms in the runtime, %.2f ms in the workers\n", r.CPU.Runtime, r.CPU.Workers)
 	fmt.Fprintf(w, "peaks\t%d open, %d held effects, %.0f MB\n", r.PeakOpen, r.PeakHeldEffects, r.PeakRSSMB)
+	if r.RSSRiseMB > 0 {
+		fmt.Fprintf(w, "memory\tno process rose by more than %.0f MB after the first fault\n", r.RSSRiseMB)
+	}
 	fmt.Fprintf(w, "drain\t%.1f s\n", r.DrainSeconds)
 	if r.BusiestRecord.Key != "" {
 		fmt.Fprintf(w, "busiest record\t%s, %.1f commits/s\n", r.BusiestRecord.Key, r.BusiestRecord.CommitsPerSecond)
