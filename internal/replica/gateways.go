@@ -32,12 +32,13 @@ type proposal struct {
 	commands []byte
 }
 
-type query struct {
-	*wire.Query
-	conn *link.Conn
+// questions is the queries that arrived together on a connection.
+type questions struct {
+	conn    *link.Conn
+	queries []*wire.Query
 }
 
-// gateways has the current sessions. Only the loop changes it.
+// gateways has the current sessions. It is changed only during a turn.
 type gateways struct {
 	mu       sync.RWMutex
 	sessions map[sessionKey]*session
@@ -93,22 +94,38 @@ func (s *server) serveGateway(conn *link.Conn, key sessionKey, name string) {
 		return
 	}
 	defer s.post(func() { s.gateways.remove(from) })
-	proposals := s.ordered
-	if key.urgent {
-		proposals = s.urgent
-	}
+	asked := questions{conn: conn}
 	for ok := true; ok; {
 		kind, payload, err := conn.Read()
 		switch {
 		case err != nil:
 			return
 		case kind == link.Commands:
-			ok = len(payload) <= link.MaxCommands && put(s.ctx, proposals, proposal{from, payload})
+			ok = len(payload) <= link.MaxCommands && s.submit(proposal{from, payload}, &asked)
 		default:
 			q := new(wire.Query)
-			ok = kind == link.Query && q.UnmarshalVT(payload) == nil && put(s.ctx, s.queries, query{q, conn})
+			if kind != link.Query || q.UnmarshalVT(payload) != nil {
+				return
+			}
+			asked.queries = append(asked.queries, q)
+		}
+		if !conn.Ready() || len(asked.queries) >= maxGathered {
+			s.machine.ask(&asked)
 		}
 	}
+}
+
+// submit queues a proposal for the log. The queries before it do not wait for room.
+func (s *server) submit(p proposal, asked *questions) bool {
+	proposals := s.ordered
+	if p.from.urgent {
+		proposals = s.urgent
+	}
+	if len(proposals) >= cap(proposals)/2 {
+		s.machine.ask(asked)
+	}
+	defer s.post(func() {})
+	return put(s.ctx, proposals, p)
 }
 
 func (s *server) admit(from *session) bool {
@@ -131,19 +148,17 @@ func (s *server) intake(urgent bool) chan proposal {
 	return s.ordered
 }
 
-// gather takes a proposal, and any others that are already waiting.
-func (s *server) gather(p proposal) {
-	for {
-		s.gathered, s.gatheredBytes = append(s.gathered, p), s.gatheredBytes+uint64(len(p.commands))
-		if s.entryIsFull() {
-			return
-		}
+// gather takes the proposals that are waiting, up to an entry's worth.
+func (s *server) gather() {
+	for len(s.urgent)+len(s.ordered) > 0 && !s.entryIsFull() {
+		var p proposal
 		select {
 		case p = <-s.intake(true):
 		case p = <-s.intake(false):
 		default:
 			return
 		}
+		s.gathered, s.gatheredBytes = append(s.gathered, p), s.gatheredBytes+uint64(len(p.commands))
 	}
 }
 
@@ -151,17 +166,19 @@ func (s *server) entryIsFull() bool {
 	return s.gatheredBytes >= s.cfg.Limits.Message || len(s.gathered) >= maxGathered
 }
 
-// propose logs what has gathered as one entry. Every entry costs each replica a
-// packet and a sync, so while one is uncommitted the next waits for it, unless
-// that takes long. Events drive this, since a timer fires late during garbage collection.
-func (s *server) propose() {
-	if len(s.gathered) == 0 {
-		return
+// propose logs what has gathered. Every entry costs each replica a packet and
+// a sync, so while one is uncommitted the next waits for it, unless that takes
+// long. Events drive this, since a timer fires late during garbage collection.
+func (s *server) propose(now core.Time) {
+	for s.gather(); len(s.gathered) > 0; s.gather() {
+		if s.node.Replicating() && now.Mono-s.proposedAt < pipelineAfter && !s.entryIsFull() {
+			return
+		}
+		s.proposeEntry(now)
 	}
-	now := s.now()
-	if s.node.Replicating() && now.Mono-s.proposedAt < pipelineAfter && !s.entryIsFull() {
-		return
-	}
+}
+
+func (s *server) proposeEntry(now core.Time) {
 	var batches []core.Batch
 	for _, p := range s.gathered {
 		if s.gateways.find(p.from.sessionKey) == p.from {

@@ -2,49 +2,92 @@ package replica
 
 import (
 	"runtime"
+	"slices"
 
 	"sluice/internal/replica/core"
 	"sluice/internal/replica/link"
 	"sluice/internal/wire"
 )
 
-// runner is the state of the goroutine that runs the machine.
+// runner runs the machine. It has a goroutine, but while that is idle another
+// may hold the machine for a moment, which is cheaper than waking it.
 type runner struct {
 	*server
+	free  chan struct{} // has a token unless the machine is held; a core.ReadFailure loses it
+	asked chan questions
+	saved chan core.Position
+	due   chan struct{} // a checkpoint has a step to take
+
+	// Only the holder uses these.
 	applier *core.Applier
-	saved   chan core.Position
-	touched map[*link.Conn]bool // have replies to flush
+	touched []*link.Conn // have replies to flush
 }
 
-var alwaysReady = func() chan struct{} {
-	c := make(chan struct{})
-	close(c)
-	return c
-}()
+func newRunner(s *server) *runner {
+	return &runner{
+		server: s, free: make(chan struct{}, 1), asked: make(chan questions, maxGathered),
+		saved: make(chan core.Position, 1), due: make(chan struct{}, 1),
+	}
+}
 
-func (s *server) runMachine() error {
-	r := &runner{server: s, saved: make(chan core.Position, 1), touched: map[*link.Conn]bool{}}
-	r.load(s.disk.checkpoint)
+func (r *runner) serve() error {
+	r.load(r.disk.checkpoint)
 	for {
-		var step chan struct{}
-		if r.applier.Busy() {
-			step = alwaysReady
-		}
+		r.release()
+		var chore func() error
 		select {
-		case task := <-s.tasks:
-			if err := r.run(task); err != nil {
-				return err
-			}
-		case q := <-s.queries:
-			r.answer(q)
+		case task := <-r.tasks:
+			chore = func() error { return r.run(task) }
+		case asked := <-r.asked:
+			chore = func() error { r.answerAll(asked); return nil }
 		case at := <-r.saved:
-			r.finishCheckpoint(at)
-		case <-step:
-			r.stepCheckpoint()
-		case <-s.ctx.Done():
+			chore = func() error { r.finishCheckpoint(at); return nil }
+		case <-r.due:
+			chore = func() error { r.stepCheckpoint(); return nil }
+		case <-r.ctx.Done():
 			return nil
 		}
+		if !r.hold() {
+			return nil
+		}
+		if err := chore(); err != nil {
+			return err
+		}
 		r.flush()
+	}
+}
+
+func (r *runner) hold() bool {
+	if r.tryHold() {
+		return true
+	}
+	_, ok := take(r.ctx, r.free)
+	return ok
+}
+
+func (r *runner) tryHold() bool {
+	select {
+	case <-r.free:
+		return true
+	default:
+		return false
+	}
+}
+
+func (r *runner) release() {
+	if r.applier.Busy() && len(r.due) == 0 {
+		r.due <- struct{}{}
+	}
+	r.free <- struct{}{}
+}
+
+// releaseAndSend is for a holder that has the time to write the replies itself.
+func (r *runner) releaseAndSend() {
+	touched := append(make([]*link.Conn, 0, 8), r.touched...)
+	r.forgetTouched()
+	r.release()
+	for _, conn := range touched {
+		conn.Send()
 	}
 }
 
@@ -58,11 +101,13 @@ func (r *runner) run(task *core.Task) error {
 			return err
 		}
 	}
-	at := r.applier.Apply(task, r.reply)
+	at := r.apply(task)
 	r.flush()
 	r.post(func() { r.node.Applied(at) })
 	return nil
 }
+
+func (r *runner) apply(task *core.Task) core.Position { return r.applier.Apply(task, r.reply) }
 
 func (r *runner) install() error {
 	if r.applier.Saving() {
@@ -80,20 +125,37 @@ func (r *runner) install() error {
 	return nil
 }
 
-// answer takes the queries that are waiting too, so that their replies share a write.
-func (r *runner) answer(first query) {
-	r.answerOne(first)
-	for range min(len(r.queries), maxGathered) {
-		r.answerOne(<-r.queries)
+// ask has queries answered, at once if the machine is free, and empties the list.
+func (r *runner) ask(asked *questions) {
+	switch {
+	case len(asked.queries) == 0:
+	case r.tryHold():
+		r.answer(*asked)
+		r.releaseAndSend()
+	default:
+		put(r.ctx, r.asked, *asked)
+	}
+	asked.queries = nil
+}
+
+// answerAll takes the queries that are waiting too, so that their replies share a write.
+func (r *runner) answerAll(first questions) {
+	r.answer(first)
+	for answered := 0; answered < maxGathered && len(r.asked) > 0; {
+		asked := <-r.asked
+		r.answer(asked)
+		answered += len(asked.queries)
 	}
 }
 
-func (r *runner) answerOne(q query) {
-	reply := r.applier.Query(q.Query)
-	if reply.Status != nil && q.GetStatus().GetMembers() {
-		reply.Status.Connected = r.gateways.list()
+func (r *runner) answer(asked questions) {
+	for _, q := range asked.queries {
+		reply := r.applier.Query(q)
+		if reply.Status != nil && q.GetStatus().GetMembers() {
+			reply.Status.Connected = r.gateways.list()
+		}
+		r.send(asked.conn, reply)
 	}
-	r.send(q.conn, reply)
 }
 
 func (r *runner) reply(gateway uint64, reply *wire.Reply) {
@@ -107,14 +169,22 @@ func (r *runner) send(conn *link.Conn, reply *wire.Reply) {
 		reply.Status.Leader = r.cfg.ID // which the machine, being the same everywhere, cannot know
 	}
 	conn.Put(link.Reply, link.Proto(reply))
-	r.touched[conn] = true
+	if !slices.Contains(r.touched, conn) {
+		r.touched = append(r.touched, conn)
+	}
 }
 
+// flush leaves the writing to the connections' own goroutines, since the machine is in demand.
 func (r *runner) flush() {
-	for conn := range r.touched {
+	for _, conn := range r.touched {
 		conn.Flush()
 	}
+	r.forgetTouched()
+}
+
+func (r *runner) forgetTouched() {
 	clear(r.touched)
+	r.touched = r.touched[:0]
 }
 
 func (r *runner) stepCheckpoint() {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -65,7 +67,8 @@ func (s *server) serveSocket(socket net.Conn) error {
 		s.post(func() { delete(s.watchers, conn) })
 	case link.Peer:
 		s.post(func() { s.tellStatus(conn) })
-		s.servePeer(conn, greeting.From)
+		s.spawn(func() error { return s.hearPeer(conn, greeting.From) })
+		<-conn.Done()
 	case link.Snapshot:
 		return s.receiveSnapshot(conn)
 	case link.Backup:
@@ -83,14 +86,30 @@ func readMessage(conn *link.Conn) (m core.Message, ok bool) {
 	return m, err == nil
 }
 
-func (s *server) servePeer(conn *link.Conn, id uint64) {
+// hearPeer steps a peer's messages, those that arrived together in one turn.
+func (s *server) hearPeer(conn *link.Conn, id uint64) error {
+	var messages []core.Message
+	step := func() {
+		for _, m := range messages {
+			s.node.Step(m)
+		}
+	}
+	standIn := func() error { return s.hearPeer(conn, id) }
 	for {
 		m, ok := readMessage(conn)
 		if !ok {
-			s.post(func() { s.node.Lost(id) })
-			return
+			conn.Close()
+			s.post(func() { step(); s.node.Lost(id) })
+			return nil
 		}
-		s.post(func() { s.node.Step(m) })
+		if messages = append(messages, m); conn.Ready() && len(messages) < maxGathered {
+			continue
+		}
+		if goOn, err := s.help(step, standIn); !goOn {
+			return err
+		}
+		clear(messages)
+		messages = messages[:0]
 	}
 }
 
@@ -100,33 +119,46 @@ func (s *server) dial(id uint64, role link.Role) (*link.Conn, error) {
 }
 
 // dialPeer keeps up the connection on which messages go to a peer.
-func (s *server) dialPeer(id uint64) error {
+func (s *server) dialPeer(p *peer) error {
 	var complained time.Time
 	for ; s.ctx.Err() == nil; pause(s.ctx, redialAfter) {
-		conn, err := s.dial(id, link.Peer)
+		conn, err := s.dial(p.id, link.Peer)
 		if err == nil {
-			s.peers[id].Store(conn)
+			p.conn.Store(conn)
 			conn.Drain()
-			s.peers[id].Store(nil)
+			p.conn.Store(nil)
 		} else if time.Since(s.started) > explainEvery && time.Since(complained) > time.Minute && s.ctx.Err() == nil {
-			s.cfg.Logger.Warn("cannot reach a replica", "peer", id, "error", err)
+			s.cfg.Logger.Warn("cannot reach a replica", "peer", p.id, "error", err)
 			complained = time.Now()
 		}
 	}
 	return nil
 }
 
-func (s *server) sendAll(messages []core.Message) {
+// peer is the way to another replica.
+type peer struct {
+	id   uint64
+	conn atomic.Pointer[link.Conn] // nil while there is none
+	due  atomic.Bool               // something is queued that should not wait
+}
+
+func (p *peer) send() {
+	if conn := p.conn.Load(); conn != nil && p.due.Swap(false) {
+		conn.Send()
+	}
+}
+
+// queue puts messages on their connections, to be sent at the end of the turn.
+func (s *server) queue(messages []core.Message, now time.Duration) {
 	for _, m := range messages {
+		p := s.peers[slices.IndexFunc(s.peers, func(p *peer) bool { return p.id == m.To })]
 		if m.IsSnapshot() {
 			s.spawn(func() error { return s.sendSnapshot(m) })
-		} else if conn := s.peers[m.To].Load(); conn != nil {
+		} else if conn := p.conn.Load(); conn != nil {
 			conn.Put(link.Message, m.Append)
-		}
-	}
-	for _, m := range messages {
-		if conn := s.peers[m.To].Load(); conn != nil && !s.canWait(m) {
-			conn.Flush()
+			if !s.canWait(m) {
+				p.due.Store(true)
+			}
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"sluice/internal/replica/core"
@@ -19,7 +18,7 @@ import (
 const (
 	handoverWait = time.Second
 	explainEvery = 5 * time.Second
-	maxGathered  = 256 // events or batches per turn of the loop
+	maxGathered  = 256 // batches in an entry, or messages or queries that are taken together
 	// pipelineAfter is how long an entry may wait for the one before it to commit.
 	pipelineAfter = time.Millisecond
 )
@@ -35,17 +34,18 @@ type server struct {
 	workers sync.WaitGroup
 	started time.Time
 
-	events          chan func() // run by the loop
-	ordered, urgent chan proposal
-	writes          chan *core.Write
-	tasks           chan *core.Task
-	queries         chan query
-	importing       chan struct{} // held from a snapshot's first row until it is installed or discarded
-	installed       chan struct{}
-	peers           map[uint64]*atomic.Pointer[link.Conn]
-	gateways        gateways
+	ordered, urgent   chan proposal
+	writes            chan *core.Write
+	tasks             chan *core.Task
+	importing         chan struct{} // held from a snapshot's first row until it is installed or discarded
+	installed         chan struct{}
+	peers             []*peer
+	gateways          gateways
+	machine           *runner
+	writing, applying errand
 
-	// Only the loop uses these.
+	mu       sync.Mutex // held for a turn, and guards the rest
+	broken   bool
 	node     *core.Node
 	status   Status
 	watchers map[*link.Conn]bool
@@ -66,12 +66,12 @@ func serve(ctx context.Context, cfg Config, sockets <-chan net.Conn) error {
 		return errors.Join(err, d.close())
 	}
 	s.ctx, s.fail = context.WithCancelCause(context.WithoutCancel(ctx))
-	s.spawn(func() error { return s.loop(ctx.Done()) })
+	s.spawn(func() error { return s.keepTime(ctx.Done()) })
 	s.spawn(s.writeLog)
-	s.spawn(s.runMachine)
+	s.spawn(s.machine.serve)
 	s.spawn(func() error { return s.serveSockets(sockets) })
-	for id := range cfg.Peers {
-		s.spawn(func() error { return s.dialPeer(id) })
+	for _, p := range s.peers {
+		s.spawn(func() error { return s.dialPeer(p) })
 	}
 	s.workers.Wait()
 	failure, closing := context.Cause(s.ctx), d.close()
@@ -98,21 +98,19 @@ func newServer(cfg Config, d disk) (*server, error) {
 	d.recovered = core.Recovered{}
 	s := &server{
 		cfg: cfg, disk: d, started: time.Now(), node: node, status: node.Status(),
-		events:    make(chan func(), maxGathered),
 		ordered:   make(chan proposal, 64),
 		urgent:    make(chan proposal, 64),
 		writes:    make(chan *core.Write, 1),
 		tasks:     make(chan *core.Task, 1),
-		queries:   make(chan query, 1024),
 		importing: make(chan struct{}, 1),
 		installed: make(chan struct{}, 1),
-		peers:     map[uint64]*atomic.Pointer[link.Conn]{},
 		gateways:  gateways{sessions: map[sessionKey]*session{}},
 		watchers:  map[*link.Conn]bool{},
 	}
 	for id := range cfg.Peers {
-		s.peers[id] = new(atomic.Pointer[link.Conn])
+		s.peers = append(s.peers, &peer{id: id})
 	}
+	s.machine = newRunner(s)
 	return s, nil
 }
 
@@ -159,52 +157,27 @@ func take[T any](ctx context.Context, from <-chan T) (v T, ok bool) {
 	}
 }
 
-// post has the loop run an event.
-func (s *server) post(event func()) { put(s.ctx, s.events, event) }
-
-// check has the loop decide something. It is false if the server stops first.
-func (s *server) check(decide func() bool) bool {
-	answer := make(chan bool, 1)
-	s.post(func() { answer <- decide() })
-	yes, _ := take(s.ctx, answer)
-	return yes
-}
-
 func (s *server) now() core.Time {
 	now := time.Now()
 	return core.Time{Mono: now.Sub(s.started), WallMs: now.UnixMilli()}
 }
 
-func (s *server) loop(stop <-chan struct{}) error {
+// keepTime ticks the Node, and hands over leadership when it is told to stop.
+func (s *server) keepTime(stop <-chan struct{}) error {
 	ticks, explain := time.NewTicker(core.TickEvery), time.NewTicker(explainEvery)
 	defer ticks.Stop()
 	defer explain.Stop()
 	var giveUp <-chan time.Time
 	for {
-		s.publish() // first, so that nothing is proposed for a session of an earlier term
-		s.propose()
-		s.dispatch()
-		if giveUp != nil && s.status.Leader != 0 && s.status.Leader != s.cfg.ID {
-			return errStopped
-		}
 		select {
-		case event := <-s.events:
-			event()
-			for range len(s.events) {
-				(<-s.events)()
-			}
-		case p := <-s.intake(true):
-			s.gather(p)
-		case p := <-s.intake(false):
-			s.gather(p)
 		case <-ticks.C:
-			s.node.Tick(s.now())
-		case <-explain.C:
-			if s.status.Waiting != "" {
-				s.cfg.Logger.Warn("may not vote yet: waiting " + s.status.Waiting)
+			if succeeded := s.tick(); succeeded && giveUp != nil {
+				return errStopped
 			}
+		case <-explain.C:
+			s.post(s.explain)
 		case <-stop:
-			if !s.node.Stop() {
+			if !s.check(s.node.Stop) {
 				return errStopped
 			}
 			stop, giveUp = nil, time.After(handoverWait)
@@ -216,17 +189,19 @@ func (s *server) loop(stop <-chan struct{}) error {
 	}
 }
 
-// dispatch hands out the Node's work, and never blocks.
-func (s *server) dispatch() {
-	work := s.node.Work()
-	s.sendAll(work.Messages)
-	if work.Write != nil {
-		s.writes <- work.Write
+func (s *server) tick() (anotherLeads bool) {
+	s.writing.tick(s.spawn)
+	s.applying.tick(s.spawn)
+	return s.check(func() bool {
+		s.node.Tick(s.now())
+		return s.status.Leader != 0 && s.status.Leader != s.cfg.ID
+	})
+}
+
+func (s *server) explain() {
+	if s.status.Waiting != "" {
+		s.cfg.Logger.Warn("may not vote yet: waiting " + s.status.Waiting)
 	}
-	if work.Task != nil {
-		s.tasks <- work.Task
-	}
-	s.publish()
 }
 
 func (s *server) publish() {
@@ -247,17 +222,4 @@ func (s *server) publish() {
 func (s *server) tellStatus(conn *link.Conn) {
 	conn.Put(link.Status, link.JSON(s.status))
 	conn.Flush()
-}
-
-func (s *server) writeLog() error {
-	for {
-		w, ok := take(s.ctx, s.writes)
-		if !ok {
-			return nil
-		}
-		if err := s.disk.log.Append(w); err != nil {
-			return err
-		}
-		s.post(s.node.Written)
-	}
 }

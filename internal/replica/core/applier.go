@@ -7,7 +7,7 @@ import (
 )
 
 // Machine is the deterministic state machine that the log drives. All its
-// methods are called from one goroutine.
+// methods are called by one goroutine at a time.
 type Machine interface {
 	// Apply takes ownership of e. A reply is valid only during the callback,
 	// which is nil on followers.

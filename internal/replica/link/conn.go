@@ -92,7 +92,7 @@ func Bytes(payload []byte) func([]byte) []byte {
 
 // Conn is a connection. One goroutine may Read, and any may send.
 type Conn struct {
-	socket net.Conn // below any TLS, whose Close can block
+	socket *socket // below any TLS, whose Close can block
 	stream net.Conn
 	reader *bufio.Reader
 	wake   chan struct{}
@@ -106,19 +106,17 @@ type Conn struct {
 	spare   []byte
 }
 
-func newConn(socket, stream net.Conn) *Conn {
-	c := &Conn{socket: socket, stream: stream, wake: make(chan struct{}, 1), closed: make(chan struct{})}
-	c.reader = bufio.NewReaderSize(impatient{stream}, 64<<10)
-	return c
+func newConn(socket *socket, stream net.Conn) *Conn {
+	return &Conn{
+		socket: socket, stream: stream, reader: bufio.NewReaderSize(stream, 64<<10),
+		wake: make(chan struct{}, 1), closed: make(chan struct{}),
+	}
 }
 
-type impatient struct{ net.Conn }
-
-func (c impatient) Read(b []byte) (int, error) {
-	if err := c.SetReadDeadline(time.Now().Add(silentAfter)); err != nil {
-		return 0, err
-	}
-	return c.Conn.Read(b)
+// Ready reports whether Read has a frame at hand, and so would not wait.
+func (c *Conn) Ready() bool {
+	b, _ := c.reader.Peek(c.reader.Buffered())
+	return len(b) >= headerSize && Kind(b[headerSize-1]) != ping && len(b)-headerSize >= int(binary.LittleEndian.Uint32(b[4:]))
 }
 
 // Read returns the next frame, whose payload the caller owns. An error closes the connection.
@@ -171,10 +169,38 @@ func (c *Conn) Write(kind Kind, fill func([]byte) []byte) error {
 	return c.Push()
 }
 
+// Send is Flush, except that the caller makes the write if that takes no waiting.
+// It costs the caller a system call, and spares waking another thread.
+func (c *Conn) Send() {
+	sent := false
+	if c.writing.TryLock() {
+		if c.socket.isClear() {
+			c.writeQueued()
+			sent = c.socket.isClear()
+		}
+		c.writing.Unlock()
+	}
+	if !sent {
+		c.Flush()
+	}
+}
+
 // Push writes what is queued, and so is held up by a slow reader.
 func (c *Conn) Push() error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
+	if c.writeQueued(); c.socket.drain() != nil {
+		c.Close()
+	}
+	select {
+	case <-c.closed:
+		return net.ErrClosed
+	default:
+		return nil
+	}
+}
+
+func (c *Conn) writeQueued() {
 	c.mu.Lock()
 	out := c.queued
 	c.queued = c.spare[:0]
@@ -187,15 +213,10 @@ func (c *Conn) Push() error {
 			c.Close()
 		}
 	}
-	select {
-	case <-c.closed:
-		return net.ErrClosed
-	default:
-		return nil
-	}
 }
 
 func (c *Conn) pump() {
+	c.socket.becomeEager()
 	pings := time.NewTicker(pingEvery)
 	defer pings.Stop()
 	for {

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
-	"time"
 
 	"sluice/internal/replica/core"
 )
@@ -53,18 +52,18 @@ func JSON[T Greeting | core.Status](v T) func([]byte) []byte {
 
 // Dial connects to a replica, and returns its status. The connection is closed when ctx ends.
 func Dial(ctx context.Context, addr string, secure *tls.Config, g Greeting) (*Conn, core.Status, error) {
-	socket, err := (&net.Dialer{Timeout: silentAfter}).DialContext(ctx, "tcp", addr)
+	tcp, err := (&net.Dialer{Timeout: silentAfter}).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, core.Status{}, err
 	}
-	stream := socket
+	socket := newSocket(tcp)
+	var stream net.Conn = socket
 	if secure != nil {
 		if secure.ServerName == "" {
 			secure = secure.Clone()
 			secure.ServerName, _, _ = net.SplitHostPort(addr)
 		}
 		client := tls.Client(socket, secure)
-		_ = socket.SetReadDeadline(time.Now().Add(silentAfter))
 		if err := client.HandshakeContext(ctx); err != nil {
 			_ = socket.Close()
 			return nil, core.Status{}, fmt.Errorf("replica at %s: %w", addr, err)
@@ -83,7 +82,7 @@ func Dial(ctx context.Context, addr string, secure *tls.Config, g Greeting) (*Co
 	return c, status, nil
 }
 
-func start(ctx context.Context, socket, stream net.Conn) *Conn {
+func start(ctx context.Context, socket *socket, stream net.Conn) *Conn {
 	c := newConn(socket, stream)
 	go func() {
 		select {
@@ -109,8 +108,9 @@ func (c *Conn) ReadStatus() (status core.Status, err error) {
 
 // Accept reads the greeting of a new connection to replica id. The caller must
 // send a Status first. The connection is closed when ctx ends.
-func Accept(ctx context.Context, socket net.Conn, secure *tls.Config, id uint64) (*Conn, Greeting, error) {
-	stream := socket
+func Accept(ctx context.Context, tcp net.Conn, secure *tls.Config, id uint64) (*Conn, Greeting, error) {
+	socket := newSocket(tcp)
+	var stream net.Conn = socket
 	if secure != nil {
 		stream = tls.Server(socket, secure)
 	}

@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"sync"
+
+	"sluice/internal/replica/core"
+)
+
+// maxErrandBytes bounds a Task that is run as an errand.
+const maxErrandBytes = 8 << 10
+
+// chores is what a turn leaves to be done once the Node is free again.
+type chores struct {
+	write   *core.Write
+	task    *core.Task
+	leading bool
+}
+
+// turn runs an event on the Node, and sends the messages that follow. It never
+// waits for a disk, a socket or the machine. Once the server stops it does nothing.
+func (s *server) turn(event func()) chores {
+	c := s.decide(event)
+	for _, p := range s.peers {
+		p.send()
+	}
+	return c
+}
+
+func (s *server) decide(event func()) chores {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.broken || s.ctx.Err() != nil {
+		return chores{}
+	}
+	s.broken = true // and stays so after a core.ReadFailure
+	event()
+	s.publish() // first, so that nothing is proposed for a session of an earlier term
+	now := s.now()
+	s.propose(now)
+	work := s.node.Work()
+	s.publish()
+	s.queue(work.Messages, now.Mono)
+	s.broken = false
+	return chores{work.Write, work.Task, s.status.Leading}
+}
+
+// post runs an event, and leaves the chores to the log's and the machine's goroutines.
+func (s *server) post(event func()) { s.handOut(s.turn(event)) }
+
+// check has the Node's holder decide something. It is false if the server has stopped.
+func (s *server) check(decide func() bool) (yes bool) {
+	s.post(func() { yes = decide() })
+	return yes
+}
+
+// handOut never blocks, since the Node has one Write and one Task out at a time.
+func (s *server) handOut(c chores) {
+	if c.write != nil {
+		s.writes <- c.write
+	}
+	if c.task != nil {
+		s.tasks <- c.task
+	}
+}
+
+// help is post, except that the caller itself does the chore that a commit is waiting
+// for: a follower's Write, or a leader's small Task. That spares waking another thread.
+// Should the chore drag on, standIn is started to carry on the caller's own job, and
+// the caller must end. It must also end if the chore fails.
+func (s *server) help(event func(), standIn func() error) (goOn bool, err error) {
+	switch c := s.turn(event); {
+	case c.write != nil && !c.leading:
+		s.handOut(chores{task: c.task})
+		s.writing.begin(standIn)
+		if err := s.disk.log.Append(c.write); err != nil {
+			return false, err
+		}
+		goOn = s.writing.end()
+		s.post(s.node.Written)
+		return goOn, nil
+	case c.task != nil && c.leading && isSmall(c.task) && s.machine.tryHold():
+		s.handOut(chores{write: c.write})
+		s.applying.begin(standIn)
+		at := s.machine.apply(c.task)
+		goOn = s.applying.end()
+		s.machine.releaseAndSend()
+		s.post(func() { s.node.Applied(at) })
+		return goOn, nil
+	default:
+		s.handOut(c)
+		return true, nil
+	}
+}
+
+func isSmall(task *core.Task) bool {
+	size := 0
+	for _, e := range task.Entries {
+		size += len(e.Data)
+	}
+	return size <= maxErrandBytes && !task.Install
+}
+
+func (s *server) writeLog() error {
+	standIn := s.writeLog
+	for {
+		w, ok := take(s.ctx, s.writes)
+		if !ok {
+			return nil
+		}
+		if err := s.disk.log.Append(w); err != nil {
+			return err
+		}
+		if goOn, err := s.help(s.node.Written, standIn); !goOn {
+			return err
+		}
+	}
+}
+
+// errand is a chore in the hands of a goroutine that has another job. It is watched
+// so that a slow disk or machine never keeps a replica from hearing its peers.
+type errand struct {
+	mu      sync.Mutex
+	standIn func() error // nil unless the job is being neglected
+	ticked  bool
+}
+
+func (e *errand) begin(standIn func() error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.standIn, e.ticked = standIn, false
+}
+
+// end reports whether the goroutine still has its job.
+func (e *errand) end() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	kept := e.standIn != nil
+	e.standIn = nil
+	return kept
+}
+
+// tick starts the stand-in if the errand has lasted from one tick to the next.
+func (e *errand) tick(spawn func(func() error)) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.ticked && e.standIn != nil {
+		spawn(e.standIn)
+		e.standIn = nil
+	}
+	e.ticked = true
+}
