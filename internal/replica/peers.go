@@ -4,11 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
-	"slices"
-	"sync/atomic"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"sluice/internal/replica/core"
 	"sluice/internal/replica/link"
@@ -92,6 +88,7 @@ func (s *server) hearPeer(conn *link.Conn, id uint64) error {
 	step := func() {
 		for _, m := range messages {
 			s.node.Step(m)
+			s.pacer.hear(m)
 		}
 	}
 	standIn := func() error { return s.hearPeer(conn, id) }
@@ -99,7 +96,7 @@ func (s *server) hearPeer(conn *link.Conn, id uint64) error {
 		m, ok := readMessage(conn)
 		if !ok {
 			conn.Close()
-			s.post(func() { step(); s.node.Lost(id) })
+			s.post(func() { step(); s.node.Lost(id); s.pacer.lost(id) })
 			return nil
 		}
 		if messages = append(messages, m); conn.Ready() && len(messages) < maxGathered {
@@ -135,38 +132,16 @@ func (s *server) dialPeer(p *peer) error {
 	return nil
 }
 
-// peer is the way to another replica.
-type peer struct {
-	id   uint64
-	conn atomic.Pointer[link.Conn] // nil while there is none
-	due  atomic.Bool               // something is queued that should not wait
-}
-
-func (p *peer) send() {
-	if conn := p.conn.Load(); conn != nil && p.due.Swap(false) {
-		conn.Send()
-	}
-}
-
 // queue puts messages on their connections, to be sent at the end of the turn.
 func (s *server) queue(messages []core.Message, now time.Duration) {
 	for _, m := range messages {
-		p := s.peers[slices.IndexFunc(s.peers, func(p *peer) bool { return p.id == m.To })]
 		if m.IsSnapshot() {
 			s.spawn(func() error { return s.sendSnapshot(m) })
-		} else if conn := p.conn.Load(); conn != nil {
-			conn.Put(link.Message, m.Append)
-			if !s.canWait(m) {
-				p.due.Store(true)
-			}
+		} else {
+			s.pacer.queue(m, s.status.Leading, now)
 		}
 	}
-}
-
-// canWait reports whether a message only tells a follower what is committed.
-// That rides with the next append or heartbeat, and so halves the packets.
-func (s *server) canWait(m core.Message) bool {
-	return m.Raft.GetType() == raftpb.MsgApp && len(m.Raft.Entries) == 0 && m.Raft.GetCommit() > 0 && s.status.Leading
+	s.pacer.pace(s.status.Leading, s.node.Committed(), s.node.Replicating(), now)
 }
 
 // sendSnapshot uses a connection of its own, so that heartbeats do not queue behind it.

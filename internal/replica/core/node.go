@@ -160,6 +160,9 @@ func (n *Node) stepRaft(m *pb.Message) {
 	}
 	_ = n.raft.Step(m) // only refuses what no peer sends
 	n.drain()
+	if m.GetType() == pb.MsgPreVote {
+		n.outrun(m)
+	}
 }
 
 // hasRoomFor is false while the disk or the machine is too far behind. The
@@ -390,6 +393,9 @@ func (n *Node) Room(urgent bool) bool {
 	}
 	return n.log.bytesAfter(n.applied.Index) < limit && !n.diskLags()
 }
+
+// Committed returns the index of the last entry that is known to be committed.
+func (n *Node) Committed() uint64 { return n.commit }
 
 // Replicating reports whether the log has an entry that is not committed yet.
 func (n *Node) Replicating() bool { return n.commit < n.log.last().Index }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
 
@@ -100,6 +101,16 @@ func (n *Node) resetElection() {
 // pre-vote fails and nothing is disturbed.
 func (n *Node) campaignSoon() {
 	n.campaign = n.clock + TickEvery + stagger*time.Duration(slices.Index(n.cfg.Voters, n.cfg.ID))
+}
+
+// outrun campaigns at once when a replica with a shorter log has, and this one misses
+// the leader too. The other cannot win, and under load a spare follower's log is always shorter.
+func (n *Node) outrun(preVote *pb.Message) {
+	shorter := Position{preVote.GetLogTerm(), preVote.GetIndex()}.Before(n.log.last())
+	if shorter && n.state == (raft.SoftState{RaftState: raft.StateFollower}) && preVote.GetTerm() > n.log.promise.Term {
+		n.campaign = n.clock
+		n.tickFollower()
+	}
 }
 
 func (n *Node) changeState(state raft.SoftState) {

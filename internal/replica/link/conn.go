@@ -14,6 +14,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"sluice/internal/socket"
 )
 
 // Kind says what a frame holds.
@@ -43,7 +45,9 @@ const (
 	headerSize  = 9 // checksum(4) of the rest, length(4), kind(1)
 	pingEvery   = 100 * time.Millisecond
 	silentAfter = time.Second
-	keepBuffer  = 1 << 20
+	// deadlineSlack spares a busy connection moving its deadline for every read.
+	deadlineSlack = 10 * time.Millisecond
+	keepBuffer    = 1 << 20
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -92,7 +96,7 @@ func Bytes(payload []byte) func([]byte) []byte {
 
 // Conn is a connection. One goroutine may Read, and any may send.
 type Conn struct {
-	socket *socket // below any TLS, whose Close can block
+	spool  *socket.Spool // below any TLS, whose Close can block
 	stream net.Conn
 	reader *bufio.Reader
 	wake   chan struct{}
@@ -106,11 +110,25 @@ type Conn struct {
 	spare   []byte
 }
 
-func newConn(socket *socket, stream net.Conn) *Conn {
-	return &Conn{
-		socket: socket, stream: stream, reader: bufio.NewReaderSize(stream, 64<<10),
-		wake: make(chan struct{}, 1), closed: make(chan struct{}),
+func newConn(spool *socket.Spool, stream net.Conn) *Conn {
+	c := &Conn{spool: spool, stream: stream, wake: make(chan struct{}, 1), closed: make(chan struct{})}
+	c.reader = bufio.NewReaderSize(&impatient{Conn: stream}, 64<<10)
+	return c
+}
+
+type impatient struct {
+	net.Conn
+	deadline time.Time
+}
+
+func (c *impatient) Read(b []byte) (int, error) {
+	if deadline := time.Now().Add(silentAfter); deadline.Sub(c.deadline) > deadlineSlack {
+		if err := c.SetReadDeadline(deadline); err != nil {
+			return 0, err
+		}
+		c.deadline = deadline
 	}
+	return c.Conn.Read(b)
 }
 
 // Ready reports whether Read has a frame at hand, and so would not wait.
@@ -174,9 +192,9 @@ func (c *Conn) Write(kind Kind, fill func([]byte) []byte) error {
 func (c *Conn) Send() {
 	sent := false
 	if c.writing.TryLock() {
-		if c.socket.isClear() {
+		if c.spool.Drained() {
 			c.writeQueued()
-			sent = c.socket.isClear()
+			sent = c.spool.Drained()
 		}
 		c.writing.Unlock()
 	}
@@ -189,7 +207,7 @@ func (c *Conn) Send() {
 func (c *Conn) Push() error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	if c.writeQueued(); c.socket.drain() != nil {
+	if c.writeQueued(); c.spool.Drain() != nil {
 		c.Close()
 	}
 	select {
@@ -215,8 +233,13 @@ func (c *Conn) writeQueued() {
 	}
 }
 
+// open ends the greeting. From now on only Push waits for the socket.
+func (c *Conn) open() {
+	c.spool.StopBlocking()
+	go c.pump()
+}
+
 func (c *Conn) pump() {
-	c.socket.becomeEager()
 	pings := time.NewTicker(pingEvery)
 	defer pings.Stop()
 	for {
@@ -240,7 +263,7 @@ func (c *Conn) Done() <-chan struct{} { return c.closed }
 func (c *Conn) Close() {
 	c.once.Do(func() {
 		close(c.closed)
-		_ = c.socket.Close()
+		_ = c.spool.Close()
 	})
 }
 

@@ -6,8 +6,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"time"
 
 	"sluice/internal/replica/core"
+	"sluice/internal/socket"
 )
 
 const (
@@ -56,21 +58,22 @@ func Dial(ctx context.Context, addr string, secure *tls.Config, g Greeting) (*Co
 	if err != nil {
 		return nil, core.Status{}, err
 	}
-	socket := newSocket(tcp)
-	var stream net.Conn = socket
+	spool := socket.NewSpool(tcp)
+	var stream net.Conn = spool
 	if secure != nil {
 		if secure.ServerName == "" {
 			secure = secure.Clone()
 			secure.ServerName, _, _ = net.SplitHostPort(addr)
 		}
-		client := tls.Client(socket, secure)
+		client := tls.Client(spool, secure)
+		_ = spool.SetReadDeadline(time.Now().Add(silentAfter))
 		if err := client.HandshakeContext(ctx); err != nil {
-			_ = socket.Close()
+			_ = spool.Close()
 			return nil, core.Status{}, fmt.Errorf("replica at %s: %w", addr, err)
 		}
 		stream = client
 	}
-	c := start(ctx, socket, stream)
+	c := start(ctx, spool, stream)
 	g.Version = version
 	_ = c.Write(greeting, JSON(g)) // a failure shows in the read
 	status, err := c.ReadStatus()
@@ -78,12 +81,12 @@ func Dial(ctx context.Context, addr string, secure *tls.Config, g Greeting) (*Co
 		c.Close()
 		return nil, status, fmt.Errorf("replica at %s: %w", addr, err)
 	}
-	go c.pump()
+	c.open()
 	return c, status, nil
 }
 
-func start(ctx context.Context, socket *socket, stream net.Conn) *Conn {
-	c := newConn(socket, stream)
+func start(ctx context.Context, spool *socket.Spool, stream net.Conn) *Conn {
+	c := newConn(spool, stream)
 	go func() {
 		select {
 		case <-ctx.Done():
@@ -109,12 +112,12 @@ func (c *Conn) ReadStatus() (status core.Status, err error) {
 // Accept reads the greeting of a new connection to replica id. The caller must
 // send a Status first. The connection is closed when ctx ends.
 func Accept(ctx context.Context, tcp net.Conn, secure *tls.Config, id uint64) (*Conn, Greeting, error) {
-	socket := newSocket(tcp)
-	var stream net.Conn = socket
+	spool := socket.NewSpool(tcp)
+	var stream net.Conn = spool
 	if secure != nil {
-		stream = tls.Server(socket, secure)
+		stream = tls.Server(spool, secure)
 	}
-	c := start(ctx, socket, stream)
+	c := start(ctx, spool, stream)
 	var g Greeting
 	_, payload, err := readFrame(c.reader, maxGreeting)
 	if err != nil {
@@ -128,7 +131,7 @@ func Accept(ctx context.Context, tcp net.Conn, secure *tls.Config, id uint64) (*
 	case g.To != 0 && g.To != id:
 		err = fmt.Errorf("this is replica %d, not %d", id, g.To)
 	default:
-		go c.pump()
+		c.open()
 		return c, g, nil
 	}
 	_ = c.Write(refusal, Bytes([]byte(err.Error())))

@@ -6,6 +6,8 @@ import (
 	"net"
 	"strings"
 	"testing"
+
+	"sluice/internal/socket"
 )
 
 func TestAnyFlippedBitIsNoticed(t *testing.T) {
@@ -26,7 +28,7 @@ func TestGreetingIsChecked(t *testing.T) {
 	} {
 		near, far := net.Pipe()
 		go func() { _, _, _ = Accept(t.Context(), far, nil, 1) }()
-		c := start(t.Context(), newSocket(near), near)
+		c := start(t.Context(), socket.NewSpool(near), near)
 		_ = c.Write(greeting, JSON(g))
 		if _, err := c.ReadStatus(); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
@@ -36,7 +38,7 @@ func TestGreetingIsChecked(t *testing.T) {
 
 func TestSlowReaderIsCutOffRatherThanSkipped(t *testing.T) {
 	near, _ := net.Pipe()
-	c := start(t.Context(), newSocket(near), near)
+	c := start(t.Context(), socket.NewSpool(near), near)
 	for range 4 {
 		c.Put(Reply, Bytes(make([]byte, MaxFrame/3)))
 	}
