@@ -1,6 +1,6 @@
 # Can the tests fail?
 
-A test that passes proves little until it has been seen to fail. `make mutants` breaks the system in 23 ways, one
+A test that passes proves little until it has been seen to fail. `make mutants` breaks the system in 26 ways, one
 at a time, and runs each suite against each break. It fails if a break survives, and takes about four minutes on six cores.
 
 A break is a search-and-replace in `internal/lab/mutants/list.go`, applied with the go command's `-overlay`. So no
@@ -36,6 +36,8 @@ workflows in 5 s, with what the checker found. The control has no break, and mus
 | slow-read-believed | `slow_read_past_a_forgotten_write` |  |  | `TestALongWorkflowOutlivesTheRecordMemory` | seed 2 |  |
 | refusal-from-a-stale-value |  |  |  | `TestARefusalNeverRestsOnAValueThatTheGatewayKept` | seed 143 |  |
 | gate-skipped | `branches` |  |  | `TestAnOperatorSeesWhoHoldsTheFrontier` | seed 2 | 34 violations |
+| yes-covers-other-effects | `approval_is_validated_afterwards` |  |  | - | seed 7 |  |
+| approval-keeps-its-postings | `approval_yields_its_postings` |  |  | `TestAWorkflowThatWaitsForApprovalBlocksNobody` | seed 18 |  |
 | leases-never-expire | `lease_expiry_and_fencing` |  |  | - | seed 14 |  |
 | no-fencing-of-leases | `lease_expiry_and_fencing` |  |  | - | seed 27 |  |
 | no-fencing-of-hops | `posting_whose_reply_was_lost` |  |  | - | seed 18 |  |
