@@ -85,7 +85,7 @@ func (x Answer_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Kind.Descriptor instead.
 func (Answer_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{13, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type Outcome_State int32
@@ -139,7 +139,7 @@ func (x Outcome_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_State.Descriptor instead.
 func (Outcome_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{21, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type Error_Code int32
@@ -230,7 +230,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{22, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type Replica_State int32
@@ -282,7 +282,7 @@ func (x Replica_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replica_State.Descriptor instead.
 func (Replica_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{28, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type Event_Kind int32
@@ -349,7 +349,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{36, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{38, 0}
 }
 
 type ResolveRequest_Action int32
@@ -401,7 +401,7 @@ func (x ResolveRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ResolveRequest_Action.Descriptor instead.
 func (ResolveRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{46, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{48, 0}
 }
 
 type Verdict_Kind int32
@@ -450,7 +450,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{56, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{58, 0}
 }
 
 // Hello opens a Work stream without gRPC, on the same port and inside the same TLS.
@@ -503,9 +503,12 @@ func (x *Hello) GetAuthorization() string {
 
 type Welcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Status        uint32                 `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`  // a gRPC status code. Unless it is 0, the gateway hangs up
-	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"` // why
-	Tools         []*Tool                `protobuf:"bytes,3,rep,name=tools,proto3" json:"tools,omitempty"`     // as ListTools has them
+	Status        uint32                 `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`                                                                                // a gRPC status code. Unless it is 0, the gateway hangs up
+	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`                                                                               // why
+	Tools         []*Tool                `protobuf:"bytes,3,rep,name=tools,proto3" json:"tools,omitempty"`                                                                                   // as ListTools has them
+	Shortcuts     map[string]*Shortcut   `protobuf:"bytes,4,rep,name=shortcuts,proto3" json:"shortcuts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by tool
+	MaxCalls      uint32                 `protobuf:"varint,5,opt,name=max_calls,json=maxCalls,proto3" json:"max_calls,omitempty"`                                                            // in a run
+	ClaimsAtBegin bool                   `protobuf:"varint,6,opt,name=claims_at_begin,json=claimsAtBegin,proto3" json:"claims_at_begin,omitempty"`                                           // every Begin takes a ticket, with or without a scope
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +564,116 @@ func (x *Welcome) GetTools() []*Tool {
 	return nil
 }
 
+func (x *Welcome) GetShortcuts() map[string]*Shortcut {
+	if x != nil {
+		return x.Shortcuts
+	}
+	return nil
+}
+
+func (x *Welcome) GetMaxCalls() uint32 {
+	if x != nil {
+		return x.MaxCalls
+	}
+	return 0
+}
+
+func (x *Welcome) GetClaimsAtBegin() bool {
+	if x != nil {
+		return x.ClaimsAtBegin
+	}
+	return false
+}
+
+// Shortcut says when a client may answer a call of a blind tool in the first run, as by
+// rule 3 of Repair, and send a Note instead. Whatever may fail is still asked.
+// The rules are those of package internal/flat.
+type Shortcut struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	MaxBytes uint32                 `protobuf:"varint,1,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"` // of the arguments; 0 if the tool is always asked
+	Required []string               `protobuf:"bytes,2,rep,name=required,proto3" json:"required,omitempty"`                  // arguments, besides the schema's own
+	Paths    []string               `protobuf:"bytes,3,rep,name=paths,proto3" json:"paths,omitempty"`                        // arguments that become segments of a name
+	Segments []string               `protobuf:"bytes,4,rep,name=segments,proto3" json:"segments,omitempty"`                  // those that become just one
+	// For a record tool, record_prefix and the argument record_key name the record, which the
+	// gateway has loaded once it has answered. Until then a write to it must be asked.
+	RecordPrefix  string `protobuf:"bytes,5,opt,name=record_prefix,json=recordPrefix,proto3" json:"record_prefix,omitempty"`
+	RecordKey     string `protobuf:"bytes,6,opt,name=record_key,json=recordKey,proto3" json:"record_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shortcut) Reset() {
+	*x = Shortcut{}
+	mi := &file_api_sluice_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shortcut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shortcut) ProtoMessage() {}
+
+func (x *Shortcut) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shortcut.ProtoReflect.Descriptor instead.
+func (*Shortcut) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Shortcut) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *Shortcut) GetRequired() []string {
+	if x != nil {
+		return x.Required
+	}
+	return nil
+}
+
+func (x *Shortcut) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *Shortcut) GetSegments() []string {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+func (x *Shortcut) GetRecordPrefix() string {
+	if x != nil {
+		return x.RecordPrefix
+	}
+	return ""
+}
+
+func (x *Shortcut) GetRecordKey() string {
+	if x != nil {
+		return x.RecordKey
+	}
+	return ""
+}
+
 type WorkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -570,7 +683,7 @@ type WorkRequest struct {
 
 func (x *WorkRequest) Reset() {
 	*x = WorkRequest{}
-	mi := &file_api_sluice_proto_msgTypes[2]
+	mi := &file_api_sluice_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +695,7 @@ func (x *WorkRequest) String() string {
 func (*WorkRequest) ProtoMessage() {}
 
 func (x *WorkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[2]
+	mi := &file_api_sluice_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +708,7 @@ func (x *WorkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkRequest.ProtoReflect.Descriptor instead.
 func (*WorkRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{2}
+	return file_api_sluice_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WorkRequest) GetRequests() []*Request {
@@ -614,7 +727,7 @@ type WorkResponse struct {
 
 func (x *WorkResponse) Reset() {
 	*x = WorkResponse{}
-	mi := &file_api_sluice_proto_msgTypes[3]
+	mi := &file_api_sluice_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +739,7 @@ func (x *WorkResponse) String() string {
 func (*WorkResponse) ProtoMessage() {}
 
 func (x *WorkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[3]
+	mi := &file_api_sluice_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +752,7 @@ func (x *WorkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkResponse.ProtoReflect.Descriptor instead.
 func (*WorkResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{3}
+	return file_api_sluice_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WorkResponse) GetResponses() []*Response {
@@ -649,7 +762,7 @@ func (x *WorkResponse) GetResponses() []*Response {
 	return nil
 }
 
-// Request gets exactly one Response, in any order.
+// Request gets exactly one Response, in any order, unless it is a Note.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // unique on its stream
@@ -661,6 +774,7 @@ type Request struct {
 	//	*Request_Commit
 	//	*Request_Abort
 	//	*Request_Outcome
+	//	*Request_Note
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -668,7 +782,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_sluice_proto_msgTypes[4]
+	mi := &file_api_sluice_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +794,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[4]
+	mi := &file_api_sluice_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +807,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{4}
+	return file_api_sluice_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Request) GetId() uint64 {
@@ -764,6 +878,15 @@ func (x *Request) GetOutcome() *GetOutcomeRequest {
 	return nil
 }
 
+func (x *Request) GetNote() *Note {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Note); ok {
+			return x.Note
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -792,6 +915,10 @@ type Request_Outcome struct {
 	Outcome *GetOutcomeRequest `protobuf:"bytes,7,opt,name=outcome,proto3,oneof"`
 }
 
+type Request_Note struct {
+	Note *Note `protobuf:"bytes,8,opt,name=note,proto3,oneof"`
+}
+
 func (*Request_Heartbeat) isRequest_Body() {}
 
 func (*Request_Begin) isRequest_Body() {}
@@ -803,6 +930,8 @@ func (*Request_Commit) isRequest_Body() {}
 func (*Request_Abort) isRequest_Body() {}
 
 func (*Request_Outcome) isRequest_Body() {}
+
+func (*Request_Note) isRequest_Body() {}
 
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -823,7 +952,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_sluice_proto_msgTypes[5]
+	mi := &file_api_sluice_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +964,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[5]
+	mi := &file_api_sluice_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +977,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{5}
+	return file_api_sluice_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Response) GetId() uint64 {
@@ -990,7 +1119,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_api_sluice_proto_msgTypes[6]
+	mi := &file_api_sluice_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1131,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[6]
+	mi := &file_api_sluice_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1144,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{6}
+	return file_api_sluice_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Heartbeat) GetLease() uint64 {
@@ -1044,13 +1173,14 @@ type Lease struct {
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	ClockUs       int64                  `protobuf:"varint,2,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"` // the cluster's clock, which stops while there is no leader
 	Worker        string                 `protobuf:"bytes,3,opt,name=worker,proto3" json:"worker,omitempty"`
+	Backlogged    bool                   `protobuf:"varint,4,opt,name=backlogged,proto3" json:"backlogged,omitempty"` // some service refuses new effects, so take no Shortcut
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_api_sluice_proto_msgTypes[7]
+	mi := &file_api_sluice_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1192,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[7]
+	mi := &file_api_sluice_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1205,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{7}
+	return file_api_sluice_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -1097,6 +1227,13 @@ func (x *Lease) GetWorker() string {
 		return x.Worker
 	}
 	return ""
+}
+
+func (x *Lease) GetBacklogged() bool {
+	if x != nil {
+		return x.Backlogged
+	}
+	return false
 }
 
 // BeginRequest starts one try of a workflow, or resumes it on another stream.
@@ -1128,7 +1265,7 @@ type BeginRequest struct {
 
 func (x *BeginRequest) Reset() {
 	*x = BeginRequest{}
-	mi := &file_api_sluice_proto_msgTypes[8]
+	mi := &file_api_sluice_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1277,7 @@ func (x *BeginRequest) String() string {
 func (*BeginRequest) ProtoMessage() {}
 
 func (x *BeginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[8]
+	mi := &file_api_sluice_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1290,7 @@ func (x *BeginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRequest.ProtoReflect.Descriptor instead.
 func (*BeginRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{8}
+	return file_api_sluice_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BeginRequest) GetWorkflow() string {
@@ -1229,7 +1366,7 @@ type BeginResponse struct {
 
 func (x *BeginResponse) Reset() {
 	*x = BeginResponse{}
-	mi := &file_api_sluice_proto_msgTypes[9]
+	mi := &file_api_sluice_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1378,7 @@ func (x *BeginResponse) String() string {
 func (*BeginResponse) ProtoMessage() {}
 
 func (x *BeginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[9]
+	mi := &file_api_sluice_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1391,7 @@ func (x *BeginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginResponse.ProtoReflect.Descriptor instead.
 func (*BeginResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{9}
+	return file_api_sluice_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BeginResponse) GetTry() uint32 {
@@ -1291,7 +1428,7 @@ type CallRequest struct {
 
 func (x *CallRequest) Reset() {
 	*x = CallRequest{}
-	mi := &file_api_sluice_proto_msgTypes[10]
+	mi := &file_api_sluice_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1440,7 @@ func (x *CallRequest) String() string {
 func (*CallRequest) ProtoMessage() {}
 
 func (x *CallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[10]
+	mi := &file_api_sluice_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1453,7 @@ func (x *CallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRequest.ProtoReflect.Descriptor instead.
 func (*CallRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{10}
+	return file_api_sluice_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CallRequest) GetWorkflow() string {
@@ -1368,7 +1505,77 @@ func (x *CallRequest) GetMade() []*MadeCall {
 	return nil
 }
 
-// MadeCall is a call that was answered from a transcript.
+// Note reports calls that the client answered. Nobody waits for it, so it can ride with
+// the stream's next message. One that does not fit its try is dropped, and the try's next request fails.
+type Note struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Try           uint32                 `protobuf:"varint,2,opt,name=try,proto3" json:"try,omitempty"`
+	Run           uint32                 `protobuf:"varint,3,opt,name=run,proto3" json:"run,omitempty"`
+	Made          []*MadeCall            `protobuf:"bytes,4,rep,name=made,proto3" json:"made,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Note) Reset() {
+	*x = Note{}
+	mi := &file_api_sluice_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Note) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Note) ProtoMessage() {}
+
+func (x *Note) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Note.ProtoReflect.Descriptor instead.
+func (*Note) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Note) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+func (x *Note) GetTry() uint32 {
+	if x != nil {
+		return x.Try
+	}
+	return 0
+}
+
+func (x *Note) GetRun() uint32 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Note) GetMade() []*MadeCall {
+	if x != nil {
+		return x.Made
+	}
+	return nil
+}
+
+// MadeCall is a call that was answered from a transcript, or by a Shortcut.
 type MadeCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -1383,7 +1590,7 @@ type MadeCall struct {
 
 func (x *MadeCall) Reset() {
 	*x = MadeCall{}
-	mi := &file_api_sluice_proto_msgTypes[11]
+	mi := &file_api_sluice_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1602,7 @@ func (x *MadeCall) String() string {
 func (*MadeCall) ProtoMessage() {}
 
 func (x *MadeCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[11]
+	mi := &file_api_sluice_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1615,7 @@ func (x *MadeCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MadeCall.ProtoReflect.Descriptor instead.
 func (*MadeCall) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{11}
+	return file_api_sluice_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MadeCall) GetIndex() uint32 {
@@ -1451,7 +1658,7 @@ type CallResponse struct {
 
 func (x *CallResponse) Reset() {
 	*x = CallResponse{}
-	mi := &file_api_sluice_proto_msgTypes[12]
+	mi := &file_api_sluice_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1670,7 @@ func (x *CallResponse) String() string {
 func (*CallResponse) ProtoMessage() {}
 
 func (x *CallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[12]
+	mi := &file_api_sluice_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1683,7 @@ func (x *CallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallResponse.ProtoReflect.Descriptor instead.
 func (*CallResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{12}
+	return file_api_sluice_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CallResponse) GetAnswer() *Answer {
@@ -1509,7 +1716,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_sluice_proto_msgTypes[13]
+	mi := &file_api_sluice_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1728,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[13]
+	mi := &file_api_sluice_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1741,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{13}
+	return file_api_sluice_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Answer) GetKind() Answer_Kind {
@@ -1597,7 +1804,7 @@ type ServiceWait struct {
 
 func (x *ServiceWait) Reset() {
 	*x = ServiceWait{}
-	mi := &file_api_sluice_proto_msgTypes[14]
+	mi := &file_api_sluice_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1816,7 @@ func (x *ServiceWait) String() string {
 func (*ServiceWait) ProtoMessage() {}
 
 func (x *ServiceWait) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[14]
+	mi := &file_api_sluice_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1829,7 @@ func (x *ServiceWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceWait.ProtoReflect.Descriptor instead.
 func (*ServiceWait) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{14}
+	return file_api_sluice_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ServiceWait) GetAnswered() bool {
@@ -1662,7 +1869,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_api_sluice_proto_msgTypes[15]
+	mi := &file_api_sluice_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1881,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[15]
+	mi := &file_api_sluice_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1894,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{15}
+	return file_api_sluice_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommitRequest) GetWorkflow() string {
@@ -1749,7 +1956,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_api_sluice_proto_msgTypes[16]
+	mi := &file_api_sluice_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1968,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[16]
+	mi := &file_api_sluice_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1981,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{16}
+	return file_api_sluice_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CommitResponse) GetOutcome() *Outcome {
@@ -1813,7 +2020,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_api_sluice_proto_msgTypes[17]
+	mi := &file_api_sluice_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +2032,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[17]
+	mi := &file_api_sluice_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +2045,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{17}
+	return file_api_sluice_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Repair) GetAnswers() []*Answer {
@@ -1867,7 +2074,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_sluice_proto_msgTypes[18]
+	mi := &file_api_sluice_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +2086,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[18]
+	mi := &file_api_sluice_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +2099,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{18}
+	return file_api_sluice_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Change) GetIndex() uint32 {
@@ -1934,7 +2141,7 @@ type AbortRequest struct {
 
 func (x *AbortRequest) Reset() {
 	*x = AbortRequest{}
-	mi := &file_api_sluice_proto_msgTypes[19]
+	mi := &file_api_sluice_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2153,7 @@ func (x *AbortRequest) String() string {
 func (*AbortRequest) ProtoMessage() {}
 
 func (x *AbortRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[19]
+	mi := &file_api_sluice_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2166,7 @@ func (x *AbortRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortRequest.ProtoReflect.Descriptor instead.
 func (*AbortRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{19}
+	return file_api_sluice_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AbortRequest) GetWorkflow() string {
@@ -1992,7 +2199,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_api_sluice_proto_msgTypes[20]
+	mi := &file_api_sluice_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2211,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[20]
+	mi := &file_api_sluice_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2224,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{20}
+	return file_api_sluice_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetOutcomeRequest) GetWorkflow() string {
@@ -2041,7 +2248,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_sluice_proto_msgTypes[21]
+	mi := &file_api_sluice_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2260,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[21]
+	mi := &file_api_sluice_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2273,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{21}
+	return file_api_sluice_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Outcome) GetState() Outcome_State {
@@ -2124,7 +2331,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_sluice_proto_msgTypes[22]
+	mi := &file_api_sluice_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2343,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[22]
+	mi := &file_api_sluice_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2356,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{22}
+	return file_api_sluice_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -2188,7 +2395,7 @@ type ListToolsRequest struct {
 
 func (x *ListToolsRequest) Reset() {
 	*x = ListToolsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[23]
+	mi := &file_api_sluice_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2407,7 @@ func (x *ListToolsRequest) String() string {
 func (*ListToolsRequest) ProtoMessage() {}
 
 func (x *ListToolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[23]
+	mi := &file_api_sluice_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2420,7 @@ func (x *ListToolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListToolsRequest.ProtoReflect.Descriptor instead.
 func (*ListToolsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{23}
+	return file_api_sluice_proto_rawDescGZIP(), []int{25}
 }
 
 type ListToolsResponse struct {
@@ -2225,7 +2432,7 @@ type ListToolsResponse struct {
 
 func (x *ListToolsResponse) Reset() {
 	*x = ListToolsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[24]
+	mi := &file_api_sluice_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2444,7 @@ func (x *ListToolsResponse) String() string {
 func (*ListToolsResponse) ProtoMessage() {}
 
 func (x *ListToolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[24]
+	mi := &file_api_sluice_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2457,7 @@ func (x *ListToolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListToolsResponse.ProtoReflect.Descriptor instead.
 func (*ListToolsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{24}
+	return file_api_sluice_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListToolsResponse) GetTools() []*Tool {
@@ -2275,7 +2482,7 @@ type Tool struct {
 
 func (x *Tool) Reset() {
 	*x = Tool{}
-	mi := &file_api_sluice_proto_msgTypes[25]
+	mi := &file_api_sluice_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2494,7 @@ func (x *Tool) String() string {
 func (*Tool) ProtoMessage() {}
 
 func (x *Tool) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[25]
+	mi := &file_api_sluice_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2507,7 @@ func (x *Tool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tool.ProtoReflect.Descriptor instead.
 func (*Tool) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{25}
+	return file_api_sluice_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Tool) GetName() string {
@@ -2363,7 +2570,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_sluice_proto_msgTypes[26]
+	mi := &file_api_sluice_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2582,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[26]
+	mi := &file_api_sluice_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2595,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{26}
+	return file_api_sluice_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetStatusRequest) GetMembers() bool {
@@ -2423,7 +2630,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_api_sluice_proto_msgTypes[27]
+	mi := &file_api_sluice_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2642,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[27]
+	mi := &file_api_sluice_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2655,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{27}
+	return file_api_sluice_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Status) GetLeader() uint64 {
@@ -2585,7 +2792,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_sluice_proto_msgTypes[28]
+	mi := &file_api_sluice_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2804,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[28]
+	mi := &file_api_sluice_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2817,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{28}
+	return file_api_sluice_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -2665,7 +2872,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_api_sluice_proto_msgTypes[29]
+	mi := &file_api_sluice_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2884,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[29]
+	mi := &file_api_sluice_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2897,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{29}
+	return file_api_sluice_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Gateway) GetName() string {
@@ -2718,7 +2925,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_api_sluice_proto_msgTypes[30]
+	mi := &file_api_sluice_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2937,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[30]
+	mi := &file_api_sluice_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2950,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{30}
+	return file_api_sluice_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ServiceStatus) GetName() string {
@@ -2777,7 +2984,7 @@ type GetActivityRequest struct {
 
 func (x *GetActivityRequest) Reset() {
 	*x = GetActivityRequest{}
-	mi := &file_api_sluice_proto_msgTypes[31]
+	mi := &file_api_sluice_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2996,7 @@ func (x *GetActivityRequest) String() string {
 func (*GetActivityRequest) ProtoMessage() {}
 
 func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[31]
+	mi := &file_api_sluice_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +3009,7 @@ func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetActivityRequest.ProtoReflect.Descriptor instead.
 func (*GetActivityRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{31}
+	return file_api_sluice_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetActivityRequest) GetWindowMs() uint32 {
@@ -2835,7 +3042,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_api_sluice_proto_msgTypes[32]
+	mi := &file_api_sluice_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +3054,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[32]
+	mi := &file_api_sluice_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +3067,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{32}
+	return file_api_sluice_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Activity) GetWindowMs() int64 {
@@ -2918,7 +3125,7 @@ type HotResource struct {
 
 func (x *HotResource) Reset() {
 	*x = HotResource{}
-	mi := &file_api_sluice_proto_msgTypes[33]
+	mi := &file_api_sluice_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +3137,7 @@ func (x *HotResource) String() string {
 func (*HotResource) ProtoMessage() {}
 
 func (x *HotResource) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[33]
+	mi := &file_api_sluice_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3150,7 @@ func (x *HotResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotResource.ProtoReflect.Descriptor instead.
 func (*HotResource) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{33}
+	return file_api_sluice_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HotResource) GetResource() string {
@@ -2990,7 +3197,7 @@ type GetTimelineRequest struct {
 
 func (x *GetTimelineRequest) Reset() {
 	*x = GetTimelineRequest{}
-	mi := &file_api_sluice_proto_msgTypes[34]
+	mi := &file_api_sluice_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3209,7 @@ func (x *GetTimelineRequest) String() string {
 func (*GetTimelineRequest) ProtoMessage() {}
 
 func (x *GetTimelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[34]
+	mi := &file_api_sluice_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3222,7 @@ func (x *GetTimelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimelineRequest.ProtoReflect.Descriptor instead.
 func (*GetTimelineRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{34}
+	return file_api_sluice_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetTimelineRequest) GetWorkflow() string {
@@ -3036,7 +3243,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_api_sluice_proto_msgTypes[35]
+	mi := &file_api_sluice_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3255,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[35]
+	mi := &file_api_sluice_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3268,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{35}
+	return file_api_sluice_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Timeline) GetEvents() []*Event {
@@ -3096,7 +3303,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_sluice_proto_msgTypes[36]
+	mi := &file_api_sluice_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3315,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[36]
+	mi := &file_api_sluice_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3328,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{36}
+	return file_api_sluice_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -3195,7 +3402,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_api_sluice_proto_msgTypes[37]
+	mi := &file_api_sluice_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3414,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[37]
+	mi := &file_api_sluice_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3427,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{37}
+	return file_api_sluice_proto_rawDescGZIP(), []int{39}
 }
 
 type ListLeasesResponse struct {
@@ -3232,7 +3439,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_api_sluice_proto_msgTypes[38]
+	mi := &file_api_sluice_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3451,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[38]
+	mi := &file_api_sluice_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3464,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{38}
+	return file_api_sluice_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -3278,7 +3485,7 @@ type ListWorkflowsRequest struct {
 
 func (x *ListWorkflowsRequest) Reset() {
 	*x = ListWorkflowsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[39]
+	mi := &file_api_sluice_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3290,7 +3497,7 @@ func (x *ListWorkflowsRequest) String() string {
 func (*ListWorkflowsRequest) ProtoMessage() {}
 
 func (x *ListWorkflowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[39]
+	mi := &file_api_sluice_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3303,7 +3510,7 @@ func (x *ListWorkflowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkflowsRequest.ProtoReflect.Descriptor instead.
 func (*ListWorkflowsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{39}
+	return file_api_sluice_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListWorkflowsRequest) GetWorkflow() string {
@@ -3336,7 +3543,7 @@ type ListWorkflowsResponse struct {
 
 func (x *ListWorkflowsResponse) Reset() {
 	*x = ListWorkflowsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[40]
+	mi := &file_api_sluice_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3555,7 @@ func (x *ListWorkflowsResponse) String() string {
 func (*ListWorkflowsResponse) ProtoMessage() {}
 
 func (x *ListWorkflowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[40]
+	mi := &file_api_sluice_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3568,7 @@ func (x *ListWorkflowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkflowsResponse.ProtoReflect.Descriptor instead.
 func (*ListWorkflowsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{40}
+	return file_api_sluice_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListWorkflowsResponse) GetWorkflows() []*Workflow {
@@ -3390,7 +3597,7 @@ type Workflow struct {
 
 func (x *Workflow) Reset() {
 	*x = Workflow{}
-	mi := &file_api_sluice_proto_msgTypes[41]
+	mi := &file_api_sluice_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3402,7 +3609,7 @@ func (x *Workflow) String() string {
 func (*Workflow) ProtoMessage() {}
 
 func (x *Workflow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[41]
+	mi := &file_api_sluice_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3415,7 +3622,7 @@ func (x *Workflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workflow.ProtoReflect.Descriptor instead.
 func (*Workflow) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{41}
+	return file_api_sluice_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Workflow) GetWorkflow() string {
@@ -3500,7 +3707,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_api_sluice_proto_msgTypes[42]
+	mi := &file_api_sluice_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3512,7 +3719,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[42]
+	mi := &file_api_sluice_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3525,7 +3732,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{42}
+	return file_api_sluice_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Wait) GetResource() string {
@@ -3566,7 +3773,7 @@ type ListParkedRequest struct {
 
 func (x *ListParkedRequest) Reset() {
 	*x = ListParkedRequest{}
-	mi := &file_api_sluice_proto_msgTypes[43]
+	mi := &file_api_sluice_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3578,7 +3785,7 @@ func (x *ListParkedRequest) String() string {
 func (*ListParkedRequest) ProtoMessage() {}
 
 func (x *ListParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[43]
+	mi := &file_api_sluice_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3591,7 +3798,7 @@ func (x *ListParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParkedRequest.ProtoReflect.Descriptor instead.
 func (*ListParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{43}
+	return file_api_sluice_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListParkedRequest) GetAfter() uint64 {
@@ -3617,7 +3824,7 @@ type ListParkedResponse struct {
 
 func (x *ListParkedResponse) Reset() {
 	*x = ListParkedResponse{}
-	mi := &file_api_sluice_proto_msgTypes[44]
+	mi := &file_api_sluice_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +3836,7 @@ func (x *ListParkedResponse) String() string {
 func (*ListParkedResponse) ProtoMessage() {}
 
 func (x *ListParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[44]
+	mi := &file_api_sluice_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +3849,7 @@ func (x *ListParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParkedResponse.ProtoReflect.Descriptor instead.
 func (*ListParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{44}
+	return file_api_sluice_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListParkedResponse) GetParked() []*Parked {
@@ -3670,7 +3877,7 @@ type Parked struct {
 
 func (x *Parked) Reset() {
 	*x = Parked{}
-	mi := &file_api_sluice_proto_msgTypes[45]
+	mi := &file_api_sluice_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3682,7 +3889,7 @@ func (x *Parked) String() string {
 func (*Parked) ProtoMessage() {}
 
 func (x *Parked) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[45]
+	mi := &file_api_sluice_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3695,7 +3902,7 @@ func (x *Parked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parked.ProtoReflect.Descriptor instead.
 func (*Parked) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{45}
+	return file_api_sluice_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Parked) GetEffect() uint64 {
@@ -3783,7 +3990,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_api_sluice_proto_msgTypes[46]
+	mi := &file_api_sluice_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3795,7 +4002,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[46]
+	mi := &file_api_sluice_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3808,7 +4015,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{46}
+	return file_api_sluice_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ResolveRequest) GetEffect() uint64 {
@@ -3854,7 +4061,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_api_sluice_proto_msgTypes[47]
+	mi := &file_api_sluice_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3866,7 +4073,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[47]
+	mi := &file_api_sluice_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3879,7 +4086,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{47}
+	return file_api_sluice_proto_rawDescGZIP(), []int{49}
 }
 
 type ListResolutionsRequest struct {
@@ -3891,7 +4098,7 @@ type ListResolutionsRequest struct {
 
 func (x *ListResolutionsRequest) Reset() {
 	*x = ListResolutionsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[48]
+	mi := &file_api_sluice_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3903,7 +4110,7 @@ func (x *ListResolutionsRequest) String() string {
 func (*ListResolutionsRequest) ProtoMessage() {}
 
 func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[48]
+	mi := &file_api_sluice_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3916,7 +4123,7 @@ func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsRequest.ProtoReflect.Descriptor instead.
 func (*ListResolutionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{48}
+	return file_api_sluice_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListResolutionsRequest) GetLimit() uint32 {
@@ -3935,7 +4142,7 @@ type ListResolutionsResponse struct {
 
 func (x *ListResolutionsResponse) Reset() {
 	*x = ListResolutionsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[49]
+	mi := &file_api_sluice_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3947,7 +4154,7 @@ func (x *ListResolutionsResponse) String() string {
 func (*ListResolutionsResponse) ProtoMessage() {}
 
 func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[49]
+	mi := &file_api_sluice_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3960,7 +4167,7 @@ func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsResponse.ProtoReflect.Descriptor instead.
 func (*ListResolutionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{49}
+	return file_api_sluice_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListResolutionsResponse) GetResolutions() []*Resolution {
@@ -3985,7 +4192,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_api_sluice_proto_msgTypes[50]
+	mi := &file_api_sluice_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3997,7 +4204,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[50]
+	mi := &file_api_sluice_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4010,7 +4217,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{50}
+	return file_api_sluice_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Resolution) GetEffect() uint64 {
@@ -4065,7 +4272,7 @@ type ListApprovalsRequest struct {
 
 func (x *ListApprovalsRequest) Reset() {
 	*x = ListApprovalsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[51]
+	mi := &file_api_sluice_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4077,7 +4284,7 @@ func (x *ListApprovalsRequest) String() string {
 func (*ListApprovalsRequest) ProtoMessage() {}
 
 func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[51]
+	mi := &file_api_sluice_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4090,7 +4297,7 @@ func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsRequest.ProtoReflect.Descriptor instead.
 func (*ListApprovalsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{51}
+	return file_api_sluice_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListApprovalsRequest) GetAfter() uint64 {
@@ -4117,7 +4324,7 @@ type ListApprovalsResponse struct {
 
 func (x *ListApprovalsResponse) Reset() {
 	*x = ListApprovalsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[52]
+	mi := &file_api_sluice_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4129,7 +4336,7 @@ func (x *ListApprovalsResponse) String() string {
 func (*ListApprovalsResponse) ProtoMessage() {}
 
 func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[52]
+	mi := &file_api_sluice_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4142,7 +4349,7 @@ func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsResponse.ProtoReflect.Descriptor instead.
 func (*ListApprovalsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{52}
+	return file_api_sluice_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListApprovalsResponse) GetPending() []*Approval {
@@ -4175,7 +4382,7 @@ type Approval struct {
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_api_sluice_proto_msgTypes[53]
+	mi := &file_api_sluice_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4187,7 +4394,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[53]
+	mi := &file_api_sluice_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4200,7 +4407,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{53}
+	return file_api_sluice_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Approval) GetWorkflow() string {
@@ -4262,7 +4469,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_api_sluice_proto_msgTypes[54]
+	mi := &file_api_sluice_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4274,7 +4481,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[54]
+	mi := &file_api_sluice_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4287,7 +4494,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{54}
+	return file_api_sluice_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Preview) GetEffects() []*Effect {
@@ -4311,7 +4518,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_api_sluice_proto_msgTypes[55]
+	mi := &file_api_sluice_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4323,7 +4530,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[55]
+	mi := &file_api_sluice_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4336,7 +4543,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{55}
+	return file_api_sluice_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Effect) GetTool() string {
@@ -4396,7 +4603,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_api_sluice_proto_msgTypes[56]
+	mi := &file_api_sluice_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4408,7 +4615,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[56]
+	mi := &file_api_sluice_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4421,7 +4628,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{56}
+	return file_api_sluice_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Verdict) GetWorkflow() string {
@@ -4474,7 +4681,7 @@ type JudgeResponse struct {
 
 func (x *JudgeResponse) Reset() {
 	*x = JudgeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[57]
+	mi := &file_api_sluice_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4486,7 +4693,7 @@ func (x *JudgeResponse) String() string {
 func (*JudgeResponse) ProtoMessage() {}
 
 func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[57]
+	mi := &file_api_sluice_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4499,7 +4706,7 @@ func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeResponse.ProtoReflect.Descriptor instead.
 func (*JudgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{57}
+	return file_api_sluice_proto_rawDescGZIP(), []int{59}
 }
 
 var File_api_sluice_proto protoreflect.FileDescriptor
@@ -4508,15 +4715,29 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/sluice.proto\x12\tsluice.v1\"-\n" +
 	"\x05Hello\x12$\n" +
-	"\rauthorization\x18\x01 \x01(\tR\rauthorization\"b\n" +
+	"\rauthorization\x18\x01 \x01(\tR\rauthorization\"\xbb\x02\n" +
 	"\aWelcome\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12%\n" +
-	"\x05tools\x18\x03 \x03(\v2\x0f.sluice.v1.ToolR\x05tools\"=\n" +
+	"\x05tools\x18\x03 \x03(\v2\x0f.sluice.v1.ToolR\x05tools\x12?\n" +
+	"\tshortcuts\x18\x04 \x03(\v2!.sluice.v1.Welcome.ShortcutsEntryR\tshortcuts\x12\x1b\n" +
+	"\tmax_calls\x18\x05 \x01(\rR\bmaxCalls\x12&\n" +
+	"\x0fclaims_at_begin\x18\x06 \x01(\bR\rclaimsAtBegin\x1aQ\n" +
+	"\x0eShortcutsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.sluice.v1.ShortcutR\x05value:\x028\x01\"\xb9\x01\n" +
+	"\bShortcut\x12\x1b\n" +
+	"\tmax_bytes\x18\x01 \x01(\rR\bmaxBytes\x12\x1a\n" +
+	"\brequired\x18\x02 \x03(\tR\brequired\x12\x14\n" +
+	"\x05paths\x18\x03 \x03(\tR\x05paths\x12\x1a\n" +
+	"\bsegments\x18\x04 \x03(\tR\bsegments\x12#\n" +
+	"\rrecord_prefix\x18\x05 \x01(\tR\frecordPrefix\x12\x1d\n" +
+	"\n" +
+	"record_key\x18\x06 \x01(\tR\trecordKey\"=\n" +
 	"\vWorkRequest\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.sluice.v1.RequestR\brequests\"A\n" +
 	"\fWorkResponse\x121\n" +
-	"\tresponses\x18\x01 \x03(\v2\x13.sluice.v1.ResponseR\tresponses\"\xd5\x02\n" +
+	"\tresponses\x18\x01 \x03(\v2\x13.sluice.v1.ResponseR\tresponses\"\xfc\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x14.sluice.v1.HeartbeatH\x00R\theartbeat\x12/\n" +
@@ -4524,7 +4745,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x04call\x18\x04 \x01(\v2\x16.sluice.v1.CallRequestH\x00R\x04call\x122\n" +
 	"\x06commit\x18\x05 \x01(\v2\x18.sluice.v1.CommitRequestH\x00R\x06commit\x12/\n" +
 	"\x05abort\x18\x06 \x01(\v2\x17.sluice.v1.AbortRequestH\x00R\x05abort\x128\n" +
-	"\aoutcome\x18\a \x01(\v2\x1c.sluice.v1.GetOutcomeRequestH\x00R\aoutcomeB\x06\n" +
+	"\aoutcome\x18\a \x01(\v2\x1c.sluice.v1.GetOutcomeRequestH\x00R\aoutcome\x12%\n" +
+	"\x04note\x18\b \x01(\v2\x0f.sluice.v1.NoteH\x00R\x04noteB\x06\n" +
 	"\x04body\"\xe8\x02\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
@@ -4539,11 +4761,14 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\tHeartbeat\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x19\n" +
-	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\"J\n" +
+	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\"j\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12\x16\n" +
-	"\x06worker\x18\x03 \x01(\tR\x06worker\"\xf6\x01\n" +
+	"\x06worker\x18\x03 \x01(\tR\x06worker\x12\x1e\n" +
+	"\n" +
+	"backlogged\x18\x04 \x01(\bR\n" +
+	"backlogged\"\xf6\x01\n" +
 	"\fBeginRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\rR\x03try\x12\x1d\n" +
@@ -4566,7 +4791,12 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x0earguments_json\x18\x04 \x01(\tR\rargumentsJson\x12\x10\n" +
 	"\x03run\x18\x05 \x01(\rR\x03run\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\rR\x05index\x12'\n" +
-	"\x04made\x18\a \x03(\v2\x13.sluice.v1.MadeCallR\x04made\"m\n" +
+	"\x04made\x18\a \x03(\v2\x13.sluice.v1.MadeCallR\x04made\"o\n" +
+	"\x04Note\x12\x1a\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x10\n" +
+	"\x03try\x18\x02 \x01(\rR\x03try\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\rR\x03run\x12'\n" +
+	"\x04made\x18\x04 \x03(\v2\x13.sluice.v1.MadeCallR\x04made\"m\n" +
 	"\bMadeCall\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04tool\x18\x02 \x01(\tR\x04tool\x12%\n" +
@@ -4903,7 +5133,7 @@ func file_api_sluice_proto_rawDescGZIP() []byte {
 }
 
 var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_api_sluice_proto_goTypes = []any{
 	(Answer_Kind)(0),                // 0: sluice.v1.Answer.Kind
 	(Outcome_State)(0),              // 1: sluice.v1.Outcome.State
@@ -4914,155 +5144,162 @@ var file_api_sluice_proto_goTypes = []any{
 	(Verdict_Kind)(0),               // 6: sluice.v1.Verdict.Kind
 	(*Hello)(nil),                   // 7: sluice.v1.Hello
 	(*Welcome)(nil),                 // 8: sluice.v1.Welcome
-	(*WorkRequest)(nil),             // 9: sluice.v1.WorkRequest
-	(*WorkResponse)(nil),            // 10: sluice.v1.WorkResponse
-	(*Request)(nil),                 // 11: sluice.v1.Request
-	(*Response)(nil),                // 12: sluice.v1.Response
-	(*Heartbeat)(nil),               // 13: sluice.v1.Heartbeat
-	(*Lease)(nil),                   // 14: sluice.v1.Lease
-	(*BeginRequest)(nil),            // 15: sluice.v1.BeginRequest
-	(*BeginResponse)(nil),           // 16: sluice.v1.BeginResponse
-	(*CallRequest)(nil),             // 17: sluice.v1.CallRequest
-	(*MadeCall)(nil),                // 18: sluice.v1.MadeCall
-	(*CallResponse)(nil),            // 19: sluice.v1.CallResponse
-	(*Answer)(nil),                  // 20: sluice.v1.Answer
-	(*ServiceWait)(nil),             // 21: sluice.v1.ServiceWait
-	(*CommitRequest)(nil),           // 22: sluice.v1.CommitRequest
-	(*CommitResponse)(nil),          // 23: sluice.v1.CommitResponse
-	(*Repair)(nil),                  // 24: sluice.v1.Repair
-	(*Change)(nil),                  // 25: sluice.v1.Change
-	(*AbortRequest)(nil),            // 26: sluice.v1.AbortRequest
-	(*GetOutcomeRequest)(nil),       // 27: sluice.v1.GetOutcomeRequest
-	(*Outcome)(nil),                 // 28: sluice.v1.Outcome
-	(*Error)(nil),                   // 29: sluice.v1.Error
-	(*ListToolsRequest)(nil),        // 30: sluice.v1.ListToolsRequest
-	(*ListToolsResponse)(nil),       // 31: sluice.v1.ListToolsResponse
-	(*Tool)(nil),                    // 32: sluice.v1.Tool
-	(*GetStatusRequest)(nil),        // 33: sluice.v1.GetStatusRequest
-	(*Status)(nil),                  // 34: sluice.v1.Status
-	(*Replica)(nil),                 // 35: sluice.v1.Replica
-	(*Gateway)(nil),                 // 36: sluice.v1.Gateway
-	(*ServiceStatus)(nil),           // 37: sluice.v1.ServiceStatus
-	(*GetActivityRequest)(nil),      // 38: sluice.v1.GetActivityRequest
-	(*Activity)(nil),                // 39: sluice.v1.Activity
-	(*HotResource)(nil),             // 40: sluice.v1.HotResource
-	(*GetTimelineRequest)(nil),      // 41: sluice.v1.GetTimelineRequest
-	(*Timeline)(nil),                // 42: sluice.v1.Timeline
-	(*Event)(nil),                   // 43: sluice.v1.Event
-	(*ListLeasesRequest)(nil),       // 44: sluice.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),      // 45: sluice.v1.ListLeasesResponse
-	(*ListWorkflowsRequest)(nil),    // 46: sluice.v1.ListWorkflowsRequest
-	(*ListWorkflowsResponse)(nil),   // 47: sluice.v1.ListWorkflowsResponse
-	(*Workflow)(nil),                // 48: sluice.v1.Workflow
-	(*Wait)(nil),                    // 49: sluice.v1.Wait
-	(*ListParkedRequest)(nil),       // 50: sluice.v1.ListParkedRequest
-	(*ListParkedResponse)(nil),      // 51: sluice.v1.ListParkedResponse
-	(*Parked)(nil),                  // 52: sluice.v1.Parked
-	(*ResolveRequest)(nil),          // 53: sluice.v1.ResolveRequest
-	(*ResolveResponse)(nil),         // 54: sluice.v1.ResolveResponse
-	(*ListResolutionsRequest)(nil),  // 55: sluice.v1.ListResolutionsRequest
-	(*ListResolutionsResponse)(nil), // 56: sluice.v1.ListResolutionsResponse
-	(*Resolution)(nil),              // 57: sluice.v1.Resolution
-	(*ListApprovalsRequest)(nil),    // 58: sluice.v1.ListApprovalsRequest
-	(*ListApprovalsResponse)(nil),   // 59: sluice.v1.ListApprovalsResponse
-	(*Approval)(nil),                // 60: sluice.v1.Approval
-	(*Preview)(nil),                 // 61: sluice.v1.Preview
-	(*Effect)(nil),                  // 62: sluice.v1.Effect
-	(*Verdict)(nil),                 // 63: sluice.v1.Verdict
-	(*JudgeResponse)(nil),           // 64: sluice.v1.JudgeResponse
+	(*Shortcut)(nil),                // 9: sluice.v1.Shortcut
+	(*WorkRequest)(nil),             // 10: sluice.v1.WorkRequest
+	(*WorkResponse)(nil),            // 11: sluice.v1.WorkResponse
+	(*Request)(nil),                 // 12: sluice.v1.Request
+	(*Response)(nil),                // 13: sluice.v1.Response
+	(*Heartbeat)(nil),               // 14: sluice.v1.Heartbeat
+	(*Lease)(nil),                   // 15: sluice.v1.Lease
+	(*BeginRequest)(nil),            // 16: sluice.v1.BeginRequest
+	(*BeginResponse)(nil),           // 17: sluice.v1.BeginResponse
+	(*CallRequest)(nil),             // 18: sluice.v1.CallRequest
+	(*Note)(nil),                    // 19: sluice.v1.Note
+	(*MadeCall)(nil),                // 20: sluice.v1.MadeCall
+	(*CallResponse)(nil),            // 21: sluice.v1.CallResponse
+	(*Answer)(nil),                  // 22: sluice.v1.Answer
+	(*ServiceWait)(nil),             // 23: sluice.v1.ServiceWait
+	(*CommitRequest)(nil),           // 24: sluice.v1.CommitRequest
+	(*CommitResponse)(nil),          // 25: sluice.v1.CommitResponse
+	(*Repair)(nil),                  // 26: sluice.v1.Repair
+	(*Change)(nil),                  // 27: sluice.v1.Change
+	(*AbortRequest)(nil),            // 28: sluice.v1.AbortRequest
+	(*GetOutcomeRequest)(nil),       // 29: sluice.v1.GetOutcomeRequest
+	(*Outcome)(nil),                 // 30: sluice.v1.Outcome
+	(*Error)(nil),                   // 31: sluice.v1.Error
+	(*ListToolsRequest)(nil),        // 32: sluice.v1.ListToolsRequest
+	(*ListToolsResponse)(nil),       // 33: sluice.v1.ListToolsResponse
+	(*Tool)(nil),                    // 34: sluice.v1.Tool
+	(*GetStatusRequest)(nil),        // 35: sluice.v1.GetStatusRequest
+	(*Status)(nil),                  // 36: sluice.v1.Status
+	(*Replica)(nil),                 // 37: sluice.v1.Replica
+	(*Gateway)(nil),                 // 38: sluice.v1.Gateway
+	(*ServiceStatus)(nil),           // 39: sluice.v1.ServiceStatus
+	(*GetActivityRequest)(nil),      // 40: sluice.v1.GetActivityRequest
+	(*Activity)(nil),                // 41: sluice.v1.Activity
+	(*HotResource)(nil),             // 42: sluice.v1.HotResource
+	(*GetTimelineRequest)(nil),      // 43: sluice.v1.GetTimelineRequest
+	(*Timeline)(nil),                // 44: sluice.v1.Timeline
+	(*Event)(nil),                   // 45: sluice.v1.Event
+	(*ListLeasesRequest)(nil),       // 46: sluice.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),      // 47: sluice.v1.ListLeasesResponse
+	(*ListWorkflowsRequest)(nil),    // 48: sluice.v1.ListWorkflowsRequest
+	(*ListWorkflowsResponse)(nil),   // 49: sluice.v1.ListWorkflowsResponse
+	(*Workflow)(nil),                // 50: sluice.v1.Workflow
+	(*Wait)(nil),                    // 51: sluice.v1.Wait
+	(*ListParkedRequest)(nil),       // 52: sluice.v1.ListParkedRequest
+	(*ListParkedResponse)(nil),      // 53: sluice.v1.ListParkedResponse
+	(*Parked)(nil),                  // 54: sluice.v1.Parked
+	(*ResolveRequest)(nil),          // 55: sluice.v1.ResolveRequest
+	(*ResolveResponse)(nil),         // 56: sluice.v1.ResolveResponse
+	(*ListResolutionsRequest)(nil),  // 57: sluice.v1.ListResolutionsRequest
+	(*ListResolutionsResponse)(nil), // 58: sluice.v1.ListResolutionsResponse
+	(*Resolution)(nil),              // 59: sluice.v1.Resolution
+	(*ListApprovalsRequest)(nil),    // 60: sluice.v1.ListApprovalsRequest
+	(*ListApprovalsResponse)(nil),   // 61: sluice.v1.ListApprovalsResponse
+	(*Approval)(nil),                // 62: sluice.v1.Approval
+	(*Preview)(nil),                 // 63: sluice.v1.Preview
+	(*Effect)(nil),                  // 64: sluice.v1.Effect
+	(*Verdict)(nil),                 // 65: sluice.v1.Verdict
+	(*JudgeResponse)(nil),           // 66: sluice.v1.JudgeResponse
+	nil,                             // 67: sluice.v1.Welcome.ShortcutsEntry
 }
 var file_api_sluice_proto_depIdxs = []int32{
-	32, // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
-	11, // 1: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
-	12, // 2: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
-	13, // 3: sluice.v1.Request.heartbeat:type_name -> sluice.v1.Heartbeat
-	15, // 4: sluice.v1.Request.begin:type_name -> sluice.v1.BeginRequest
-	17, // 5: sluice.v1.Request.call:type_name -> sluice.v1.CallRequest
-	22, // 6: sluice.v1.Request.commit:type_name -> sluice.v1.CommitRequest
-	26, // 7: sluice.v1.Request.abort:type_name -> sluice.v1.AbortRequest
-	27, // 8: sluice.v1.Request.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	14, // 9: sluice.v1.Response.lease:type_name -> sluice.v1.Lease
-	16, // 10: sluice.v1.Response.begin:type_name -> sluice.v1.BeginResponse
-	19, // 11: sluice.v1.Response.call:type_name -> sluice.v1.CallResponse
-	23, // 12: sluice.v1.Response.commit:type_name -> sluice.v1.CommitResponse
-	28, // 13: sluice.v1.Response.abort:type_name -> sluice.v1.Outcome
-	29, // 14: sluice.v1.Response.error:type_name -> sluice.v1.Error
-	28, // 15: sluice.v1.Response.outcome:type_name -> sluice.v1.Outcome
-	28, // 16: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
-	18, // 17: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
-	20, // 18: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
-	28, // 19: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
-	0,  // 20: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
-	29, // 21: sluice.v1.Answer.error:type_name -> sluice.v1.Error
-	21, // 22: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
-	18, // 23: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
-	28, // 24: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
-	24, // 25: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
-	20, // 26: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
-	25, // 27: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
-	1,  // 28: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
-	29, // 29: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
-	2,  // 30: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
-	32, // 31: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
-	37, // 32: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
-	35, // 33: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
-	36, // 34: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
-	3,  // 35: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
-	40, // 36: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
-	43, // 37: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
-	4,  // 38: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
-	14, // 39: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
-	48, // 40: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
-	49, // 41: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
-	60, // 42: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
-	52, // 43: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
-	5,  // 44: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
-	57, // 45: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
-	5,  // 46: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
-	60, // 47: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
-	63, // 48: sluice.v1.ListApprovalsResponse.verdicts:type_name -> sluice.v1.Verdict
-	61, // 49: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
-	62, // 50: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
-	6,  // 51: sluice.v1.Verdict.kind:type_name -> sluice.v1.Verdict.Kind
-	9,  // 52: sluice.v1.Sluice.Work:input_type -> sluice.v1.WorkRequest
-	15, // 53: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
-	17, // 54: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
-	22, // 55: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
-	26, // 56: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
-	27, // 57: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
-	30, // 58: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
-	33, // 59: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
-	38, // 60: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
-	41, // 61: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
-	44, // 62: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
-	46, // 63: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
-	50, // 64: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
-	53, // 65: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
-	55, // 66: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
-	58, // 67: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
-	63, // 68: sluice.v1.Admin.Judge:input_type -> sluice.v1.Verdict
-	10, // 69: sluice.v1.Sluice.Work:output_type -> sluice.v1.WorkResponse
-	16, // 70: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
-	19, // 71: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
-	23, // 72: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
-	28, // 73: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
-	28, // 74: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
-	31, // 75: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
-	34, // 76: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
-	39, // 77: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
-	42, // 78: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
-	45, // 79: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
-	47, // 80: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
-	51, // 81: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
-	54, // 82: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
-	56, // 83: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
-	59, // 84: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
-	64, // 85: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
-	69, // [69:86] is the sub-list for method output_type
-	52, // [52:69] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	34, // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
+	67, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
+	12, // 2: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
+	13, // 3: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
+	14, // 4: sluice.v1.Request.heartbeat:type_name -> sluice.v1.Heartbeat
+	16, // 5: sluice.v1.Request.begin:type_name -> sluice.v1.BeginRequest
+	18, // 6: sluice.v1.Request.call:type_name -> sluice.v1.CallRequest
+	24, // 7: sluice.v1.Request.commit:type_name -> sluice.v1.CommitRequest
+	28, // 8: sluice.v1.Request.abort:type_name -> sluice.v1.AbortRequest
+	29, // 9: sluice.v1.Request.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	19, // 10: sluice.v1.Request.note:type_name -> sluice.v1.Note
+	15, // 11: sluice.v1.Response.lease:type_name -> sluice.v1.Lease
+	17, // 12: sluice.v1.Response.begin:type_name -> sluice.v1.BeginResponse
+	21, // 13: sluice.v1.Response.call:type_name -> sluice.v1.CallResponse
+	25, // 14: sluice.v1.Response.commit:type_name -> sluice.v1.CommitResponse
+	30, // 15: sluice.v1.Response.abort:type_name -> sluice.v1.Outcome
+	31, // 16: sluice.v1.Response.error:type_name -> sluice.v1.Error
+	30, // 17: sluice.v1.Response.outcome:type_name -> sluice.v1.Outcome
+	30, // 18: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
+	20, // 19: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
+	20, // 20: sluice.v1.Note.made:type_name -> sluice.v1.MadeCall
+	22, // 21: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
+	30, // 22: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
+	0,  // 23: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
+	31, // 24: sluice.v1.Answer.error:type_name -> sluice.v1.Error
+	23, // 25: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
+	20, // 26: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
+	30, // 27: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
+	26, // 28: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
+	22, // 29: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
+	27, // 30: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
+	1,  // 31: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
+	31, // 32: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
+	2,  // 33: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
+	34, // 34: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
+	39, // 35: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
+	37, // 36: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
+	38, // 37: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
+	3,  // 38: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
+	42, // 39: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
+	45, // 40: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
+	4,  // 41: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
+	15, // 42: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
+	50, // 43: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
+	51, // 44: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
+	62, // 45: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
+	54, // 46: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
+	5,  // 47: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
+	59, // 48: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
+	5,  // 49: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
+	62, // 50: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
+	65, // 51: sluice.v1.ListApprovalsResponse.verdicts:type_name -> sluice.v1.Verdict
+	63, // 52: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
+	64, // 53: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
+	6,  // 54: sluice.v1.Verdict.kind:type_name -> sluice.v1.Verdict.Kind
+	9,  // 55: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
+	10, // 56: sluice.v1.Sluice.Work:input_type -> sluice.v1.WorkRequest
+	16, // 57: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
+	18, // 58: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
+	24, // 59: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
+	28, // 60: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
+	29, // 61: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
+	32, // 62: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
+	35, // 63: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
+	40, // 64: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
+	43, // 65: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
+	46, // 66: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
+	48, // 67: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
+	52, // 68: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
+	55, // 69: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
+	57, // 70: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
+	60, // 71: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
+	65, // 72: sluice.v1.Admin.Judge:input_type -> sluice.v1.Verdict
+	11, // 73: sluice.v1.Sluice.Work:output_type -> sluice.v1.WorkResponse
+	17, // 74: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
+	21, // 75: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
+	25, // 76: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
+	30, // 77: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
+	30, // 78: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
+	33, // 79: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
+	36, // 80: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
+	41, // 81: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
+	44, // 82: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
+	47, // 83: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
+	49, // 84: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
+	53, // 85: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
+	56, // 86: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
+	58, // 87: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
+	61, // 88: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
+	66, // 89: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
+	73, // [73:90] is the sub-list for method output_type
+	56, // [56:73] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_api_sluice_proto_init() }
@@ -5070,15 +5307,16 @@ func file_api_sluice_proto_init() {
 	if File_api_sluice_proto != nil {
 		return
 	}
-	file_api_sluice_proto_msgTypes[4].OneofWrappers = []any{
+	file_api_sluice_proto_msgTypes[5].OneofWrappers = []any{
 		(*Request_Heartbeat)(nil),
 		(*Request_Begin)(nil),
 		(*Request_Call)(nil),
 		(*Request_Commit)(nil),
 		(*Request_Abort)(nil),
 		(*Request_Outcome)(nil),
+		(*Request_Note)(nil),
 	}
-	file_api_sluice_proto_msgTypes[5].OneofWrappers = []any{
+	file_api_sluice_proto_msgTypes[6].OneofWrappers = []any{
 		(*Response_Lease)(nil),
 		(*Response_Begin)(nil),
 		(*Response_Call)(nil),
@@ -5093,7 +5331,7 @@ func file_api_sluice_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_sluice_proto_rawDesc), len(file_api_sluice_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   58,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

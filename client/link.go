@@ -128,6 +128,7 @@ func (c *Client) confirm(s *stream, b beat) bool {
 	switch {
 	case b.lease != c.Lease(): // about a lease that is already given up
 	case lease != nil:
+		s.backlogged.Store(lease.Backlogged)
 		c.clockUs = max(c.clockUs, lease.ClockUs)
 		if b.lease != 0 && c.link.Load().stream != s {
 			c.heartbeat(s) // the one just answered was dated before the outage

@@ -31,10 +31,9 @@ func (w *workflow) runTry(ctx context.Context, info Try) verdict {
 	}
 	t.ctx, t.cancel = context.WithCancelCause(limited)
 	defer t.cancel(errGoexit)
-	t.start()
 
 	v := verdict{try: info}
-	if t.awaitBegun() {
+	if ahead := t.start(); ahead || t.awaitBegun() {
 		v.value, v.err = t.runUntilDecided(ctx)
 	}
 	v.repairs = t.tx.Run() - 1
@@ -47,12 +46,16 @@ func (w *workflow) runTry(ctx context.Context, info Try) verdict {
 
 var errTimeout = api.Errorf(api.Error_DEADLINE, "the try ran past Workflow.Timeout")
 
-func (t *try) start() {
+// start reports whether the function may run ahead of the answer to Begin.
+func (t *try) start() (ahead bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.unwatch = context.AfterFunc(t.ctx, t.advance)
 	t.client.track(t)
 	t.advanceLocked()
+	w := t.workflow
+	t.ahead = w.Fresh && t.info.Number == 1 && len(w.Scope) == 0 && t.stream != nil && !t.stream.welcome.ClaimsAtBegin
+	return t.ahead
 }
 
 func (t *try) awaitBegun() bool {
@@ -61,10 +64,16 @@ func (t *try) awaitBegun() bool {
 	case <-t.ctx.Done():
 		return false
 	}
+	if !t.ahead {
+		t.observeBegun()
+	}
+	return true
+}
+
+func (t *try) observeBegun() {
 	if begun := t.workflow.Observe.Begun; begun != nil {
 		begun(t.info)
 	}
-	return true
 }
 
 // runUntilDecided runs the function, and again for each repair. It returns an
@@ -72,7 +81,11 @@ func (t *try) awaitBegun() bool {
 func (t *try) runUntilDecided(ctx context.Context) (value any, err error) {
 	for t.ctx.Err() == nil {
 		var result []byte
-		if value, result, err = t.runOnce(); err != nil {
+		value, result, err = t.runOnce()
+		if t.ahead && !t.awaitBegun() {
+			return nil, nil // whatever the function made of it, it would not have run
+		}
+		if err != nil {
 			if t.ctx.Err() != nil {
 				return nil, nil // the function only noticed that the try was over
 			}

@@ -26,12 +26,14 @@ type script struct {
 	client   *client.Client
 	config   client.Config
 	requests chan *request
+	welcome  *api.Welcome
 
 	mu         sync.Mutex
 	streams    []*gatewayStream
 	leases     uint64 // the newest; all others have expired
 	heartbeats []*api.Heartbeat
 	leaderless bool
+	backlogged bool
 }
 
 type gatewayStream struct {
@@ -51,9 +53,11 @@ type request struct {
 const token = "open-sesame"
 
 // play runs a test with a client that is connected to one of three gateways.
-func play(t *testing.T, test func(*script)) {
+func play(t *testing.T, test func(*script)) { playWith(t, &api.Welcome{Tools: tools}, test) }
+
+func playWith(t *testing.T, welcome *api.Welcome, test func(*script)) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &script{T: t, requests: make(chan *request, 1000), config: client.Config{Name: "worker", Token: token}}
+		s := &script{T: t, welcome: welcome, requests: make(chan *request, 1000), config: client.Config{Name: "worker", Token: token}}
 		s.config.Gateways = []string{"a:1", "b:1", "c:1"}
 		s.config.Dialer = func(_ context.Context, name string) (net.Conn, error) {
 			listener := bufconn.Listen(1 << 20)
@@ -86,7 +90,7 @@ func (s *script) serve(stream *gatewayStream) {
 		_ = frames.Write(&api.Welcome{Status: uint32(codes.Unauthenticated), Message: "wrong token"})
 		return
 	}
-	_ = frames.Write(&api.Welcome{Tools: tools})
+	_ = frames.Write(s.welcome)
 	s.locked(func() { s.streams = append(s.streams, stream) })
 	left := make(chan struct{})
 	go func() {
@@ -132,7 +136,7 @@ func (s *script) receive(r *request) {
 		s.leases++
 		fallthrough
 	case heartbeat.Lease == s.leases:
-		r.send(&api.Response{Body: &api.Response_Lease{Lease: &api.Lease{Id: s.leases, ClockUs: time.Now().UnixMicro()}}})
+		r.send(&api.Response{Body: &api.Response_Lease{Lease: &api.Lease{Id: s.leases, ClockUs: time.Now().UnixMicro(), Backlogged: s.backlogged}}})
 	default:
 		r.send(&api.Response{Body: &api.Response_Error{Error: api.Errorf(api.Error_LEASE_LOST, "expired")}})
 	}

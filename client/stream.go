@@ -6,12 +6,14 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"sluice/api"
 	"sluice/internal/codec"
+	"sluice/internal/flat"
 	"sluice/internal/socket"
 )
 
@@ -29,21 +31,23 @@ const (
 // Whoever sends a request writes it, if that takes no waiting. Nobody who sends
 // ever blocks: a goroutine is started for what the socket cannot take at once.
 type stream struct {
-	ctx   context.Context
-	fail  context.CancelCauseFunc
-	beats chan beat
+	ctx        context.Context
+	fail       context.CancelCauseFunc
+	beats      chan beat
+	backlogged atomic.Bool // as the last heartbeat was told
 
 	// Set before the first write or response.
-	welcome api.Welcome
-	socket  *socket.Spool
-	frames  *codec.Frames
-	batch   api.WorkRequest // belongs to whoever is writing
+	welcome   api.Welcome
+	shortcuts map[string]*flat.Shortcut
+	socket    *socket.Spool
+	frames    *codec.Frames
+	batch     api.WorkRequest // belongs to whoever is writing
 
 	mu        sync.Mutex
 	writing   bool // somebody will write what is queued
 	lastID    uint64
 	heartbeat *api.Request // goes ahead of the queue
-	queue     []queued     // at most one for each caller that is waiting
+	queue     []queued     // at most one for each caller that is waiting, and each call that was noted
 	handlers  map[uint64]func(*api.Response)
 }
 
@@ -81,6 +85,7 @@ func (s *stream) connect(address string, config Config) error {
 	if err := s.frames.Read(&s.welcome); err != nil {
 		return err
 	}
+	s.shortcuts = flat.Shortcuts(&s.welcome)
 	s.socket.StopBlocking()
 	return status.Error(codes.Code(s.welcome.Status), s.welcome.Message)
 }
@@ -108,6 +113,14 @@ func (s *stream) send(request *api.Request, handle func(*api.Response)) *api.Err
 	s.queue = append(s.queue, queued{request, bytes})
 	s.expect(request, handle)
 	return nil
+}
+
+// note queues a request that has no response. It goes with the next that has, which is a heartbeat at the latest.
+func (s *stream) note(note *api.Note) {
+	request := &api.Request{Body: &api.Request_Note{Note: note}}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queue = append(s.queue, queued{request, request.SizeVT()})
 }
 
 // sendHeartbeat replaces any heartbeat that is still unsent. The answer goes to s.beats.

@@ -30,6 +30,7 @@ type try struct {
 	ended  chan struct{} // closed when there is nothing more to send or to learn
 
 	mu       sync.Mutex
+	ahead    bool   // the function did not wait for begun; fixed by start
 	lease    uint64 // fixed by the first Begin
 	hops     uint32
 	stream   *stream     // where the last Begin or Abort went
@@ -183,6 +184,9 @@ func (t *try) handleBegin(resp *api.Response) {
 	case resp.GetBegin() != nil:
 		t.phase = open
 		if !closed(t.begun) {
+			if t.ahead && t.ctx.Err() == nil { // so Run has not returned
+				t.observeBegun()
+			}
 			close(t.begun)
 		}
 	case t.hops == 1 && resp.GetError() != nil: // no gateway holds anything to abort

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -29,7 +30,8 @@ type call struct {
 	signature
 	index    uint32
 	answer   *api.Answer
-	answered chan struct{} // nil if the transcript answered
+	answered chan struct{} // nil if the SDK answered
+	recalled bool          // from the transcript
 	stream   *stream       // the last on which it was sent or reported
 }
 
@@ -68,7 +70,7 @@ func (a Answer) Placeholder() Placeholder { return placeholderFor(uint32(a.Index
 type Placeholder string
 
 func placeholderFor(index uint32) Placeholder {
-	return Placeholder(fmt.Sprintf("{{sluice:%d}}", index))
+	return Placeholder("{{sluice:" + strconv.Itoa(int(index)) + "}}")
 }
 
 // Ref stands for one part of the result, such as "reference" or "price.amount".
@@ -138,6 +140,9 @@ func (tx *Tx) start(ctx context.Context, sig signature) (*call, error) {
 	tx.calls = append(tx.calls, c)
 	if tx.transcript != nil {
 		c.answer = tx.transcript.answer(c, t.client.tools[c.tool])
+		c.recalled = c.answer != nil
+	} else {
+		tx.takeShortcut(c)
 	}
 	if c.answer == nil {
 		c.answered = make(chan struct{})
@@ -195,7 +200,7 @@ func (tx *Tx) seal() {
 }
 
 func (c *call) result() (Answer, error) {
-	a := Answer{Kind: c.answer.Kind, Value: json.RawMessage(c.answer.ValueJson), Index: int(c.index), FromTranscript: c.answered == nil}
+	a := Answer{Kind: c.answer.Kind, Value: json.RawMessage(c.answer.ValueJson), Index: int(c.index), FromTranscript: c.recalled}
 	if !a.FromTranscript {
 		a.Waits = c.answer.Waits
 	}

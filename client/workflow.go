@@ -32,6 +32,11 @@ type Workflow struct {
 	// Scope lists resources or prefixes on which this workflow takes effect before
 	// any that begins later. Most workflows need none.
 	Scope []string
+	// Fresh says that ID has hardly been run before, as when it was just made up. The
+	// first try's function then starts while its Begin is on the way, unless that claims
+	// something. If the id has committed after all, or Sluice is overloaded, the function is
+	// cancelled before any of its calls is sent, and only a step that it began is wasted.
+	Fresh bool
 	// Timeout limits each try. Zero means the cluster's default.
 	Timeout time.Duration
 	// Branches is how many copies of the function race, 1 by default. The first to
@@ -57,7 +62,9 @@ type Try struct {
 type Observer struct {
 	// Beginning is called before the try's first request is sent.
 	Beginning func(Try)
-	// Begun is called when that is acknowledged, before the function runs.
+	// Begun is called when that is acknowledged, before the function runs. If that has
+	// started already (see Workflow.Fresh), it is called before any call is sent, on
+	// a goroutine of the client's, and must neither block nor use the Tx.
 	Begun func(Try)
 	// Committing is called before the commit of a run is first sent.
 	Committing func(try Try, run int)

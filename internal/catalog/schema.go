@@ -10,13 +10,15 @@ import (
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
 	"github.com/tidwall/gjson"
+
+	"sluice/internal/flat"
 )
 
 // schema is a tool's JSON Schema.
 type schema struct {
 	source string // compact
 	full   *jsonschema.Schema
-	flat   *flatSchema // nil unless the schema is simple enough
+	flat   *flat.Schema // nil unless the schema is simple enough
 }
 
 // parseSchema reads a schema that is written as a TOML table or as JSON in a string.
@@ -54,7 +56,7 @@ func compileSchema(written any) (*schema, error) {
 		return nil, err
 	}
 	full, err := compiler.Compile(location)
-	return &schema{source, full, flatten(gjson.Parse(source))}, err
+	return &schema{source, full, flat.Parse(source)}, err
 }
 
 // declares reports whether name is an argument. Any is, if the schema lists none.
@@ -65,7 +67,7 @@ func (s *schema) declares(name string) bool {
 
 // validate checks arguments, which have been through compactObject.
 func (s *schema) validate(arguments string) error {
-	if s.flat != nil && s.flat.accepts(arguments) {
+	if s.flat != nil && s.flat.Accepts(arguments) {
 		return nil
 	}
 	document, err := decodeForSchema(arguments)

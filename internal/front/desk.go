@@ -186,6 +186,20 @@ func (d *desk) answer(key tryKey, t *openTry, call *gateway.Call, respond respon
 	first(t.Answer(d.ctx, call))
 }
 
+func (d *desk) note(r *api.Note) {
+	t, asked := d.find(tryKey{d.caller.Workflow(r.Workflow), r.Try}), d.Recorder.Now()
+	if t == nil {
+		return
+	}
+	for _, call := range t.Note(r) {
+		told := &api.Answer{Kind: api.Answer_OK}
+		if call.Call != nil && call.Tool.Held() {
+			told.Kind = api.Answer_HELD
+		}
+		t.seen.Call(call.Call, &api.CallResponse{Answer: told}, asked)
+	}
+}
+
 func (d *desk) commit(r *api.CommitRequest) (*api.CommitResponse, error) {
 	key := tryKey{d.caller.Workflow(r.Workflow), r.Try}
 	t := d.find(key)

@@ -63,8 +63,19 @@ func (s *server) serveFramed(conn net.Conn) {
 		_ = f.Write(&api.Welcome{Status: uint32(refusal.Code()), Message: refusal.Message()})
 		return
 	}
-	list, _ := s.ListTools(ctx, nil)
-	if f.Write(&api.Welcome{Tools: list.Tools}) == nil && conn.SetDeadline(time.Time{}) == nil {
+	if f.Write(s.welcome(ctx)) == nil && conn.SetDeadline(time.Time{}) == nil {
 		s.work(ctx, f)
 	}
+}
+
+func (s *server) welcome(ctx context.Context) *api.Welcome {
+	list, _ := s.ListTools(ctx, nil)
+	limits := s.gateway.Catalog.Runtime
+	welcome := &api.Welcome{
+		Tools: list.Tools, Shortcuts: map[string]*api.Shortcut{}, MaxCalls: uint32(limits.MaxCalls), ClaimsAtBegin: limits.Claims == "begin",
+	}
+	for name, tool := range callerOf(ctx).tools {
+		welcome.Shortcuts[name] = tool.Shortcut()
+	}
+	return welcome
 }

@@ -85,6 +85,9 @@ func (st *stream) serve(request *api.Request) {
 		} else {
 			go answer()
 		}
+	case *api.Request_Note:
+		st.note(body.Note)
+		<-st.room
 	case *api.Request_Commit:
 		go func() {
 			response, err := st.commit(body.Commit)

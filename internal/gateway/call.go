@@ -56,6 +56,23 @@ func (t *Try) accept(r *api.CallRequest) (*Call, *api.Error) {
 	return c, t.complete(int(index))
 }
 
+// Note takes in calls that the client answered, and returns those that it could place.
+// Like any that are reported as made, they are answered again at the commit.
+func (t *Try) Note(r *api.Note) (calls []*Call) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	before := t.mark()
+	if t.enterRun(r.Run, r.Made) != nil || t.complete(len(t.calls)) != nil {
+		t.restore(before)
+		return nil
+	}
+	t.unheard = true
+	for _, m := range r.Made {
+		calls = append(calls, t.calls[m.Index])
+	}
+	return calls
+}
+
 // mark is what a request that turns out to be invalid must leave as it was.
 type mark struct {
 	run    uint32

@@ -90,7 +90,7 @@ func (g *Gateway) Grant(ctx context.Context, worker, owner string) (*api.Lease, 
 	if err != nil {
 		return nil, err
 	}
-	return &api.Lease{Id: reply.Lease, ClockUs: reply.ClockUs, Worker: worker}, nil
+	return &api.Lease{Id: reply.Lease, ClockUs: reply.ClockUs, Worker: worker, Backlogged: g.anyBacklogged()}, nil
 }
 
 // Pulse renews the gateway's lease as a courier, and the given workers'. Call
@@ -106,6 +106,7 @@ func (g *Gateway) Pulse(ctx context.Context, heartbeats []*api.Heartbeat, owners
 		g.clockUs.Store(reply.ClockUs)
 		g.status.Store(reply.Status)
 	}
+	backlogged := g.anyBacklogged()
 	return func(i int) (*api.Lease, error) {
 		switch lease := pulse.Leases[i]; {
 		case err != nil:
@@ -115,7 +116,7 @@ func (g *Gateway) Pulse(ctx context.Context, heartbeats []*api.Heartbeat, owners
 		case slices.Contains(reply.Strangers, uint32(i)):
 			return nil, api.Errorf(api.Error_LEASE_LOST, "lease %d is not this caller's", lease)
 		default:
-			return &api.Lease{Id: lease, ClockUs: reply.ClockUs}, nil
+			return &api.Lease{Id: lease, ClockUs: reply.ClockUs, Backlogged: backlogged}, nil
 		}
 	}
 }
@@ -211,4 +212,13 @@ func (g *Gateway) backlogged(service *catalog.Service) *api.Error {
 		}
 	}
 	return nil
+}
+
+func (g *Gateway) anyBacklogged() bool {
+	for _, service := range g.Catalog.Services {
+		if g.backlogged(service) != nil {
+			return true
+		}
+	}
+	return false
 }

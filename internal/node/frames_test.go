@@ -1,13 +1,17 @@
 package node_test
 
 import (
+	"context"
 	"crypto/tls"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc/codes"
 
 	"sluice/api"
+	"sluice/client"
 	"sluice/internal/codec"
+	"sluice/internal/replica"
 )
 
 func TestPlainFramesPassTheSameDoor(t *testing.T) {
@@ -35,5 +39,29 @@ func TestPlainFramesPassTheSameDoor(t *testing.T) {
 		if err := frames.Read(answers); (err == nil) != (visit.want == codes.OK) {
 			t.Errorf("%s carries on, and gets %v, %v", visit.holder, answers, err)
 		}
+	}
+}
+
+const keyed = "schema = { type = 'object', properties.key = { type = 'string' } }\n"
+
+func TestANotedCallIsShownAndDeliveredAndABadOneFailsAtOnce(t *testing.T) {
+	t.Parallel()
+	c := prepare(t)
+	c.configure("[tools.note]\n", "[tools.note]\n"+keyed)
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	result, err := client.Run(t.Context(), c.dial(c.gateways[0]), client.Workflow{ID: "w"}, func(ctx context.Context, tx *client.Tx) (any, error) {
+		if _, err := client.Call[any](ctx, tx, "note", client.Args{"key": "a/b"}); err == nil {
+			t.Error("a bad name was accepted")
+		}
+		_, err := client.Call[any](ctx, tx, "note", client.Args{"key": "a"})
+		c.await("the timeline has the call", func() bool {
+			return c.curl("GetTimeline", "{'workflow':'w'}").Get(`events.#(resource=="seat/a").result`).Str == "HELD"
+		})
+		return nil, err
+	})
+	must(t, err)
+	c.drain()
+	if seen, _ := c.shop.seen(); len(seen) != 1 || result.Repairs > 0 {
+		t.Errorf("the shop saw %q after %d repairs", seen, result.Repairs)
 	}
 }

@@ -69,7 +69,9 @@ type fuzzer struct {
 
 func (z *fuzzer) send(r *api.Request) {
 	z.sent++
-	r.Id, z.pending[z.sent] = z.sent, true
+	if r.Id = z.sent; r.GetNote() == nil {
+		z.pending[r.Id] = true
+	}
 	must(z.t, z.stream.Send(&api.WorkRequest{Requests: []*api.Request{r}}))
 }
 
@@ -132,6 +134,10 @@ func (z *fuzzer) request() *api.Request {
 			&api.Request{Body: &api.Request_Heartbeat{Heartbeat: &api.Heartbeat{Lease: uint64(try - 1), ClockUs: -1 << 63}}},
 			&api.Request{Body: &api.Request_Begin{Begin: &api.BeginRequest{Workflow: workflow, TimeoutMs: 1, InputJson: pick(z, "", "1", "{")}}},
 			&api.Request{})
+	case 7:
+		return pick(z,
+			&api.Request{Body: &api.Request_Note{Note: &api.Note{Workflow: workflow, Try: try, Run: run, Made: z.made()}}},
+			&api.Request{Body: &api.Request_Outcome{Outcome: &api.GetOutcomeRequest{Workflow: pick(z, workflow, "")}}})
 	}
 	tool, arguments := z.call()
 	r := &api.CallRequest{Workflow: workflow, Try: try, Tool: tool, ArgumentsJson: arguments, Run: run, Index: uint32(z.choose(3)), Made: z.made()}

@@ -276,6 +276,9 @@ func TestABacklogRefusesOnlyWorkThatNeedsItsService(t *testing.T) {
 	if refusal.fails(http.StatusTooManyRequests, "OVERLOADED", "pager"); refusal.header.Get("Retry-After") == "" {
 		t.Error("there is no Retry-After")
 	}
+	if !c.line().ask(heartbeat(0)).GetLease().GetBacklogged() {
+		t.Error("workers are not told to stop taking shortcuts")
+	}
 	c.once("5", "mail", "{'key':'5'}")
 	c.shop.fail("/page", 0)
 	c.delivered("page 1", "page 2", "mail 5")

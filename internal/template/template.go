@@ -67,6 +67,14 @@ func (t *Text) Holes() []Hole { return t.holes }
 // Shape is the template with a letter in each hole, for checking its literal parts.
 func (t *Text) Shape() string { return strings.Join(t.literals, "x") }
 
+// Tail returns the literal and the hole of a template that is the one and then the other.
+func (t *Text) Tail() (literal string, hole Hole, ok bool) {
+	if len(t.holes) != 1 || t.literals[1] != "" {
+		return "", Hole{}, false
+	}
+	return t.literals[0], t.holes[0], true
+}
+
 // Leading returns the whole path segments that every rendering starts with.
 func (t *Text) Leading() []string {
 	segments := strings.Split(t.literals[0], "/")
@@ -189,6 +197,12 @@ func (h Hole) fault(err error) error {
 
 // Runtime reports whether the runtime supplies the value, rather than the caller.
 func (h Hole) Runtime() bool { return h.Name[0] == '@' }
+
+// Whole reports whether the hole takes all of its value, rather than a part.
+func (h Hole) Whole() bool { return h.path == "" }
+
+// Slashes reports whether the hole takes several segments of a path.
+func (h Hole) Slashes() bool { return h.slashes }
 
 // word spells a value that names something. A number has only one spelling
 // here, or 5 and 5.0 would be two resources for one thing.

@@ -115,7 +115,7 @@ func curable(err error) bool {
 func (w *workflow) tryOnce(ctx context.Context) *branch {
 	w.try++
 	result, err := client.Run(ctx, w.client, client.Workflow{
-		ID: WorkflowID(w.Seed, w.id), Input: w.shape.Name, Scope: w.scope, Branches: len(w.branches), MaxTries: 1,
+		ID: WorkflowID(w.Seed, w.id), Input: w.shape.Name, Scope: w.scope, Branches: len(w.branches), MaxTries: 1, Fresh: w.try == 1,
 		Observe: client.Observer{
 			Beginning: func(t client.Try) { w.branches[t.Branch].beginSent = history.Now() },
 			Begun:     func(t client.Try) { w.branches[t.Branch].beginAcked = history.Now() },

@@ -13,14 +13,43 @@ class Hello(_message.Message):
     def __init__(self, authorization: _Optional[str] = ...) -> None: ...
 
 class Welcome(_message.Message):
-    __slots__ = ("status", "message", "tools")
+    __slots__ = ("status", "message", "tools", "shortcuts", "max_calls", "claims_at_begin")
+    class ShortcutsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: Shortcut
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[_Union[Shortcut, _Mapping]] = ...) -> None: ...
     STATUS_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     TOOLS_FIELD_NUMBER: _ClassVar[int]
+    SHORTCUTS_FIELD_NUMBER: _ClassVar[int]
+    MAX_CALLS_FIELD_NUMBER: _ClassVar[int]
+    CLAIMS_AT_BEGIN_FIELD_NUMBER: _ClassVar[int]
     status: int
     message: str
     tools: _containers.RepeatedCompositeFieldContainer[Tool]
-    def __init__(self, status: _Optional[int] = ..., message: _Optional[str] = ..., tools: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ...) -> None: ...
+    shortcuts: _containers.MessageMap[str, Shortcut]
+    max_calls: int
+    claims_at_begin: bool
+    def __init__(self, status: _Optional[int] = ..., message: _Optional[str] = ..., tools: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ..., shortcuts: _Optional[_Mapping[str, Shortcut]] = ..., max_calls: _Optional[int] = ..., claims_at_begin: bool = ...) -> None: ...
+
+class Shortcut(_message.Message):
+    __slots__ = ("max_bytes", "required", "paths", "segments", "record_prefix", "record_key")
+    MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
+    REQUIRED_FIELD_NUMBER: _ClassVar[int]
+    PATHS_FIELD_NUMBER: _ClassVar[int]
+    SEGMENTS_FIELD_NUMBER: _ClassVar[int]
+    RECORD_PREFIX_FIELD_NUMBER: _ClassVar[int]
+    RECORD_KEY_FIELD_NUMBER: _ClassVar[int]
+    max_bytes: int
+    required: _containers.RepeatedScalarFieldContainer[str]
+    paths: _containers.RepeatedScalarFieldContainer[str]
+    segments: _containers.RepeatedScalarFieldContainer[str]
+    record_prefix: str
+    record_key: str
+    def __init__(self, max_bytes: _Optional[int] = ..., required: _Optional[_Iterable[str]] = ..., paths: _Optional[_Iterable[str]] = ..., segments: _Optional[_Iterable[str]] = ..., record_prefix: _Optional[str] = ..., record_key: _Optional[str] = ...) -> None: ...
 
 class WorkRequest(_message.Message):
     __slots__ = ("requests",)
@@ -35,7 +64,7 @@ class WorkResponse(_message.Message):
     def __init__(self, responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("id", "heartbeat", "begin", "call", "commit", "abort", "outcome")
+    __slots__ = ("id", "heartbeat", "begin", "call", "commit", "abort", "outcome", "note")
     ID_FIELD_NUMBER: _ClassVar[int]
     HEARTBEAT_FIELD_NUMBER: _ClassVar[int]
     BEGIN_FIELD_NUMBER: _ClassVar[int]
@@ -43,6 +72,7 @@ class Request(_message.Message):
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     ABORT_FIELD_NUMBER: _ClassVar[int]
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    NOTE_FIELD_NUMBER: _ClassVar[int]
     id: int
     heartbeat: Heartbeat
     begin: BeginRequest
@@ -50,7 +80,8 @@ class Request(_message.Message):
     commit: CommitRequest
     abort: AbortRequest
     outcome: GetOutcomeRequest
-    def __init__(self, id: _Optional[int] = ..., heartbeat: _Optional[_Union[Heartbeat, _Mapping]] = ..., begin: _Optional[_Union[BeginRequest, _Mapping]] = ..., call: _Optional[_Union[CallRequest, _Mapping]] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., abort: _Optional[_Union[AbortRequest, _Mapping]] = ..., outcome: _Optional[_Union[GetOutcomeRequest, _Mapping]] = ...) -> None: ...
+    note: Note
+    def __init__(self, id: _Optional[int] = ..., heartbeat: _Optional[_Union[Heartbeat, _Mapping]] = ..., begin: _Optional[_Union[BeginRequest, _Mapping]] = ..., call: _Optional[_Union[CallRequest, _Mapping]] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., abort: _Optional[_Union[AbortRequest, _Mapping]] = ..., outcome: _Optional[_Union[GetOutcomeRequest, _Mapping]] = ..., note: _Optional[_Union[Note, _Mapping]] = ...) -> None: ...
 
 class Response(_message.Message):
     __slots__ = ("id", "lease", "begin", "call", "commit", "abort", "error", "outcome")
@@ -83,14 +114,16 @@ class Heartbeat(_message.Message):
     def __init__(self, lease: _Optional[int] = ..., worker: _Optional[str] = ..., clock_us: _Optional[int] = ...) -> None: ...
 
 class Lease(_message.Message):
-    __slots__ = ("id", "clock_us", "worker")
+    __slots__ = ("id", "clock_us", "worker", "backlogged")
     ID_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
     WORKER_FIELD_NUMBER: _ClassVar[int]
+    BACKLOGGED_FIELD_NUMBER: _ClassVar[int]
     id: int
     clock_us: int
     worker: str
-    def __init__(self, id: _Optional[int] = ..., clock_us: _Optional[int] = ..., worker: _Optional[str] = ...) -> None: ...
+    backlogged: bool
+    def __init__(self, id: _Optional[int] = ..., clock_us: _Optional[int] = ..., worker: _Optional[str] = ..., backlogged: bool = ...) -> None: ...
 
 class BeginRequest(_message.Message):
     __slots__ = ("workflow", "input_json", "scope", "timeout_ms", "lease", "hop", "receipts", "traceparent")
@@ -136,6 +169,17 @@ class CallRequest(_message.Message):
     index: int
     made: _containers.RepeatedCompositeFieldContainer[MadeCall]
     def __init__(self, workflow: _Optional[str] = ..., tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., run: _Optional[int] = ..., index: _Optional[int] = ..., made: _Optional[_Iterable[_Union[MadeCall, _Mapping]]] = ..., **kwargs) -> None: ...
+
+class Note(_message.Message):
+    __slots__ = ("workflow", "run", "made")
+    WORKFLOW_FIELD_NUMBER: _ClassVar[int]
+    TRY_FIELD_NUMBER: _ClassVar[int]
+    RUN_FIELD_NUMBER: _ClassVar[int]
+    MADE_FIELD_NUMBER: _ClassVar[int]
+    workflow: str
+    run: int
+    made: _containers.RepeatedCompositeFieldContainer[MadeCall]
+    def __init__(self, workflow: _Optional[str] = ..., run: _Optional[int] = ..., made: _Optional[_Iterable[_Union[MadeCall, _Mapping]]] = ..., **kwargs) -> None: ...
 
 class MadeCall(_message.Message):
     __slots__ = ("index", "tool", "arguments_json", "tag")

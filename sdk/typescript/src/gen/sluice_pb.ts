@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file sluice.proto.
  */
 export const file_sluice: GenFile = /*@__PURE__*/
-  fileDesc("CgxzbHVpY2UucHJvdG8SCXNsdWljZS52MSIeCgVIZWxsbxIVCg1hdXRob3JpemF0aW9uGAEgASgJIkoKB1dlbGNvbWUSDgoGc3RhdHVzGAEgASgNEg8KB21lc3NhZ2UYAiABKAkSHgoFdG9vbHMYAyADKAsyDy5zbHVpY2UudjEuVG9vbCIzCgtXb3JrUmVxdWVzdBIkCghyZXF1ZXN0cxgBIAMoCzISLnNsdWljZS52MS5SZXF1ZXN0IjYKDFdvcmtSZXNwb25zZRImCglyZXNwb25zZXMYASADKAsyEy5zbHVpY2UudjEuUmVzcG9uc2UioQIKB1JlcXVlc3QSCgoCaWQYASABKAQSKQoJaGVhcnRiZWF0GAIgASgLMhQuc2x1aWNlLnYxLkhlYXJ0YmVhdEgAEigKBWJlZ2luGAMgASgLMhcuc2x1aWNlLnYxLkJlZ2luUmVxdWVzdEgAEiYKBGNhbGwYBCABKAsyFi5zbHVpY2UudjEuQ2FsbFJlcXVlc3RIABIqCgZjb21taXQYBSABKAsyGC5zbHVpY2UudjEuQ29tbWl0UmVxdWVzdEgAEigKBWFib3J0GAYgASgLMhcuc2x1aWNlLnYxLkFib3J0UmVxdWVzdEgAEi8KB291dGNvbWUYByABKAsyHC5zbHVpY2UudjEuR2V0T3V0Y29tZVJlcXVlc3RIAEIGCgRib2R5IrECCghSZXNwb25zZRIKCgJpZBgBIAEoBBIhCgVsZWFzZRgCIAEoCzIQLnNsdWljZS52MS5MZWFzZUgAEikKBWJlZ2luGAMgASgLMhguc2x1aWNlLnYxLkJlZ2luUmVzcG9uc2VIABInCgRjYWxsGAQgASgLMhcuc2x1aWNlLnYxLkNhbGxSZXNwb25zZUgAEisKBmNvbW1pdBgFIAEoCzIZLnNsdWljZS52MS5Db21taXRSZXNwb25zZUgAEiMKBWFib3J0GAYgASgLMhIuc2x1aWNlLnYxLk91dGNvbWVIABIhCgVlcnJvchgHIAEoCzIQLnNsdWljZS52MS5FcnJvckgAEiUKB291dGNvbWUYCCABKAsyEi5zbHVpY2UudjEuT3V0Y29tZUgAQgYKBGJvZHkiPAoJSGVhcnRiZWF0Eg0KBWxlYXNlGAEgASgEEg4KBndvcmtlchgCIAEoCRIQCghjbG9ja191cxgDIAEoAyI1CgVMZWFzZRIKCgJpZBgBIAEoBBIQCghjbG9ja191cxgCIAEoAxIOCgZ3b3JrZXIYAyABKAkipwEKDEJlZ2luUmVxdWVzdBIQCgh3b3JrZmxvdxgBIAEoCRILCgN0cnkYAiABKA0SEgoKaW5wdXRfanNvbhgDIAEoCRINCgVzY29wZRgEIAMoCRISCgp0aW1lb3V0X21zGAUgASgNEg0KBWxlYXNlGAYgASgEEgsKA2hvcBgHIAEoDRIQCghyZWNlaXB0cxgIIAMoDBITCgt0cmFjZXBhcmVudBgJIAEoCSJBCg1CZWdpblJlc3BvbnNlEgsKA3RyeRgBIAEoDRIjCgdvdXRjb21lGAIgASgLMhIuc2x1aWNlLnYxLk91dGNvbWUikQEKC0NhbGxSZXF1ZXN0EhAKCHdvcmtmbG93GAEgASgJEgsKA3RyeRgCIAEoDRIMCgR0b29sGAMgASgJEhYKDmFyZ3VtZW50c19qc29uGAQgASgJEgsKA3J1bhgFIAEoDRINCgVpbmRleBgGIAEoDRIhCgRtYWRlGAcgAygLMhMuc2x1aWNlLnYxLk1hZGVDYWxsIkwKCE1hZGVDYWxsEg0KBWluZGV4GAEgASgNEgwKBHRvb2wYAiABKAkSFgoOYXJndW1lbnRzX2pzb24YAyABKAkSCwoDdGFnGAQgASgGIlYKDENhbGxSZXNwb25zZRIhCgZhbnN3ZXIYASABKAsyES5zbHVpY2UudjEuQW5zd2VyEiMKB291dGNvbWUYAiABKAsyEi5zbHVpY2UudjEuT3V0Y29tZSKBAgoGQW5zd2VyEiQKBGtpbmQYASABKA4yFi5zbHVpY2UudjEuQW5zd2VyLktpbmQSEgoKdmFsdWVfanNvbhgCIAEoCRIfCgVlcnJvchgDIAEoCzIQLnNsdWljZS52MS5FcnJvchILCgN0YWcYBCABKAYSDgoGc3RlYWR5GAUgASgIEg8KB3JlY2VpcHQYBiABKAwSJQoFd2FpdHMYByADKAsyFi5zbHVpY2UudjEuU2VydmljZVdhaXQiRwoES2luZBIUChBLSU5EX1VOU1BFQ0lGSUVEEAASBgoCT0sQARILCgdSRUZVU0VEEAISCAoESEVMRBADEgoKBkZBSUxFRBAEIkcKC1NlcnZpY2VXYWl0EhAKCGFuc3dlcmVkGAEgASgIEhIKCmVsYXBzZWRfdXMYAiABKA0SEgoKc2VydmljZV91cxgDIAEoDSKbAQoNQ29tbWl0UmVxdWVzdBIQCgh3b3JrZmxvdxgBIAEoCRILCgN0cnkYAiABKA0SEwoLcmVzdWx0X2pzb24YAyABKAkSCwoDcnVuGAQgASgNEg0KBWNhbGxzGAUgASgNEiEKBG1hZGUYBiADKAsyEy5zbHVpY2UudjEuTWFkZUNhbGwSFwoPc2xvd2VzdF9zdGVwX21zGAcgASgNIlgKDkNvbW1pdFJlc3BvbnNlEiMKB291dGNvbWUYASABKAsyEi5zbHVpY2UudjEuT3V0Y29tZRIhCgZyZXBhaXIYAiABKAsyES5zbHVpY2UudjEuUmVwYWlyIlAKBlJlcGFpchIiCgdhbnN3ZXJzGAEgAygLMhEuc2x1aWNlLnYxLkFuc3dlchIiCgdjaGFuZ2VzGAIgAygLMhEuc2x1aWNlLnYxLkNoYW5nZSJSCgZDaGFuZ2USDQoFaW5kZXgYASABKA0SDAoEdG9vbBgCIAEoCRIWCg5hcmd1bWVudHNfanNvbhgDIAEoCRITCgtkZXNjcmlwdGlvbhgEIAEoCSI9CgxBYm9ydFJlcXVlc3QSEAoId29ya2Zsb3cYASABKAkSCwoDdHJ5GAIgASgNEg4KBnJlYXNvbhgDIAEoCSIlChFHZXRPdXRjb21lUmVxdWVzdBIQCgh3b3JrZmxvdxgBIAEoCSLVAQoHT3V0Y29tZRInCgVzdGF0ZRgBIAEoDjIYLnNsdWljZS52MS5PdXRjb21lLlN0YXRlEgsKA3RyeRgCIAEoDRINCgVlcG9jaBgDIAEoBBITCgtyZXN1bHRfanNvbhgEIAEoCRIfCgVlcnJvchgFIAEoCzIQLnNsdWljZS52MS5FcnJvchITCgthcHByb3ZlZF9ieRgGIAEoCSI6CgVTdGF0ZRILCgdVTktOT1dOEAASCAoET1BFThABEg0KCUNPTU1JVFRFRBACEgsKB0FCT1JURUQQAyL7AgoFRXJyb3ISIwoEY29kZRgBIAEoDjIVLnNsdWljZS52MS5FcnJvci5Db2RlEg8KB21lc3NhZ2UYAiABKAkSEQoJcmV0cnlhYmxlGAMgASgIEhYKDnJldHJ5X2FmdGVyX21zGAQgASgNIpACCgRDb2RlEhQKEENPREVfVU5TUEVDSUZJRUQQABILCgdJTlZBTElEEAESEAoMVU5LTk9XTl9UT09MEAISDQoJVE9PX0xBUkdFEAMSDQoJSURfUkVVU0VEEAQSDQoJTk9UX0ZPVU5EEAUSCgoGU0VBTEVEEAYSCwoHUkVGVVNFRBAHEhIKDlNFUlZJQ0VfRkFJTEVEEAgSDgoKT1ZFUkxPQURFRBAJEg4KCkxFQVNFX0xPU1QQChIMCghERUFETElORRALEgwKCERFQURMT0NLEAwSDQoJUkVRVUVTVEVEEA0SEQoNRk9SRUlHTl9XUklURRAOEg8KC1VOQVZBSUxBQkxFEA8SCgoGREVOSUVEEBAiEgoQTGlzdFRvb2xzUmVxdWVzdCIzChFMaXN0VG9vbHNSZXNwb25zZRIeCgV0b29scxgBIAMoCzIPLnNsdWljZS52MS5Ub29sIoEBCgRUb29sEgwKBG5hbWUYASABKAkSEwoLZGVzY3JpcHRpb24YAiABKAkSDAoEdGllchgDIAEoCRITCgtzY2hlbWFfanNvbhgEIAEoCRINCgVibGluZBgFIAEoCBIMCgRoZWxkGAYgASgIEhYKDm5lZWRzX2FwcHJvdmFsGAcgASgIIiMKEEdldFN0YXR1c1JlcXVlc3QSDwoHbWVtYmVycxgBIAEoCCL0AgoGU3RhdHVzEg4KBmxlYWRlchgBIAEoBBINCgVlcG9jaBgCIAEoBBIQCghjbG9ja191cxgDIAEoAxIRCgljb21taXR0ZWQYBCABKAQSDwoHYWJvcnRlZBgFIAEoBBIPCgdyZXBhaXJzGAYgASgEEgwKBG9wZW4YByABKAQSDwoHd2FpdGluZxgIIAEoBBIUCgxoZWxkX2VmZmVjdHMYCSABKAQSDgoGcGFya2VkGAogASgEEg8KB3dvcmtlcnMYCyABKA0SEAoIZ2F0ZXdheXMYDCABKA0SKgoIc2VydmljZXMYDSADKAsyGC5zbHVpY2UudjEuU2VydmljZVN0YXR1cxIQCghjb21tYW5kcxgOIAEoBBIkCghyZXBsaWNhcxgPIAMoCzISLnNsdWljZS52MS5SZXBsaWNhEiUKCWNvbm5lY3RlZBgQIAMoCzISLnNsdWljZS52MS5HYXRld2F5EhEKCWFwcHJvdmFscxgRIAEoBCK+AQoHUmVwbGljYRIKCgJpZBgBIAEoBBIPCgdhZGRyZXNzGAIgASgJEicKBXN0YXRlGAMgASgOMhguc2x1aWNlLnYxLlJlcGxpY2EuU3RhdGUSDgoGcmVhc29uGAQgASgJEgwKBHRlcm0YBSABKAQSDwoHYXBwbGllZBgGIAEoBCI+CgVTdGF0ZRIPCgtVTlJFQUNIQUJMRRAAEgoKBkJFSElORBABEgwKCEZPTExPV0VSEAISCgoGTEVBREVSEAMiLQoHR2F0ZXdheRIMCgRuYW1lGAEgASgJEhQKDGNvbm5lY3RlZF9tcxgCIAEoAyI+Cg1TZXJ2aWNlU3RhdHVzEgwKBG5hbWUYASABKAkSDAoEb3dlZBgCIAEoBBIRCglpbl9mbGlnaHQYAyABKAQiNgoSR2V0QWN0aXZpdHlSZXF1ZXN0EhEKCXdpbmRvd19tcxgBIAEoDRINCgVsaW1pdBgCIAEoDSKYAQoIQWN0aXZpdHkSEQoJd2luZG93X21zGAEgASgDEg8KB2NvbW1pdHMYAiABKA0SEwoLd2FpdF9wNTBfdXMYAyABKAMSEwoLd2FpdF9wOTlfdXMYBCABKAMSEwoLd2FpdF9tYXhfdXMYBSABKAMSKQoJcmVzb3VyY2VzGAYgAygLMhYuc2x1aWNlLnYxLkhvdFJlc291cmNlImIKC0hvdFJlc291cmNlEhAKCHJlc291cmNlGAEgASgJEg8KB3dhaXRpbmcYAiABKA0SEAoIZnJvbnRpZXIYAyABKAkSDwoHcmVwYWlycxgEIAEoDRINCgVjYWxscxgFIAEoDSImChJHZXRUaW1lbGluZVJlcXVlc3QSEAoId29ya2Zsb3cYASABKAkiPQoIVGltZWxpbmUSIAoGZXZlbnRzGAEgAygLMhAuc2x1aWNlLnYxLkV2ZW50Eg8KB2tlcHRfbXMYAiABKAMiowIKBUV2ZW50EiMKBGtpbmQYASABKA4yFS5zbHVpY2UudjEuRXZlbnQuS2luZBILCgN0cnkYAiABKA0SDgoGYWdvX3VzGAMgASgDEg8KB3Rvb2tfdXMYBCABKAMSEgoKc2VydmljZV91cxgFIAEoAxIMCgRuYW1lGAYgASgJEgwKBHRpZXIYByABKAkSEAoIcmVzb3VyY2UYCCABKAkSDgoGcmVzdWx0GAkgASgJInUKBEtpbmQSFAoQS0lORF9VTlNQRUNJRklFRBAAEgkKBUJFR0lOEAESCAoEQ0FMTBACEggKBFNFQUwQAxIKCgZSRVBBSVIQBBIKCgZDT01NSVQQBRIJCgVBQk9SVBAGEgsKB1JFTEVBU0UQBxIICgRVTkRPEAgiEwoRTGlzdExlYXNlc1JlcXVlc3QiNgoSTGlzdExlYXNlc1Jlc3BvbnNlEiAKBmxlYXNlcxgBIAMoCzIQLnNsdWljZS52MS5MZWFzZSJIChRMaXN0V29ya2Zsb3dzUmVxdWVzdBIQCgh3b3JrZmxvdxgBIAEoCRINCgVsaW1pdBgCIAEoDRIPCgd3YWl0aW5nGAMgASgIIj8KFUxpc3RXb3JrZmxvd3NSZXNwb25zZRImCgl3b3JrZmxvd3MYASADKAsyEy5zbHVpY2UudjEuV29ya2Zsb3ci0QEKCFdvcmtmbG93EhAKCHdvcmtmbG93GAEgASgJEgsKA3RyeRgCIAEoDRIOCgZ3b3JrZXIYAyABKAkSDgoGdGlja2V0GAQgASgEEg4KBmFnZV9tcxgFIAEoAxIOCgZzZWFsZWQYBiABKAgSDwoHcmVwYWlycxgHIAEoDRIOCgZjbGFpbXMYCCADKAkSHgoFd2FpdHMYCSADKAsyDy5zbHVpY2UudjEuV2FpdBIlCghhcHByb3ZhbBgKIAEoCzITLnNsdWljZS52MS5BcHByb3ZhbCJKCgRXYWl0EhAKCHJlc291cmNlGAEgASgJEg4KBmhvbGRlchgCIAEoCRIOCgZmb3JfbXMYAyABKAMSEAoIZnJvbnRpZXIYBCABKAkiMQoRTGlzdFBhcmtlZFJlcXVlc3QSDQoFYWZ0ZXIYASABKAQSDQoFbGltaXQYAiABKA0iNwoSTGlzdFBhcmtlZFJlc3BvbnNlEiEKBnBhcmtlZBgBIAMoCzIRLnNsdWljZS52MS5QYXJrZWQiuwEKBlBhcmtlZBIOCgZlZmZlY3QYASABKAQSEAoId29ya2Zsb3cYAiABKAkSDwoHc2VydmljZRgDIAEoCRIMCgR0b29sGAQgASgJEhYKDmFyZ3VtZW50c19qc29uGAUgASgJEhQKDGNvbXBlbnNhdGlvbhgGIAEoCBIQCghpbl9kb3VidBgHIAEoCBIOCgZyZWFzb24YCCABKAkSEQoJZm9sbG93ZXJzGAkgAygEEg0KBXJvdW5kGAogASgNIsYBCg5SZXNvbHZlUmVxdWVzdBIOCgZlZmZlY3QYASABKAQSMAoGYWN0aW9uGAIgASgOMiAuc2x1aWNlLnYxLlJlc29sdmVSZXF1ZXN0LkFjdGlvbhITCgtyZXN1bHRfanNvbhgDIAEoCRINCgVyb3VuZBgEIAEoDRIKCgJieRgFIAEoCSJCCgZBY3Rpb24SFgoSQUNUSU9OX1VOU1BFQ0lGSUVEEAASCQoFUkVUUlkQARIICgRET05FEAISCwoHR0lWRV9VUBADIhEKD1Jlc29sdmVSZXNwb25zZSInChZMaXN0UmVzb2x1dGlvbnNSZXF1ZXN0Eg0KBWxpbWl0GAEgASgNIkUKF0xpc3RSZXNvbHV0aW9uc1Jlc3BvbnNlEioKC3Jlc29sdXRpb25zGAEgAygLMhUuc2x1aWNlLnYxLlJlc29sdXRpb24ijgEKClJlc29sdXRpb24SDgoGZWZmZWN0GAEgASgEEhAKCHdvcmtmbG93GAIgASgJEg8KB3NlcnZpY2UYAyABKAkSMAoGYWN0aW9uGAQgASgOMiAuc2x1aWNlLnYxLlJlc29sdmVSZXF1ZXN0LkFjdGlvbhIKCgJieRgFIAEoCRIPCgd3YWxsX21zGAYgASgDIjQKFExpc3RBcHByb3ZhbHNSZXF1ZXN0Eg0KBWFmdGVyGAEgASgEEg0KBWxpbWl0GAIgASgNImMKFUxpc3RBcHByb3ZhbHNSZXNwb25zZRIkCgdwZW5kaW5nGAEgAygLMhMuc2x1aWNlLnYxLkFwcHJvdmFsEiQKCHZlcmRpY3RzGAIgAygLMhIuc2x1aWNlLnYxLlZlcmRpY3QikQEKCEFwcHJvdmFsEhAKCHdvcmtmbG93GAEgASgJEgsKA3RyeRgCIAEoDRIjCgdwcmV2aWV3GAMgASgLMhIuc2x1aWNlLnYxLlByZXZpZXcSDgoGZGlnZXN0GAQgASgJEhAKCHBvc2l0aW9uGAUgASgEEg4KBmFnZV9tcxgGIAEoAxIPCgdsZWZ0X21zGAcgASgDIi0KB1ByZXZpZXcSIgoHZWZmZWN0cxgBIAMoCzIRLnNsdWljZS52MS5FZmZlY3QidQoGRWZmZWN0EgwKBHRvb2wYASABKAkSFgoOYXJndW1lbnRzX2pzb24YAiABKAkSDAoEdGllchgDIAEoCRIMCgRob2xkGAQgASgJEhEKCXF1b3RlZF9hcxgFIAEoCRIWCg5uZWVkc19hcHByb3ZhbBgGIAEoCCK0AQoHVmVyZGljdBIQCgh3b3JrZmxvdxgBIAEoCRIOCgZkaWdlc3QYAiABKAkSJQoEa2luZBgDIAEoDjIXLnNsdWljZS52MS5WZXJkaWN0LktpbmQSDgoGcmVhc29uGAQgASgJEgoKAmJ5GAUgASgJEg8KB3dhbGxfbXMYBiABKAMiMwoES2luZBIUChBLSU5EX1VOU1BFQ0lGSUVEEAASCwoHQVBQUk9WRRABEggKBERFTlkQAiIPCg1KdWRnZVJlc3BvbnNlMrcDCgZTbHVpY2USOwoEV29yaxIWLnNsdWljZS52MS5Xb3JrUmVxdWVzdBoXLnNsdWljZS52MS5Xb3JrUmVzcG9uc2UoATABEjoKBUJlZ2luEhcuc2x1aWNlLnYxLkJlZ2luUmVxdWVzdBoYLnNsdWljZS52MS5CZWdpblJlc3BvbnNlEjcKBENhbGwSFi5zbHVpY2UudjEuQ2FsbFJlcXVlc3QaFy5zbHVpY2UudjEuQ2FsbFJlc3BvbnNlEj0KBkNvbW1pdBIYLnNsdWljZS52MS5Db21taXRSZXF1ZXN0Ghkuc2x1aWNlLnYxLkNvbW1pdFJlc3BvbnNlEjQKBUFib3J0Ehcuc2x1aWNlLnYxLkFib3J0UmVxdWVzdBoSLnNsdWljZS52MS5PdXRjb21lEj4KCkdldE91dGNvbWUSHC5zbHVpY2UudjEuR2V0T3V0Y29tZVJlcXVlc3QaEi5zbHVpY2UudjEuT3V0Y29tZRJGCglMaXN0VG9vbHMSGy5zbHVpY2UudjEuTGlzdFRvb2xzUmVxdWVzdBocLnNsdWljZS52MS5MaXN0VG9vbHNSZXNwb25zZTLbBQoFQWRtaW4SOwoJR2V0U3RhdHVzEhsuc2x1aWNlLnYxLkdldFN0YXR1c1JlcXVlc3QaES5zbHVpY2UudjEuU3RhdHVzEkEKC0dldEFjdGl2aXR5Eh0uc2x1aWNlLnYxLkdldEFjdGl2aXR5UmVxdWVzdBoTLnNsdWljZS52MS5BY3Rpdml0eRJBCgtHZXRUaW1lbGluZRIdLnNsdWljZS52MS5HZXRUaW1lbGluZVJlcXVlc3QaEy5zbHVpY2UudjEuVGltZWxpbmUSSQoKTGlzdExlYXNlcxIcLnNsdWljZS52MS5MaXN0TGVhc2VzUmVxdWVzdBodLnNsdWljZS52MS5MaXN0TGVhc2VzUmVzcG9uc2USUgoNTGlzdFdvcmtmbG93cxIfLnNsdWljZS52MS5MaXN0V29ya2Zsb3dzUmVxdWVzdBogLnNsdWljZS52MS5MaXN0V29ya2Zsb3dzUmVzcG9uc2USSQoKTGlzdFBhcmtlZBIcLnNsdWljZS52MS5MaXN0UGFya2VkUmVxdWVzdBodLnNsdWljZS52MS5MaXN0UGFya2VkUmVzcG9uc2USQAoHUmVzb2x2ZRIZLnNsdWljZS52MS5SZXNvbHZlUmVxdWVzdBoaLnNsdWljZS52MS5SZXNvbHZlUmVzcG9uc2USWAoPTGlzdFJlc29sdXRpb25zEiEuc2x1aWNlLnYxLkxpc3RSZXNvbHV0aW9uc1JlcXVlc3QaIi5zbHVpY2UudjEuTGlzdFJlc29sdXRpb25zUmVzcG9uc2USUgoNTGlzdEFwcHJvdmFscxIfLnNsdWljZS52MS5MaXN0QXBwcm92YWxzUmVxdWVzdBogLnNsdWljZS52MS5MaXN0QXBwcm92YWxzUmVzcG9uc2USNQoFSnVkZ2USEi5zbHVpY2UudjEuVmVyZGljdBoYLnNsdWljZS52MS5KdWRnZVJlc3BvbnNlQgxaCnNsdWljZS9hcGliBnByb3RvMw");
+  fileDesc("CgxzbHVpY2UucHJvdG8SCXNsdWljZS52MSIeCgVIZWxsbxIVCg1hdXRob3JpemF0aW9uGAEgASgJIvMBCgdXZWxjb21lEg4KBnN0YXR1cxgBIAEoDRIPCgdtZXNzYWdlGAIgASgJEh4KBXRvb2xzGAMgAygLMg8uc2x1aWNlLnYxLlRvb2wSNAoJc2hvcnRjdXRzGAQgAygLMiEuc2x1aWNlLnYxLldlbGNvbWUuU2hvcnRjdXRzRW50cnkSEQoJbWF4X2NhbGxzGAUgASgNEhcKD2NsYWltc19hdF9iZWdpbhgGIAEoCBpFCg5TaG9ydGN1dHNFbnRyeRILCgNrZXkYASABKAkSIgoFdmFsdWUYAiABKAsyEy5zbHVpY2UudjEuU2hvcnRjdXQ6AjgBInsKCFNob3J0Y3V0EhEKCW1heF9ieXRlcxgBIAEoDRIQCghyZXF1aXJlZBgCIAMoCRINCgVwYXRocxgDIAMoCRIQCghzZWdtZW50cxgEIAMoCRIVCg1yZWNvcmRfcHJlZml4GAUgASgJEhIKCnJlY29yZF9rZXkYBiABKAkiMwoLV29ya1JlcXVlc3QSJAoIcmVxdWVzdHMYASADKAsyEi5zbHVpY2UudjEuUmVxdWVzdCI2CgxXb3JrUmVzcG9uc2USJgoJcmVzcG9uc2VzGAEgAygLMhMuc2x1aWNlLnYxLlJlc3BvbnNlIsICCgdSZXF1ZXN0EgoKAmlkGAEgASgEEikKCWhlYXJ0YmVhdBgCIAEoCzIULnNsdWljZS52MS5IZWFydGJlYXRIABIoCgViZWdpbhgDIAEoCzIXLnNsdWljZS52MS5CZWdpblJlcXVlc3RIABImCgRjYWxsGAQgASgLMhYuc2x1aWNlLnYxLkNhbGxSZXF1ZXN0SAASKgoGY29tbWl0GAUgASgLMhguc2x1aWNlLnYxLkNvbW1pdFJlcXVlc3RIABIoCgVhYm9ydBgGIAEoCzIXLnNsdWljZS52MS5BYm9ydFJlcXVlc3RIABIvCgdvdXRjb21lGAcgASgLMhwuc2x1aWNlLnYxLkdldE91dGNvbWVSZXF1ZXN0SAASHwoEbm90ZRgIIAEoCzIPLnNsdWljZS52MS5Ob3RlSABCBgoEYm9keSKxAgoIUmVzcG9uc2USCgoCaWQYASABKAQSIQoFbGVhc2UYAiABKAsyEC5zbHVpY2UudjEuTGVhc2VIABIpCgViZWdpbhgDIAEoCzIYLnNsdWljZS52MS5CZWdpblJlc3BvbnNlSAASJwoEY2FsbBgEIAEoCzIXLnNsdWljZS52MS5DYWxsUmVzcG9uc2VIABIrCgZjb21taXQYBSABKAsyGS5zbHVpY2UudjEuQ29tbWl0UmVzcG9uc2VIABIjCgVhYm9ydBgGIAEoCzISLnNsdWljZS52MS5PdXRjb21lSAASIQoFZXJyb3IYByABKAsyEC5zbHVpY2UudjEuRXJyb3JIABIlCgdvdXRjb21lGAggASgLMhIuc2x1aWNlLnYxLk91dGNvbWVIAEIGCgRib2R5IjwKCUhlYXJ0YmVhdBINCgVsZWFzZRgBIAEoBBIOCgZ3b3JrZXIYAiABKAkSEAoIY2xvY2tfdXMYAyABKAMiSQoFTGVhc2USCgoCaWQYASABKAQSEAoIY2xvY2tfdXMYAiABKAMSDgoGd29ya2VyGAMgASgJEhIKCmJhY2tsb2dnZWQYBCABKAgipwEKDEJlZ2luUmVxdWVzdBIQCgh3b3JrZmxvdxgBIAEoCRILCgN0cnkYAiABKA0SEgoKaW5wdXRfanNvbhgDIAEoCRINCgVzY29wZRgEIAMoCRISCgp0aW1lb3V0X21zGAUgASgNEg0KBWxlYXNlGAYgASgEEgsKA2hvcBgHIAEoDRIQCghyZWNlaXB0cxgIIAMoDBITCgt0cmFjZXBhcmVudBgJIAEoCSJBCg1CZWdpblJlc3BvbnNlEgsKA3RyeRgBIAEoDRIjCgdvdXRjb21lGAIgASgLMhIuc2x1aWNlLnYxLk91dGNvbWUikQEKC0NhbGxSZXF1ZXN0EhAKCHdvcmtmbG93GAEgASgJEgsKA3RyeRgCIAEoDRIMCgR0b29sGAMgASgJEhYKDmFyZ3VtZW50c19qc29uGAQgASgJEgsKA3J1bhgFIAEoDRINCgVpbmRleBgGIAEoDRIhCgRtYWRlGAcgAygLMhMuc2x1aWNlLnYxLk1hZGVDYWxsIlUKBE5vdGUSEAoId29ya2Zsb3cYASABKAkSCwoDdHJ5GAIgASgNEgsKA3J1bhgDIAEoDRIhCgRtYWRlGAQgAygLMhMuc2x1aWNlLnYxLk1hZGVDYWxsIkwKCE1hZGVDYWxsEg0KBWluZGV4GAEgASgNEgwKBHRvb2wYAiABKAkSFgoOYXJndW1lbnRzX2pzb24YAyABKAkSCwoDdGFnGAQgASgGIlYKDENhbGxSZXNwb25zZRIhCgZhbnN3ZXIYASABKAsyES5zbHVpY2UudjEuQW5zd2VyEiMKB291dGNvbWUYAiABKAsyEi5zbHVpY2UudjEuT3V0Y29tZSKBAgoGQW5zd2VyEiQKBGtpbmQYASABKA4yFi5zbHVpY2UudjEuQW5zd2VyLktpbmQSEgoKdmFsdWVfanNvbhgCIAEoCRIfCgVlcnJvchgDIAEoCzIQLnNsdWljZS52MS5FcnJvchILCgN0YWcYBCABKAYSDgoGc3RlYWR5GAUgASgIEg8KB3JlY2VpcHQYBiABKAwSJQoFd2FpdHMYByADKAsyFi5zbHVpY2UudjEuU2VydmljZVdhaXQiRwoES2luZBIUChBLSU5EX1VOU1BFQ0lGSUVEEAASBgoCT0sQARILCgdSRUZVU0VEEAISCAoESEVMRBADEgoKBkZBSUxFRBAEIkcKC1NlcnZpY2VXYWl0EhAKCGFuc3dlcmVkGAEgASgIEhIKCmVsYXBzZWRfdXMYAiABKA0SEgoKc2VydmljZV91cxgDIAEoDSKbAQoNQ29tbWl0UmVxdWVzdBIQCgh3b3JrZmxvdxgBIAEoCRILCgN0cnkYAiABKA0SEwoLcmVzdWx0X2pzb24YAyABKAkSCwoDcnVuGAQgASgNEg0KBWNhbGxzGAUgASgNEiEKBG1hZGUYBiADKAsyEy5zbHVpY2UudjEuTWFkZUNhbGwSFwoPc2xvd2VzdF9zdGVwX21zGAcgASgNIlgKDkNvbW1pdFJlc3BvbnNlEiMKB291dGNvbWUYASABKAsyEi5zbHVpY2UudjEuT3V0Y29tZRIhCgZyZXBhaXIYAiABKAsyES5zbHVpY2UudjEuUmVwYWlyIlAKBlJlcGFpchIiCgdhbnN3ZXJzGAEgAygLMhEuc2x1aWNlLnYxLkFuc3dlchIiCgdjaGFuZ2VzGAIgAygLMhEuc2x1aWNlLnYxLkNoYW5nZSJSCgZDaGFuZ2USDQoFaW5kZXgYASABKA0SDAoEdG9vbBgCIAEoCRIWCg5hcmd1bWVudHNfanNvbhgDIAEoCRITCgtkZXNjcmlwdGlvbhgEIAEoCSI9CgxBYm9ydFJlcXVlc3QSEAoId29ya2Zsb3cYASABKAkSCwoDdHJ5GAIgASgNEg4KBnJlYXNvbhgDIAEoCSIlChFHZXRPdXRjb21lUmVxdWVzdBIQCgh3b3JrZmxvdxgBIAEoCSLVAQoHT3V0Y29tZRInCgVzdGF0ZRgBIAEoDjIYLnNsdWljZS52MS5PdXRjb21lLlN0YXRlEgsKA3RyeRgCIAEoDRINCgVlcG9jaBgDIAEoBBITCgtyZXN1bHRfanNvbhgEIAEoCRIfCgVlcnJvchgFIAEoCzIQLnNsdWljZS52MS5FcnJvchITCgthcHByb3ZlZF9ieRgGIAEoCSI6CgVTdGF0ZRILCgdVTktOT1dOEAASCAoET1BFThABEg0KCUNPTU1JVFRFRBACEgsKB0FCT1JURUQQAyL7AgoFRXJyb3ISIwoEY29kZRgBIAEoDjIVLnNsdWljZS52MS5FcnJvci5Db2RlEg8KB21lc3NhZ2UYAiABKAkSEQoJcmV0cnlhYmxlGAMgASgIEhYKDnJldHJ5X2FmdGVyX21zGAQgASgNIpACCgRDb2RlEhQKEENPREVfVU5TUEVDSUZJRUQQABILCgdJTlZBTElEEAESEAoMVU5LTk9XTl9UT09MEAISDQoJVE9PX0xBUkdFEAMSDQoJSURfUkVVU0VEEAQSDQoJTk9UX0ZPVU5EEAUSCgoGU0VBTEVEEAYSCwoHUkVGVVNFRBAHEhIKDlNFUlZJQ0VfRkFJTEVEEAgSDgoKT1ZFUkxPQURFRBAJEg4KCkxFQVNFX0xPU1QQChIMCghERUFETElORRALEgwKCERFQURMT0NLEAwSDQoJUkVRVUVTVEVEEA0SEQoNRk9SRUlHTl9XUklURRAOEg8KC1VOQVZBSUxBQkxFEA8SCgoGREVOSUVEEBAiEgoQTGlzdFRvb2xzUmVxdWVzdCIzChFMaXN0VG9vbHNSZXNwb25zZRIeCgV0b29scxgBIAMoCzIPLnNsdWljZS52MS5Ub29sIoEBCgRUb29sEgwKBG5hbWUYASABKAkSEwoLZGVzY3JpcHRpb24YAiABKAkSDAoEdGllchgDIAEoCRITCgtzY2hlbWFfanNvbhgEIAEoCRINCgVibGluZBgFIAEoCBIMCgRoZWxkGAYgASgIEhYKDm5lZWRzX2FwcHJvdmFsGAcgASgIIiMKEEdldFN0YXR1c1JlcXVlc3QSDwoHbWVtYmVycxgBIAEoCCL0AgoGU3RhdHVzEg4KBmxlYWRlchgBIAEoBBINCgVlcG9jaBgCIAEoBBIQCghjbG9ja191cxgDIAEoAxIRCgljb21taXR0ZWQYBCABKAQSDwoHYWJvcnRlZBgFIAEoBBIPCgdyZXBhaXJzGAYgASgEEgwKBG9wZW4YByABKAQSDwoHd2FpdGluZxgIIAEoBBIUCgxoZWxkX2VmZmVjdHMYCSABKAQSDgoGcGFya2VkGAogASgEEg8KB3dvcmtlcnMYCyABKA0SEAoIZ2F0ZXdheXMYDCABKA0SKgoIc2VydmljZXMYDSADKAsyGC5zbHVpY2UudjEuU2VydmljZVN0YXR1cxIQCghjb21tYW5kcxgOIAEoBBIkCghyZXBsaWNhcxgPIAMoCzISLnNsdWljZS52MS5SZXBsaWNhEiUKCWNvbm5lY3RlZBgQIAMoCzISLnNsdWljZS52MS5HYXRld2F5EhEKCWFwcHJvdmFscxgRIAEoBCK+AQoHUmVwbGljYRIKCgJpZBgBIAEoBBIPCgdhZGRyZXNzGAIgASgJEicKBXN0YXRlGAMgASgOMhguc2x1aWNlLnYxLlJlcGxpY2EuU3RhdGUSDgoGcmVhc29uGAQgASgJEgwKBHRlcm0YBSABKAQSDwoHYXBwbGllZBgGIAEoBCI+CgVTdGF0ZRIPCgtVTlJFQUNIQUJMRRAAEgoKBkJFSElORBABEgwKCEZPTExPV0VSEAISCgoGTEVBREVSEAMiLQoHR2F0ZXdheRIMCgRuYW1lGAEgASgJEhQKDGNvbm5lY3RlZF9tcxgCIAEoAyI+Cg1TZXJ2aWNlU3RhdHVzEgwKBG5hbWUYASABKAkSDAoEb3dlZBgCIAEoBBIRCglpbl9mbGlnaHQYAyABKAQiNgoSR2V0QWN0aXZpdHlSZXF1ZXN0EhEKCXdpbmRvd19tcxgBIAEoDRINCgVsaW1pdBgCIAEoDSKYAQoIQWN0aXZpdHkSEQoJd2luZG93X21zGAEgASgDEg8KB2NvbW1pdHMYAiABKA0SEwoLd2FpdF9wNTBfdXMYAyABKAMSEwoLd2FpdF9wOTlfdXMYBCABKAMSEwoLd2FpdF9tYXhfdXMYBSABKAMSKQoJcmVzb3VyY2VzGAYgAygLMhYuc2x1aWNlLnYxLkhvdFJlc291cmNlImIKC0hvdFJlc291cmNlEhAKCHJlc291cmNlGAEgASgJEg8KB3dhaXRpbmcYAiABKA0SEAoIZnJvbnRpZXIYAyABKAkSDwoHcmVwYWlycxgEIAEoDRINCgVjYWxscxgFIAEoDSImChJHZXRUaW1lbGluZVJlcXVlc3QSEAoId29ya2Zsb3cYASABKAkiPQoIVGltZWxpbmUSIAoGZXZlbnRzGAEgAygLMhAuc2x1aWNlLnYxLkV2ZW50Eg8KB2tlcHRfbXMYAiABKAMiowIKBUV2ZW50EiMKBGtpbmQYASABKA4yFS5zbHVpY2UudjEuRXZlbnQuS2luZBILCgN0cnkYAiABKA0SDgoGYWdvX3VzGAMgASgDEg8KB3Rvb2tfdXMYBCABKAMSEgoKc2VydmljZV91cxgFIAEoAxIMCgRuYW1lGAYgASgJEgwKBHRpZXIYByABKAkSEAoIcmVzb3VyY2UYCCABKAkSDgoGcmVzdWx0GAkgASgJInUKBEtpbmQSFAoQS0lORF9VTlNQRUNJRklFRBAAEgkKBUJFR0lOEAESCAoEQ0FMTBACEggKBFNFQUwQAxIKCgZSRVBBSVIQBBIKCgZDT01NSVQQBRIJCgVBQk9SVBAGEgsKB1JFTEVBU0UQBxIICgRVTkRPEAgiEwoRTGlzdExlYXNlc1JlcXVlc3QiNgoSTGlzdExlYXNlc1Jlc3BvbnNlEiAKBmxlYXNlcxgBIAMoCzIQLnNsdWljZS52MS5MZWFzZSJIChRMaXN0V29ya2Zsb3dzUmVxdWVzdBIQCgh3b3JrZmxvdxgBIAEoCRINCgVsaW1pdBgCIAEoDRIPCgd3YWl0aW5nGAMgASgIIj8KFUxpc3RXb3JrZmxvd3NSZXNwb25zZRImCgl3b3JrZmxvd3MYASADKAsyEy5zbHVpY2UudjEuV29ya2Zsb3ci0QEKCFdvcmtmbG93EhAKCHdvcmtmbG93GAEgASgJEgsKA3RyeRgCIAEoDRIOCgZ3b3JrZXIYAyABKAkSDgoGdGlja2V0GAQgASgEEg4KBmFnZV9tcxgFIAEoAxIOCgZzZWFsZWQYBiABKAgSDwoHcmVwYWlycxgHIAEoDRIOCgZjbGFpbXMYCCADKAkSHgoFd2FpdHMYCSADKAsyDy5zbHVpY2UudjEuV2FpdBIlCghhcHByb3ZhbBgKIAEoCzITLnNsdWljZS52MS5BcHByb3ZhbCJKCgRXYWl0EhAKCHJlc291cmNlGAEgASgJEg4KBmhvbGRlchgCIAEoCRIOCgZmb3JfbXMYAyABKAMSEAoIZnJvbnRpZXIYBCABKAkiMQoRTGlzdFBhcmtlZFJlcXVlc3QSDQoFYWZ0ZXIYASABKAQSDQoFbGltaXQYAiABKA0iNwoSTGlzdFBhcmtlZFJlc3BvbnNlEiEKBnBhcmtlZBgBIAMoCzIRLnNsdWljZS52MS5QYXJrZWQiuwEKBlBhcmtlZBIOCgZlZmZlY3QYASABKAQSEAoId29ya2Zsb3cYAiABKAkSDwoHc2VydmljZRgDIAEoCRIMCgR0b29sGAQgASgJEhYKDmFyZ3VtZW50c19qc29uGAUgASgJEhQKDGNvbXBlbnNhdGlvbhgGIAEoCBIQCghpbl9kb3VidBgHIAEoCBIOCgZyZWFzb24YCCABKAkSEQoJZm9sbG93ZXJzGAkgAygEEg0KBXJvdW5kGAogASgNIsYBCg5SZXNvbHZlUmVxdWVzdBIOCgZlZmZlY3QYASABKAQSMAoGYWN0aW9uGAIgASgOMiAuc2x1aWNlLnYxLlJlc29sdmVSZXF1ZXN0LkFjdGlvbhITCgtyZXN1bHRfanNvbhgDIAEoCRINCgVyb3VuZBgEIAEoDRIKCgJieRgFIAEoCSJCCgZBY3Rpb24SFgoSQUNUSU9OX1VOU1BFQ0lGSUVEEAASCQoFUkVUUlkQARIICgRET05FEAISCwoHR0lWRV9VUBADIhEKD1Jlc29sdmVSZXNwb25zZSInChZMaXN0UmVzb2x1dGlvbnNSZXF1ZXN0Eg0KBWxpbWl0GAEgASgNIkUKF0xpc3RSZXNvbHV0aW9uc1Jlc3BvbnNlEioKC3Jlc29sdXRpb25zGAEgAygLMhUuc2x1aWNlLnYxLlJlc29sdXRpb24ijgEKClJlc29sdXRpb24SDgoGZWZmZWN0GAEgASgEEhAKCHdvcmtmbG93GAIgASgJEg8KB3NlcnZpY2UYAyABKAkSMAoGYWN0aW9uGAQgASgOMiAuc2x1aWNlLnYxLlJlc29sdmVSZXF1ZXN0LkFjdGlvbhIKCgJieRgFIAEoCRIPCgd3YWxsX21zGAYgASgDIjQKFExpc3RBcHByb3ZhbHNSZXF1ZXN0Eg0KBWFmdGVyGAEgASgEEg0KBWxpbWl0GAIgASgNImMKFUxpc3RBcHByb3ZhbHNSZXNwb25zZRIkCgdwZW5kaW5nGAEgAygLMhMuc2x1aWNlLnYxLkFwcHJvdmFsEiQKCHZlcmRpY3RzGAIgAygLMhIuc2x1aWNlLnYxLlZlcmRpY3QikQEKCEFwcHJvdmFsEhAKCHdvcmtmbG93GAEgASgJEgsKA3RyeRgCIAEoDRIjCgdwcmV2aWV3GAMgASgLMhIuc2x1aWNlLnYxLlByZXZpZXcSDgoGZGlnZXN0GAQgASgJEhAKCHBvc2l0aW9uGAUgASgEEg4KBmFnZV9tcxgGIAEoAxIPCgdsZWZ0X21zGAcgASgDIi0KB1ByZXZpZXcSIgoHZWZmZWN0cxgBIAMoCzIRLnNsdWljZS52MS5FZmZlY3QidQoGRWZmZWN0EgwKBHRvb2wYASABKAkSFgoOYXJndW1lbnRzX2pzb24YAiABKAkSDAoEdGllchgDIAEoCRIMCgRob2xkGAQgASgJEhEKCXF1b3RlZF9hcxgFIAEoCRIWCg5uZWVkc19hcHByb3ZhbBgGIAEoCCK0AQoHVmVyZGljdBIQCgh3b3JrZmxvdxgBIAEoCRIOCgZkaWdlc3QYAiABKAkSJQoEa2luZBgDIAEoDjIXLnNsdWljZS52MS5WZXJkaWN0LktpbmQSDgoGcmVhc29uGAQgASgJEgoKAmJ5GAUgASgJEg8KB3dhbGxfbXMYBiABKAMiMwoES2luZBIUChBLSU5EX1VOU1BFQ0lGSUVEEAASCwoHQVBQUk9WRRABEggKBERFTlkQAiIPCg1KdWRnZVJlc3BvbnNlMrcDCgZTbHVpY2USOwoEV29yaxIWLnNsdWljZS52MS5Xb3JrUmVxdWVzdBoXLnNsdWljZS52MS5Xb3JrUmVzcG9uc2UoATABEjoKBUJlZ2luEhcuc2x1aWNlLnYxLkJlZ2luUmVxdWVzdBoYLnNsdWljZS52MS5CZWdpblJlc3BvbnNlEjcKBENhbGwSFi5zbHVpY2UudjEuQ2FsbFJlcXVlc3QaFy5zbHVpY2UudjEuQ2FsbFJlc3BvbnNlEj0KBkNvbW1pdBIYLnNsdWljZS52MS5Db21taXRSZXF1ZXN0Ghkuc2x1aWNlLnYxLkNvbW1pdFJlc3BvbnNlEjQKBUFib3J0Ehcuc2x1aWNlLnYxLkFib3J0UmVxdWVzdBoSLnNsdWljZS52MS5PdXRjb21lEj4KCkdldE91dGNvbWUSHC5zbHVpY2UudjEuR2V0T3V0Y29tZVJlcXVlc3QaEi5zbHVpY2UudjEuT3V0Y29tZRJGCglMaXN0VG9vbHMSGy5zbHVpY2UudjEuTGlzdFRvb2xzUmVxdWVzdBocLnNsdWljZS52MS5MaXN0VG9vbHNSZXNwb25zZTLbBQoFQWRtaW4SOwoJR2V0U3RhdHVzEhsuc2x1aWNlLnYxLkdldFN0YXR1c1JlcXVlc3QaES5zbHVpY2UudjEuU3RhdHVzEkEKC0dldEFjdGl2aXR5Eh0uc2x1aWNlLnYxLkdldEFjdGl2aXR5UmVxdWVzdBoTLnNsdWljZS52MS5BY3Rpdml0eRJBCgtHZXRUaW1lbGluZRIdLnNsdWljZS52MS5HZXRUaW1lbGluZVJlcXVlc3QaEy5zbHVpY2UudjEuVGltZWxpbmUSSQoKTGlzdExlYXNlcxIcLnNsdWljZS52MS5MaXN0TGVhc2VzUmVxdWVzdBodLnNsdWljZS52MS5MaXN0TGVhc2VzUmVzcG9uc2USUgoNTGlzdFdvcmtmbG93cxIfLnNsdWljZS52MS5MaXN0V29ya2Zsb3dzUmVxdWVzdBogLnNsdWljZS52MS5MaXN0V29ya2Zsb3dzUmVzcG9uc2USSQoKTGlzdFBhcmtlZBIcLnNsdWljZS52MS5MaXN0UGFya2VkUmVxdWVzdBodLnNsdWljZS52MS5MaXN0UGFya2VkUmVzcG9uc2USQAoHUmVzb2x2ZRIZLnNsdWljZS52MS5SZXNvbHZlUmVxdWVzdBoaLnNsdWljZS52MS5SZXNvbHZlUmVzcG9uc2USWAoPTGlzdFJlc29sdXRpb25zEiEuc2x1aWNlLnYxLkxpc3RSZXNvbHV0aW9uc1JlcXVlc3QaIi5zbHVpY2UudjEuTGlzdFJlc29sdXRpb25zUmVzcG9uc2USUgoNTGlzdEFwcHJvdmFscxIfLnNsdWljZS52MS5MaXN0QXBwcm92YWxzUmVxdWVzdBogLnNsdWljZS52MS5MaXN0QXBwcm92YWxzUmVzcG9uc2USNQoFSnVkZ2USEi5zbHVpY2UudjEuVmVyZGljdBoYLnNsdWljZS52MS5KdWRnZVJlc3BvbnNlQgxaCnNsdWljZS9hcGliBnByb3RvMw");
 
 /**
  * Hello opens a Work stream without gRPC, on the same port and inside the same TLS.
@@ -66,6 +66,27 @@ export type Welcome = Message<"sluice.v1.Welcome"> & {
    * @generated from field: repeated sluice.v1.Tool tools = 3;
    */
   tools: Tool[];
+
+  /**
+   * by tool
+   *
+   * @generated from field: map<string, sluice.v1.Shortcut> shortcuts = 4;
+   */
+  shortcuts: { [key: string]: Shortcut };
+
+  /**
+   * in a run
+   *
+   * @generated from field: uint32 max_calls = 5;
+   */
+  maxCalls: number;
+
+  /**
+   * every Begin takes a ticket, with or without a scope
+   *
+   * @generated from field: bool claims_at_begin = 6;
+   */
+  claimsAtBegin: boolean;
 };
 
 /**
@@ -74,6 +95,63 @@ export type Welcome = Message<"sluice.v1.Welcome"> & {
  */
 export const WelcomeSchema: GenMessage<Welcome> = /*@__PURE__*/
   messageDesc(file_sluice, 1);
+
+/**
+ * Shortcut says when a client may answer a call of a blind tool in the first run, as by
+ * rule 3 of Repair, and send a Note instead. Whatever may fail is still asked.
+ * The rules are those of package internal/flat.
+ *
+ * @generated from message sluice.v1.Shortcut
+ */
+export type Shortcut = Message<"sluice.v1.Shortcut"> & {
+  /**
+   * of the arguments; 0 if the tool is always asked
+   *
+   * @generated from field: uint32 max_bytes = 1;
+   */
+  maxBytes: number;
+
+  /**
+   * arguments, besides the schema's own
+   *
+   * @generated from field: repeated string required = 2;
+   */
+  required: string[];
+
+  /**
+   * arguments that become segments of a name
+   *
+   * @generated from field: repeated string paths = 3;
+   */
+  paths: string[];
+
+  /**
+   * those that become just one
+   *
+   * @generated from field: repeated string segments = 4;
+   */
+  segments: string[];
+
+  /**
+   * For a record tool, record_prefix and the argument record_key name the record, which the
+   * gateway has loaded once it has answered. Until then a write to it must be asked.
+   *
+   * @generated from field: string record_prefix = 5;
+   */
+  recordPrefix: string;
+
+  /**
+   * @generated from field: string record_key = 6;
+   */
+  recordKey: string;
+};
+
+/**
+ * Describes the message sluice.v1.Shortcut.
+ * Use `create(ShortcutSchema)` to create a new message.
+ */
+export const ShortcutSchema: GenMessage<Shortcut> = /*@__PURE__*/
+  messageDesc(file_sluice, 2);
 
 /**
  * @generated from message sluice.v1.WorkRequest
@@ -90,7 +168,7 @@ export type WorkRequest = Message<"sluice.v1.WorkRequest"> & {
  * Use `create(WorkRequestSchema)` to create a new message.
  */
 export const WorkRequestSchema: GenMessage<WorkRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 2);
+  messageDesc(file_sluice, 3);
 
 /**
  * @generated from message sluice.v1.WorkResponse
@@ -107,10 +185,10 @@ export type WorkResponse = Message<"sluice.v1.WorkResponse"> & {
  * Use `create(WorkResponseSchema)` to create a new message.
  */
 export const WorkResponseSchema: GenMessage<WorkResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 3);
+  messageDesc(file_sluice, 4);
 
 /**
- * Request gets exactly one Response, in any order.
+ * Request gets exactly one Response, in any order, unless it is a Note.
  *
  * @generated from message sluice.v1.Request
  */
@@ -161,6 +239,12 @@ export type Request = Message<"sluice.v1.Request"> & {
      */
     value: GetOutcomeRequest;
     case: "outcome";
+  } | {
+    /**
+     * @generated from field: sluice.v1.Note note = 8;
+     */
+    value: Note;
+    case: "note";
   } | { case: undefined; value?: undefined };
 };
 
@@ -169,7 +253,7 @@ export type Request = Message<"sluice.v1.Request"> & {
  * Use `create(RequestSchema)` to create a new message.
  */
 export const RequestSchema: GenMessage<Request> = /*@__PURE__*/
-  messageDesc(file_sluice, 4);
+  messageDesc(file_sluice, 5);
 
 /**
  * @generated from message sluice.v1.Response
@@ -233,7 +317,7 @@ export type Response = Message<"sluice.v1.Response"> & {
  * Use `create(ResponseSchema)` to create a new message.
  */
 export const ResponseSchema: GenMessage<Response> = /*@__PURE__*/
-  messageDesc(file_sluice, 5);
+  messageDesc(file_sluice, 6);
 
 /**
  * Heartbeat takes or renews a worker's lease, and is answered once that is on a
@@ -272,7 +356,7 @@ export type Heartbeat = Message<"sluice.v1.Heartbeat"> & {
  * Use `create(HeartbeatSchema)` to create a new message.
  */
 export const HeartbeatSchema: GenMessage<Heartbeat> = /*@__PURE__*/
-  messageDesc(file_sluice, 6);
+  messageDesc(file_sluice, 7);
 
 /**
  * @generated from message sluice.v1.Lease
@@ -294,6 +378,13 @@ export type Lease = Message<"sluice.v1.Lease"> & {
    * @generated from field: string worker = 3;
    */
   worker: string;
+
+  /**
+   * some service refuses new effects, so take no Shortcut
+   *
+   * @generated from field: bool backlogged = 4;
+   */
+  backlogged: boolean;
 };
 
 /**
@@ -301,7 +392,7 @@ export type Lease = Message<"sluice.v1.Lease"> & {
  * Use `create(LeaseSchema)` to create a new message.
  */
 export const LeaseSchema: GenMessage<Lease> = /*@__PURE__*/
-  messageDesc(file_sluice, 7);
+  messageDesc(file_sluice, 8);
 
 /**
  * BeginRequest starts one try of a workflow, or resumes it on another stream.
@@ -381,7 +472,7 @@ export type BeginRequest = Message<"sluice.v1.BeginRequest"> & {
  * Use `create(BeginRequestSchema)` to create a new message.
  */
 export const BeginRequestSchema: GenMessage<BeginRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 8);
+  messageDesc(file_sluice, 9);
 
 /**
  * @generated from message sluice.v1.BeginResponse
@@ -405,7 +496,7 @@ export type BeginResponse = Message<"sluice.v1.BeginResponse"> & {
  * Use `create(BeginResponseSchema)` to create a new message.
  */
 export const BeginResponseSchema: GenMessage<BeginResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 9);
+  messageDesc(file_sluice, 10);
 
 /**
  * A run is one pass of the workflow's function, and its calls are numbered from
@@ -460,10 +551,45 @@ export type CallRequest = Message<"sluice.v1.CallRequest"> & {
  * Use `create(CallRequestSchema)` to create a new message.
  */
 export const CallRequestSchema: GenMessage<CallRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 10);
+  messageDesc(file_sluice, 11);
 
 /**
- * MadeCall is a call that was answered from a transcript.
+ * Note reports calls that the client answered. Nobody waits for it, so it can ride with
+ * the stream's next message. One that does not fit its try is dropped, and the try's next request fails.
+ *
+ * @generated from message sluice.v1.Note
+ */
+export type Note = Message<"sluice.v1.Note"> & {
+  /**
+   * @generated from field: string workflow = 1;
+   */
+  workflow: string;
+
+  /**
+   * @generated from field: uint32 try = 2;
+   */
+  try: number;
+
+  /**
+   * @generated from field: uint32 run = 3;
+   */
+  run: number;
+
+  /**
+   * @generated from field: repeated sluice.v1.MadeCall made = 4;
+   */
+  made: MadeCall[];
+};
+
+/**
+ * Describes the message sluice.v1.Note.
+ * Use `create(NoteSchema)` to create a new message.
+ */
+export const NoteSchema: GenMessage<Note> = /*@__PURE__*/
+  messageDesc(file_sluice, 12);
+
+/**
+ * MadeCall is a call that was answered from a transcript, or by a Shortcut.
  *
  * @generated from message sluice.v1.MadeCall
  */
@@ -497,7 +623,7 @@ export type MadeCall = Message<"sluice.v1.MadeCall"> & {
  * Use `create(MadeCallSchema)` to create a new message.
  */
 export const MadeCallSchema: GenMessage<MadeCall> = /*@__PURE__*/
-  messageDesc(file_sluice, 11);
+  messageDesc(file_sluice, 13);
 
 /**
  * @generated from message sluice.v1.CallResponse
@@ -522,7 +648,7 @@ export type CallResponse = Message<"sluice.v1.CallResponse"> & {
  * Use `create(CallResponseSchema)` to create a new message.
  */
 export const CallResponseSchema: GenMessage<CallResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 12);
+  messageDesc(file_sluice, 14);
 
 /**
  * @generated from message sluice.v1.Answer
@@ -579,7 +705,7 @@ export type Answer = Message<"sluice.v1.Answer"> & {
  * Use `create(AnswerSchema)` to create a new message.
  */
 export const AnswerSchema: GenMessage<Answer> = /*@__PURE__*/
-  messageDesc(file_sluice, 13);
+  messageDesc(file_sluice, 15);
 
 /**
  * @generated from enum sluice.v1.Answer.Kind
@@ -624,7 +750,7 @@ export enum Answer_Kind {
  * Describes the enum sluice.v1.Answer.Kind.
  */
 export const Answer_KindSchema: GenEnum<Answer_Kind> = /*@__PURE__*/
-  enumDesc(file_sluice, 13, 0);
+  enumDesc(file_sluice, 15, 0);
 
 /**
  * @generated from message sluice.v1.ServiceWait
@@ -657,7 +783,7 @@ export type ServiceWait = Message<"sluice.v1.ServiceWait"> & {
  * Use `create(ServiceWaitSchema)` to create a new message.
  */
 export const ServiceWaitSchema: GenMessage<ServiceWait> = /*@__PURE__*/
-  messageDesc(file_sluice, 14);
+  messageDesc(file_sluice, 16);
 
 /**
  * CommitRequest seals a run. Send it once all of the run's calls are answered.
@@ -714,7 +840,7 @@ export type CommitRequest = Message<"sluice.v1.CommitRequest"> & {
  * Use `create(CommitRequestSchema)` to create a new message.
  */
 export const CommitRequestSchema: GenMessage<CommitRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 15);
+  messageDesc(file_sluice, 17);
 
 /**
  * @generated from message sluice.v1.CommitResponse
@@ -740,7 +866,7 @@ export type CommitResponse = Message<"sluice.v1.CommitResponse"> & {
  * Use `create(CommitResponseSchema)` to create a new message.
  */
 export const CommitResponseSchema: GenMessage<CommitResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 16);
+  messageDesc(file_sluice, 18);
 
 /**
  * Repair asks for another run, while what the last one read is claimed for it.
@@ -778,7 +904,7 @@ export type Repair = Message<"sluice.v1.Repair"> & {
  * Use `create(RepairSchema)` to create a new message.
  */
 export const RepairSchema: GenMessage<Repair> = /*@__PURE__*/
-  messageDesc(file_sluice, 17);
+  messageDesc(file_sluice, 19);
 
 /**
  * @generated from message sluice.v1.Change
@@ -812,7 +938,7 @@ export type Change = Message<"sluice.v1.Change"> & {
  * Use `create(ChangeSchema)` to create a new message.
  */
 export const ChangeSchema: GenMessage<Change> = /*@__PURE__*/
-  messageDesc(file_sluice, 18);
+  messageDesc(file_sluice, 20);
 
 /**
  * @generated from message sluice.v1.AbortRequest
@@ -841,7 +967,7 @@ export type AbortRequest = Message<"sluice.v1.AbortRequest"> & {
  * Use `create(AbortRequestSchema)` to create a new message.
  */
 export const AbortRequestSchema: GenMessage<AbortRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 19);
+  messageDesc(file_sluice, 21);
 
 /**
  * @generated from message sluice.v1.GetOutcomeRequest
@@ -858,7 +984,7 @@ export type GetOutcomeRequest = Message<"sluice.v1.GetOutcomeRequest"> & {
  * Use `create(GetOutcomeRequestSchema)` to create a new message.
  */
 export const GetOutcomeRequestSchema: GenMessage<GetOutcomeRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 20);
+  messageDesc(file_sluice, 22);
 
 /**
  * @generated from message sluice.v1.Outcome
@@ -908,7 +1034,7 @@ export type Outcome = Message<"sluice.v1.Outcome"> & {
  * Use `create(OutcomeSchema)` to create a new message.
  */
 export const OutcomeSchema: GenMessage<Outcome> = /*@__PURE__*/
-  messageDesc(file_sluice, 21);
+  messageDesc(file_sluice, 23);
 
 /**
  * @generated from enum sluice.v1.Outcome.State
@@ -944,7 +1070,7 @@ export enum Outcome_State {
  * Describes the enum sluice.v1.Outcome.State.
  */
 export const Outcome_StateSchema: GenEnum<Outcome_State> = /*@__PURE__*/
-  enumDesc(file_sluice, 21, 0);
+  enumDesc(file_sluice, 23, 0);
 
 /**
  * Error is also attached to a gRPC status as a detail, and is the body of an HTTP error.
@@ -980,7 +1106,7 @@ export type Error = Message<"sluice.v1.Error"> & {
  * Use `create(ErrorSchema)` to create a new message.
  */
 export const ErrorSchema: GenMessage<Error> = /*@__PURE__*/
-  messageDesc(file_sluice, 22);
+  messageDesc(file_sluice, 24);
 
 /**
  * @generated from enum sluice.v1.Error.Code
@@ -1090,7 +1216,7 @@ export enum Error_Code {
  * Describes the enum sluice.v1.Error.Code.
  */
 export const Error_CodeSchema: GenEnum<Error_Code> = /*@__PURE__*/
-  enumDesc(file_sluice, 22, 0);
+  enumDesc(file_sluice, 24, 0);
 
 /**
  * @generated from message sluice.v1.ListToolsRequest
@@ -1103,7 +1229,7 @@ export type ListToolsRequest = Message<"sluice.v1.ListToolsRequest"> & {
  * Use `create(ListToolsRequestSchema)` to create a new message.
  */
 export const ListToolsRequestSchema: GenMessage<ListToolsRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 23);
+  messageDesc(file_sluice, 25);
 
 /**
  * @generated from message sluice.v1.ListToolsResponse
@@ -1120,7 +1246,7 @@ export type ListToolsResponse = Message<"sluice.v1.ListToolsResponse"> & {
  * Use `create(ListToolsResponseSchema)` to create a new message.
  */
 export const ListToolsResponseSchema: GenMessage<ListToolsResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 24);
+  messageDesc(file_sluice, 26);
 
 /**
  * @generated from message sluice.v1.Tool
@@ -1175,7 +1301,7 @@ export type Tool = Message<"sluice.v1.Tool"> & {
  * Use `create(ToolSchema)` to create a new message.
  */
 export const ToolSchema: GenMessage<Tool> = /*@__PURE__*/
-  messageDesc(file_sluice, 25);
+  messageDesc(file_sluice, 27);
 
 /**
  * @generated from message sluice.v1.GetStatusRequest
@@ -1195,7 +1321,7 @@ export type GetStatusRequest = Message<"sluice.v1.GetStatusRequest"> & {
  * Use `create(GetStatusRequestSchema)` to create a new message.
  */
 export const GetStatusRequestSchema: GenMessage<GetStatusRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 26);
+  messageDesc(file_sluice, 28);
 
 /**
  * @generated from message sluice.v1.Status
@@ -1304,7 +1430,7 @@ export type Status = Message<"sluice.v1.Status"> & {
  * Use `create(StatusSchema)` to create a new message.
  */
 export const StatusSchema: GenMessage<Status> = /*@__PURE__*/
-  messageDesc(file_sluice, 27);
+  messageDesc(file_sluice, 29);
 
 /**
  * Replica is what a replica says of itself to the gateway that was asked.
@@ -1352,7 +1478,7 @@ export type Replica = Message<"sluice.v1.Replica"> & {
  * Use `create(ReplicaSchema)` to create a new message.
  */
 export const ReplicaSchema: GenMessage<Replica> = /*@__PURE__*/
-  messageDesc(file_sluice, 28);
+  messageDesc(file_sluice, 30);
 
 /**
  * @generated from enum sluice.v1.Replica.State
@@ -1383,7 +1509,7 @@ export enum Replica_State {
  * Describes the enum sluice.v1.Replica.State.
  */
 export const Replica_StateSchema: GenEnum<Replica_State> = /*@__PURE__*/
-  enumDesc(file_sluice, 28, 0);
+  enumDesc(file_sluice, 30, 0);
 
 /**
  * @generated from message sluice.v1.Gateway
@@ -1407,7 +1533,7 @@ export type Gateway = Message<"sluice.v1.Gateway"> & {
  * Use `create(GatewaySchema)` to create a new message.
  */
 export const GatewaySchema: GenMessage<Gateway> = /*@__PURE__*/
-  messageDesc(file_sluice, 29);
+  messageDesc(file_sluice, 31);
 
 /**
  * @generated from message sluice.v1.ServiceStatus
@@ -1438,7 +1564,7 @@ export type ServiceStatus = Message<"sluice.v1.ServiceStatus"> & {
  * Use `create(ServiceStatusSchema)` to create a new message.
  */
 export const ServiceStatusSchema: GenMessage<ServiceStatus> = /*@__PURE__*/
-  messageDesc(file_sluice, 30);
+  messageDesc(file_sluice, 32);
 
 /**
  * @generated from message sluice.v1.GetActivityRequest
@@ -1464,7 +1590,7 @@ export type GetActivityRequest = Message<"sluice.v1.GetActivityRequest"> & {
  * Use `create(GetActivityRequestSchema)` to create a new message.
  */
 export const GetActivityRequestSchema: GenMessage<GetActivityRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 31);
+  messageDesc(file_sluice, 33);
 
 /**
  * Activity is what one gateway has seen lately.
@@ -1514,7 +1640,7 @@ export type Activity = Message<"sluice.v1.Activity"> & {
  * Use `create(ActivitySchema)` to create a new message.
  */
 export const ActivitySchema: GenMessage<Activity> = /*@__PURE__*/
-  messageDesc(file_sluice, 32);
+  messageDesc(file_sluice, 34);
 
 /**
  * @generated from message sluice.v1.HotResource
@@ -1559,7 +1685,7 @@ export type HotResource = Message<"sluice.v1.HotResource"> & {
  * Use `create(HotResourceSchema)` to create a new message.
  */
 export const HotResourceSchema: GenMessage<HotResource> = /*@__PURE__*/
-  messageDesc(file_sluice, 33);
+  messageDesc(file_sluice, 35);
 
 /**
  * @generated from message sluice.v1.GetTimelineRequest
@@ -1576,7 +1702,7 @@ export type GetTimelineRequest = Message<"sluice.v1.GetTimelineRequest"> & {
  * Use `create(GetTimelineRequestSchema)` to create a new message.
  */
 export const GetTimelineRequestSchema: GenMessage<GetTimelineRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 34);
+  messageDesc(file_sluice, 36);
 
 /**
  * Timeline is what one gateway saw of a workflow, among its latest 262,144 events.
@@ -1604,7 +1730,7 @@ export type Timeline = Message<"sluice.v1.Timeline"> & {
  * Use `create(TimelineSchema)` to create a new message.
  */
 export const TimelineSchema: GenMessage<Timeline> = /*@__PURE__*/
-  messageDesc(file_sluice, 35);
+  messageDesc(file_sluice, 37);
 
 /**
  * Event has the middle cut out of a name of over 27 bytes, or a resource of over 48.
@@ -1673,7 +1799,7 @@ export type Event = Message<"sluice.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_sluice, 36);
+  messageDesc(file_sluice, 38);
 
 /**
  * @generated from enum sluice.v1.Event.Kind
@@ -1735,7 +1861,7 @@ export enum Event_Kind {
  * Describes the enum sluice.v1.Event.Kind.
  */
 export const Event_KindSchema: GenEnum<Event_Kind> = /*@__PURE__*/
-  enumDesc(file_sluice, 36, 0);
+  enumDesc(file_sluice, 38, 0);
 
 /**
  * @generated from message sluice.v1.ListLeasesRequest
@@ -1748,7 +1874,7 @@ export type ListLeasesRequest = Message<"sluice.v1.ListLeasesRequest"> & {
  * Use `create(ListLeasesRequestSchema)` to create a new message.
  */
 export const ListLeasesRequestSchema: GenMessage<ListLeasesRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 37);
+  messageDesc(file_sluice, 39);
 
 /**
  * @generated from message sluice.v1.ListLeasesResponse
@@ -1767,7 +1893,7 @@ export type ListLeasesResponse = Message<"sluice.v1.ListLeasesResponse"> & {
  * Use `create(ListLeasesResponseSchema)` to create a new message.
  */
 export const ListLeasesResponseSchema: GenMessage<ListLeasesResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 38);
+  messageDesc(file_sluice, 40);
 
 /**
  * @generated from message sluice.v1.ListWorkflowsRequest
@@ -1800,7 +1926,7 @@ export type ListWorkflowsRequest = Message<"sluice.v1.ListWorkflowsRequest"> & {
  * Use `create(ListWorkflowsRequestSchema)` to create a new message.
  */
 export const ListWorkflowsRequestSchema: GenMessage<ListWorkflowsRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 39);
+  messageDesc(file_sluice, 41);
 
 /**
  * @generated from message sluice.v1.ListWorkflowsResponse
@@ -1817,7 +1943,7 @@ export type ListWorkflowsResponse = Message<"sluice.v1.ListWorkflowsResponse"> &
  * Use `create(ListWorkflowsResponseSchema)` to create a new message.
  */
 export const ListWorkflowsResponseSchema: GenMessage<ListWorkflowsResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 40);
+  messageDesc(file_sluice, 42);
 
 /**
  * Workflow is an open try that the log knows of.
@@ -1883,7 +2009,7 @@ export type Workflow = Message<"sluice.v1.Workflow"> & {
  * Use `create(WorkflowSchema)` to create a new message.
  */
 export const WorkflowSchema: GenMessage<Workflow> = /*@__PURE__*/
-  messageDesc(file_sluice, 41);
+  messageDesc(file_sluice, 43);
 
 /**
  * @generated from message sluice.v1.Wait
@@ -1919,7 +2045,7 @@ export type Wait = Message<"sluice.v1.Wait"> & {
  * Use `create(WaitSchema)` to create a new message.
  */
 export const WaitSchema: GenMessage<Wait> = /*@__PURE__*/
-  messageDesc(file_sluice, 42);
+  messageDesc(file_sluice, 44);
 
 /**
  * @generated from message sluice.v1.ListParkedRequest
@@ -1945,7 +2071,7 @@ export type ListParkedRequest = Message<"sluice.v1.ListParkedRequest"> & {
  * Use `create(ListParkedRequestSchema)` to create a new message.
  */
 export const ListParkedRequestSchema: GenMessage<ListParkedRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 43);
+  messageDesc(file_sluice, 45);
 
 /**
  * @generated from message sluice.v1.ListParkedResponse
@@ -1962,7 +2088,7 @@ export type ListParkedResponse = Message<"sluice.v1.ListParkedResponse"> & {
  * Use `create(ListParkedResponseSchema)` to create a new message.
  */
 export const ListParkedResponseSchema: GenMessage<ListParkedResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 44);
+  messageDesc(file_sluice, 46);
 
 /**
  * @generated from message sluice.v1.Parked
@@ -2030,7 +2156,7 @@ export type Parked = Message<"sluice.v1.Parked"> & {
  * Use `create(ParkedSchema)` to create a new message.
  */
 export const ParkedSchema: GenMessage<Parked> = /*@__PURE__*/
-  messageDesc(file_sluice, 45);
+  messageDesc(file_sluice, 47);
 
 /**
  * @generated from message sluice.v1.ResolveRequest
@@ -2074,7 +2200,7 @@ export type ResolveRequest = Message<"sluice.v1.ResolveRequest"> & {
  * Use `create(ResolveRequestSchema)` to create a new message.
  */
 export const ResolveRequestSchema: GenMessage<ResolveRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 46);
+  messageDesc(file_sluice, 48);
 
 /**
  * @generated from enum sluice.v1.ResolveRequest.Action
@@ -2111,7 +2237,7 @@ export enum ResolveRequest_Action {
  * Describes the enum sluice.v1.ResolveRequest.Action.
  */
 export const ResolveRequest_ActionSchema: GenEnum<ResolveRequest_Action> = /*@__PURE__*/
-  enumDesc(file_sluice, 46, 0);
+  enumDesc(file_sluice, 48, 0);
 
 /**
  * @generated from message sluice.v1.ResolveResponse
@@ -2124,7 +2250,7 @@ export type ResolveResponse = Message<"sluice.v1.ResolveResponse"> & {
  * Use `create(ResolveResponseSchema)` to create a new message.
  */
 export const ResolveResponseSchema: GenMessage<ResolveResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 47);
+  messageDesc(file_sluice, 49);
 
 /**
  * @generated from message sluice.v1.ListResolutionsRequest
@@ -2143,7 +2269,7 @@ export type ListResolutionsRequest = Message<"sluice.v1.ListResolutionsRequest">
  * Use `create(ListResolutionsRequestSchema)` to create a new message.
  */
 export const ListResolutionsRequestSchema: GenMessage<ListResolutionsRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 48);
+  messageDesc(file_sluice, 50);
 
 /**
  * @generated from message sluice.v1.ListResolutionsResponse
@@ -2160,7 +2286,7 @@ export type ListResolutionsResponse = Message<"sluice.v1.ListResolutionsResponse
  * Use `create(ListResolutionsResponseSchema)` to create a new message.
  */
 export const ListResolutionsResponseSchema: GenMessage<ListResolutionsResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 49);
+  messageDesc(file_sluice, 51);
 
 /**
  * Resolution is what somebody decided about a parked effect.
@@ -2206,7 +2332,7 @@ export type Resolution = Message<"sluice.v1.Resolution"> & {
  * Use `create(ResolutionSchema)` to create a new message.
  */
 export const ResolutionSchema: GenMessage<Resolution> = /*@__PURE__*/
-  messageDesc(file_sluice, 50);
+  messageDesc(file_sluice, 52);
 
 /**
  * @generated from message sluice.v1.ListApprovalsRequest
@@ -2232,7 +2358,7 @@ export type ListApprovalsRequest = Message<"sluice.v1.ListApprovalsRequest"> & {
  * Use `create(ListApprovalsRequestSchema)` to create a new message.
  */
 export const ListApprovalsRequestSchema: GenMessage<ListApprovalsRequest> = /*@__PURE__*/
-  messageDesc(file_sluice, 51);
+  messageDesc(file_sluice, 53);
 
 /**
  * @generated from message sluice.v1.ListApprovalsResponse
@@ -2258,7 +2384,7 @@ export type ListApprovalsResponse = Message<"sluice.v1.ListApprovalsResponse"> &
  * Use `create(ListApprovalsResponseSchema)` to create a new message.
  */
 export const ListApprovalsResponseSchema: GenMessage<ListApprovalsResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 52);
+  messageDesc(file_sluice, 54);
 
 /**
  * Approval is a sealed run's request for a person's yes.
@@ -2311,7 +2437,7 @@ export type Approval = Message<"sluice.v1.Approval"> & {
  * Use `create(ApprovalSchema)` to create a new message.
  */
 export const ApprovalSchema: GenMessage<Approval> = /*@__PURE__*/
-  messageDesc(file_sluice, 53);
+  messageDesc(file_sluice, 55);
 
 /**
  * Preview is all that a run changes, in the order of its calls.
@@ -2330,7 +2456,7 @@ export type Preview = Message<"sluice.v1.Preview"> & {
  * Use `create(PreviewSchema)` to create a new message.
  */
 export const PreviewSchema: GenMessage<Preview> = /*@__PURE__*/
-  messageDesc(file_sluice, 54);
+  messageDesc(file_sluice, 56);
 
 /**
  * @generated from message sluice.v1.Effect
@@ -2378,7 +2504,7 @@ export type Effect = Message<"sluice.v1.Effect"> & {
  * Use `create(EffectSchema)` to create a new message.
  */
 export const EffectSchema: GenMessage<Effect> = /*@__PURE__*/
-  messageDesc(file_sluice, 55);
+  messageDesc(file_sluice, 57);
 
 /**
  * Verdict answers an Approval. It is NOT_FOUND unless that very preview is waiting.
@@ -2428,7 +2554,7 @@ export type Verdict = Message<"sluice.v1.Verdict"> & {
  * Use `create(VerdictSchema)` to create a new message.
  */
 export const VerdictSchema: GenMessage<Verdict> = /*@__PURE__*/
-  messageDesc(file_sluice, 56);
+  messageDesc(file_sluice, 58);
 
 /**
  * @generated from enum sluice.v1.Verdict.Kind
@@ -2454,7 +2580,7 @@ export enum Verdict_Kind {
  * Describes the enum sluice.v1.Verdict.Kind.
  */
 export const Verdict_KindSchema: GenEnum<Verdict_Kind> = /*@__PURE__*/
-  enumDesc(file_sluice, 56, 0);
+  enumDesc(file_sluice, 58, 0);
 
 /**
  * @generated from message sluice.v1.JudgeResponse
@@ -2467,7 +2593,7 @@ export type JudgeResponse = Message<"sluice.v1.JudgeResponse"> & {
  * Use `create(JudgeResponseSchema)` to create a new message.
  */
 export const JudgeResponseSchema: GenMessage<JudgeResponse> = /*@__PURE__*/
-  messageDesc(file_sluice, 57);
+  messageDesc(file_sluice, 59);
 
 /**
  * Sluice runs tool calls as transactions.

@@ -1,4 +1,7 @@
-package catalog
+// Package flat checks the usual arguments of a tool quickly, and with little
+// enough code that the Go SDK can do it too. It only ever says yes: whatever it
+// does not accept gets the full check, so it may be stricter but never laxer.
+package flat
 
 import (
 	"math"
@@ -8,24 +11,23 @@ import (
 	"github.com/tidwall/gjson"
 )
 
-// flatSchema is the fast path for the usual schema: an object of strings,
-// integers and booleans with simple bounds. It only ever says yes. Whatever it
-// does not accept goes to the library, so it may be stricter but never laxer.
-type flatSchema struct {
-	properties map[string]*flatProperty
+// Schema is the usual JSON Schema: an object of strings, integers and booleans with simple bounds.
+type Schema struct {
+	properties map[string]*rule
 	required   int
 }
 
-type flatProperty struct {
+type rule struct {
 	kind                 string // empty for any
 	required             bool
 	minimum, maximum     int64
 	minLength, maxLength int64
 }
 
-// flatten returns nil if the schema uses anything that the fast path does not know.
-func flatten(schema gjson.Result) *flatSchema {
-	flat := &flatSchema{properties: map[string]*flatProperty{}}
+// Parse returns nil if a schema uses anything that the fast path does not know.
+func Parse(source string) *Schema {
+	schema := gjson.Parse(source)
+	flat := &Schema{properties: map[string]*rule{}}
 	for keyword, value := range schema.ForEach {
 		switch keyword.Str {
 		case "title", "description", "properties", "required":
@@ -39,7 +41,7 @@ func flatten(schema gjson.Result) *flatSchema {
 		}
 	}
 	for name, property := range schema.Get("properties").ForEach {
-		flat.properties[name.Str] = flattenProperty(property)
+		flat.properties[name.Str] = parseRule(property)
 	}
 	for _, name := range schema.Get("required").Array() {
 		property := flat.properties[name.Str]
@@ -52,11 +54,11 @@ func flatten(schema gjson.Result) *flatSchema {
 	return flat
 }
 
-func flattenProperty(schema gjson.Result) *flatProperty {
+func parseRule(schema gjson.Result) *rule {
 	if !schema.IsObject() {
 		return nil
 	}
-	p := &flatProperty{minimum: math.MinInt64, maximum: math.MaxInt64, maxLength: math.MaxInt64}
+	p := &rule{minimum: math.MinInt64, maximum: math.MaxInt64, maxLength: math.MaxInt64}
 	bounds := map[string]*int64{"minimum": &p.minimum, "maximum": &p.maximum, "minLength": &p.minLength, "maxLength": &p.maxLength}
 	for keyword, value := range schema.ForEach {
 		bound, err := strconv.ParseInt(value.Raw, 10, 64)
@@ -73,7 +75,8 @@ func flattenProperty(schema gjson.Result) *flatProperty {
 	return p
 }
 
-func (f *flatSchema) accepts(arguments string) bool {
+// Accepts checks a valid JSON object, whose names are distinct.
+func (f *Schema) Accepts(arguments string) bool {
 	required := 0
 	for name, value := range gjson.Parse(arguments).ForEach {
 		property := f.properties[name.Str]
@@ -84,10 +87,10 @@ func (f *flatSchema) accepts(arguments string) bool {
 			required++
 		}
 	}
-	return required == f.required // names are unique by now
+	return required == f.required
 }
 
-func (p *flatProperty) accepts(value gjson.Result) bool {
+func (p *rule) accepts(value gjson.Result) bool {
 	switch value.Type {
 	case gjson.String:
 		length := int64(utf8.RuneCountInString(value.Str))

@@ -1,0 +1,81 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+
+	"sluice/api"
+	"sluice/internal/flat"
+	"sluice/internal/template"
+)
+
+// maxShortcutBytes keeps notes small, since the next request on their stream waits for them.
+const maxShortcutBytes = 16 << 10
+
+// Shortcut tells a client which calls it may answer itself. Whatever Bind checks must
+// show here or rule the tool out: a call that a shortcut wrongly accepts fails only in a repair.
+func (t *Tool) Shortcut() *api.Shortcut {
+	s := &api.Shortcut{}
+	if t.Records != nil {
+		prefix, key, ok := t.op.key.Tail()
+		if !ok || !key.Whole() || t.Tier > Bufferable { // a reversible add may not load its record
+			return s
+		}
+		s.RecordPrefix, s.RecordKey = t.Records.Name+"/"+prefix, key.Name
+	}
+	if t.Blind() && t.schema.flat != nil && t.Undo == nil && t.describeChecks(s) {
+		s.MaxBytes = uint32(min(t.maxArguments, maxShortcutBytes))
+	}
+	return s
+}
+
+// describeChecks reports whether all that Bind checks beyond the schema can be said in s.
+func (t *Tool) describeChecks(s *api.Shortcut) bool {
+	if t.Records != nil {
+		if t.op.value != "" {
+			s.Required = []string{t.op.value}
+		}
+		return t.Records.Table == nil && t.Request == nil && describeName(s, t.op.key, len(t.Records.Name+"/"), true)
+	}
+	for _, resource := range t.resources {
+		if !describeName(s, resource, 0, true) {
+			return false
+		}
+	}
+	return !t.Atomic() && (t.order == nil || describeName(s, t.order, 0, false)) && t.Request.describeChecks(s)
+}
+
+func (r *Request) describeChecks(s *api.Shortcut) bool {
+	switch {
+	case r == nil, r.Upstream != nil:
+		return true
+	case r.Statement != nil, r.Mail != nil:
+		return false
+	}
+	for _, header := range r.Headers {
+		if !describeHoles(s, slices.DeleteFunc(slices.Clone(header.Value.Holes()), isKey), false) {
+			return false
+		}
+	}
+	return describeHoles(s, slices.DeleteFunc(slices.Clone(r.Path.Holes()), template.Hole.Runtime), true)
+}
+
+func isKey(hole template.Hole) bool { return hole.Name == "@key" }
+
+func describeName(s *api.Shortcut, name *template.Text, prefixBytes int, path bool) bool {
+	longest := prefixBytes + len(name.Shape()) + len(name.Holes())*flat.MaxNameBytes
+	return longest <= maxResource && !strings.Contains(name.Shape(), "{") && describeHoles(s, name.Holes(), path)
+}
+
+func describeHoles(s *api.Shortcut, holes []template.Hole, path bool) bool {
+	for _, hole := range holes {
+		list := &s.Paths
+		if path && !hole.Slashes() {
+			list = &s.Segments
+		}
+		if !slices.Contains(*list, hole.Name) {
+			*list = append(*list, hole.Name)
+		}
+	}
+	return !slices.ContainsFunc(holes, func(hole template.Hole) bool { return hole.Runtime() || !hole.Whole() })
+}
