@@ -25,6 +25,7 @@ type serveFlags struct {
 	gateway                     node.GatewayConfig
 	config, listen, debugListen string
 	certs, tokens               string
+	cacheMiB, copyMiB           uint32
 	insecure                    bool
 }
 
@@ -45,6 +46,8 @@ func serveCommand() *cobra.Command {
 	flags.StringVar(&f.replica.Listen, "peer-listen", "", "where the replica listens (default: its entry in --replicas)")
 	flags.BoolVar(&f.replica.Found, "found", false, "start a new cluster if all the replicas are empty")
 	flags.BoolVar(&f.replica.TrustDisk, "trust-disk", false, "start while another replica is dead, on your word that this disk is not an old copy")
+	flags.Uint32Var(&f.cacheMiB, "cache-mib", replica.DefaultCacheBytes>>20, "memory for reading the replica's data: 128, and 2 for each million outcomes")
+	flags.Uint32Var(&f.copyMiB, "copy-mib", replica.DefaultCopyRate>>20, "how much a second the replica may send to a blank one, or to a backup")
 	flags.StringVar(&f.config, "config", "", "be a gateway for the tools in this file")
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7420", "where the gateway serves gRPC and HTTP/JSON")
 	flags.StringVar(&f.debugListen, "debug-listen", "", "where to serve Go's profiles")
@@ -104,6 +107,7 @@ func (f *serveFlags) openDebug() error {
 
 func (f *serveFlags) openReplica() (err error) {
 	if f.replica.Dir != "" {
+		f.replica.CacheBytes, f.replica.CopyRate = int64(f.cacheMiB)<<20, int64(f.copyMiB)<<20
 		address := cmp.Or(f.replica.Listen, f.replica.Peers[f.replica.ID])
 		f.replica.Listener, err = listen("the replica's address", address, f.insecure || f.certs != "", "give --certs")
 	}

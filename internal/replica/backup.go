@@ -64,10 +64,7 @@ func (s *server) sendBackup(conn *link.Conn) error {
 	}
 	drained := make(chan struct{})
 	go func() { conn.Drain(); close(drained) }()
-	err := s.disk.store.Export(
-		func(core.Position) bool { return true },
-		func(chunk core.Chunk) bool { return conn.Write(link.Chunk, link.Bytes(chunk)) == nil },
-	)
+	err := s.disk.store.Export(func(core.Position) bool { return true }, s.paced(conn))
 	if errors.Is(err, store.ErrInterrupted) {
 		return nil
 	} else if err != nil {

@@ -167,15 +167,30 @@ func (s *server) streamSnapshot(conn *link.Conn, m core.Message) (installed bool
 		kind, _, err := conn.Read()
 		verdict <- err == nil && kind == link.End
 	}()
-	err = s.disk.store.Export(
-		func(at core.Position) bool { return conn.Write(link.Message, m.WithSnapshotAt(at).Append) == nil },
-		func(chunk core.Chunk) bool { return conn.Write(link.Chunk, link.Bytes(chunk)) == nil },
-	)
+	err = s.disk.store.Export(func(at core.Position) bool {
+		s.cfg.Logger.Info("sending a snapshot", "to", m.To, "position", at)
+		return conn.Write(link.Message, m.WithSnapshotAt(at).Append) == nil
+	}, s.paced(conn))
 	if err != nil {
 		return false, err
 	}
 	_ = conn.Write(link.End, link.Bytes(nil)) // a failure shows in the verdict
 	return <-verdict, nil
+}
+
+// paced returns a function that sends chunks at no more than CopyRate. Time that was lost earns no burst.
+func (s *server) paced(conn *link.Conn) func(core.Chunk) bool {
+	const credit = 10 * time.Millisecond // for timers that fire late
+	due := time.Now()
+	return func(chunk core.Chunk) bool {
+		due = due.Add(time.Duration(len(chunk)) * time.Second / time.Duration(s.cfg.CopyRate))
+		if early := time.Until(due); early > 0 {
+			pause(s.ctx, early)
+		} else if early < -credit {
+			due = time.Now()
+		}
+		return conn.Write(link.Chunk, link.Bytes(chunk)) == nil
+	}
 }
 
 func (s *server) receiveSnapshot(conn *link.Conn) error {

@@ -34,8 +34,11 @@ type (
 	Status = core.Status
 )
 
-// DefaultCacheBytes is the default of Config.CacheBytes.
-const DefaultCacheBytes = 128 << 20
+// The defaults of Config.
+const (
+	DefaultCacheBytes = 256 << 20
+	DefaultCopyRate   = 100 << 20
+)
 
 // Config describes one replica.
 type Config struct {
@@ -63,6 +66,8 @@ type Config struct {
 	FS         vfs.FS
 	Limits     core.Limits
 	CacheBytes int64 // for reading the checkpoint
+	// CopyRate bounds the bytes a second of a snapshot or a backup, which share the disk and the network with the log.
+	CopyRate int64
 }
 
 func (cfg Config) withDefaults() Config {
@@ -70,6 +75,7 @@ func (cfg Config) withDefaults() Config {
 	cfg.FS = cmp.Or(cfg.FS, vfs.Default)
 	cfg.Limits = cmp.Or(cfg.Limits, core.DefaultLimits())
 	cfg.CacheBytes = cmp.Or(cfg.CacheBytes, DefaultCacheBytes)
+	cfg.CopyRate = cmp.Or(cfg.CopyRate, DefaultCopyRate)
 	cfg.Peers = maps.Clone(cfg.Peers)
 	delete(cfg.Peers, cfg.ID)
 	if cfg.Locate == nil {

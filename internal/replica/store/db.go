@@ -19,7 +19,12 @@ import (
 // process can safely use its directory.
 var ErrStillOpen = errors.New("the checkpoint could not be closed")
 
-const closeWait = 2 * time.Second
+const (
+	closeWait = 2 * time.Second
+	// A table's filter is read whole when it is not in the cache, so tables are small, and therefore many.
+	tableBytes    = 4 << 20
+	maxOpenTables = 16_384
+)
 
 // database is a Pebble instance whose failures come back as errors. Pebble
 // itself retries a flush to a full disk for ever, and ends the process when it
@@ -42,6 +47,7 @@ func openDatabase(cfg Config, path string) (*database, error) {
 		// The Raft log is the write-ahead log. A checkpoint is durable once flushed.
 		DisableWAL:                 true,
 		CacheSize:                  cfg.CacheBytes,
+		MaxOpenFiles:               maxOpenTables,
 		MemTableSize:               32 << 20,
 		L0CompactionThreshold:      4,
 		L0StopWritesThreshold:      64,
@@ -54,6 +60,7 @@ func openDatabase(cfg Config, path string) (*database, error) {
 	}
 	for i := range options.Levels {
 		options.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
+		options.TargetFileSizes[i] = tableBytes
 	}
 	err := db.guard(func() (err error) {
 		db.DB, err = pebble.Open(path, options)

@@ -26,7 +26,11 @@ const (
 	rowSpace = 'r' // starts the key of each of the machine's rows
 )
 
-var positionKey = []byte("position")
+var (
+	positionKey = []byte("position")
+	// A sweep takes hours to go round a large store. If each start began it anew, the last rows might never be reached.
+	sweepKey = []byte("sweep")
+)
 
 // Config says where a Store lives.
 type Config struct {
@@ -41,7 +45,6 @@ type Config struct {
 type Store struct {
 	cfg        Config
 	generation uint64
-	sweepFrom  []byte
 
 	mu        sync.RWMutex // held by exports, against replacing db
 	replacing atomic.Bool  // tells them to give up
@@ -101,14 +104,18 @@ func position(r pebble.Reader) (at core.Position, err error) {
 	return at, err
 }
 
-func get(r pebble.Reader, key []byte) ([]byte, error) {
-	value, closer, err := r.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
+// get is mostly asked for the outcome of a new id, which is absent. Pebble's own Get
+// skips the filters of the last level, where nearly all rows are, and reads the disk every time.
+func get(r pebble.Reader, key []byte) (value []byte, err error) {
+	it, err := r.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
 		return nil, classify(err)
 	}
-	return append([]byte{}, value...), closer.Close()
+	if it.SeekPrefixGE(key) {
+		value, err = it.ValueAndErr()
+		value = append([]byte{}, value...)
+	}
+	return value, classify(errors.Join(err, it.Close()))
 }
 
 func rowKey(buffer, key []byte) []byte { return append(append(buffer[:0], rowSpace), key...) }
@@ -197,15 +204,18 @@ func (db *database) write(rows core.Rows, at *core.Position) error {
 
 // sweep's deletes become durable with the next checkpoint.
 func (s *Store) sweep(prefix []byte, expired func(value []byte) bool) error {
-	from, seen := s.sweepFrom, 0
+	from, err := get(s.db, sweepKey)
+	if err != nil {
+		return err
+	}
 	if !bytes.HasPrefix(from, prefix) {
 		from = prefix
 	}
-	s.sweepFrom = nil
 	var deletes core.Rows
-	err := scan(s.db, prefix, from, func(key, value []byte) bool {
+	next, seen := prefix, 0
+	err = scan(s.db, prefix, from, func(key, value []byte) bool {
 		if seen++; seen > sweepRows {
-			s.sweepFrom = bytes.Clone(key)
+			next = bytes.Clone(key)
 			return false
 		}
 		if expired(value) {
@@ -213,10 +223,13 @@ func (s *Store) sweep(prefix []byte, expired func(value []byte) bool) error {
 		}
 		return true
 	})
-	if err != nil || len(deletes) == 0 {
+	if err == nil && len(deletes) > 0 {
+		err = s.db.write(deletes, nil)
+	}
+	if err != nil || bytes.Equal(next, from) {
 		return err
 	}
-	return s.db.write(deletes, nil)
+	return s.db.guard(func() error { return s.db.Set(sweepKey, next, pebble.NoSync) })
 }
 
 // Close closes the database, once exports have given up.

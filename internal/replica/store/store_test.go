@@ -56,10 +56,11 @@ func TestSavedCheckpointSurvivesPowerLoss(t *testing.T) {
 	}
 }
 
-func TestSweepGoesRoundInSlices(t *testing.T) {
-	s, _ := open(t, vfs.NewMem())
+func TestSweepGoesRoundInSlicesAndCarriesOnAfterARestart(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s, _ := open(t, fs)
 	c := checkpoint(1, map[string][]byte{"n": []byte("old"), "oa": []byte("old"), "oz": []byte("old")})
-	for i := range sweepRows {
+	for i := range sweepRows + 1 {
 		c.Rows.Put(fmt.Appendf(nil, "om%d", i), []byte("new"))
 	}
 	c.SweepPrefix, c.Expired = []byte("o"), func(value []byte) bool { return string(value) == "old" }
@@ -69,6 +70,9 @@ func TestSweepGoesRoundInSlices(t *testing.T) {
 			t.Errorf("got %q, want %q", got, want)
 		}
 		c.Rows = nil
+		must(t, s.Save(checkpoint(1, nil)))
+		fs = fs.CrashClone(vfs.CrashCloneCfg{})
+		s, _ = open(t, fs)
 	}
 }
 
