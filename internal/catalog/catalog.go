@@ -103,6 +103,8 @@ type Records struct {
 	Load  *Request
 	Store *Request       // nil for accounts, as is
 	Write *template.JSON // one element of {@writes}
+	// Gather is how long a write waits for others to share its request.
+	Gather time.Duration
 	// Where these are in the service's answers. An account's value is its balance.
 	KeyPath, ValuePath, VersionPath string
 }

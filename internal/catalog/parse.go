@@ -152,6 +152,7 @@ func (c *Catalog) parseRecords(name string, t *table) *Records {
 	records.KeyPath = t.text("key_path", "key")
 	records.ValuePath = t.text("value_path", "value")
 	records.Store = parseRequest(t, "store", "POST", map[string]any{"writes": "{@writes}"}, scope{runtime: []string{"@writes"}})
+	records.Gather = t.duration("gather", 10*time.Millisecond, 0, time.Second)
 	records.Write = t.document("write",
 		map[string]any{"key": "{@record}", "version": "{@version}", "value": "{@value}"},
 		scope{runtime: []string{"@record", "@version", "@value"}})

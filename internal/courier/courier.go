@@ -86,9 +86,14 @@ func (c *Courier) Deliver(ctx context.Context, job *wire.Job) (*wire.Result, []*
 	if err != nil {
 		return nil, e.waits, err
 	}
+	c.report(job, result)
+	return result, e.waits, nil
+}
+
+func (c *Courier) report(job *wire.Job, result *wire.Result) {
+	first := job.Effects[0]
 	report := &wire.Report{Effect: first.Id, Grant: job.Grant, Generation: first.Generation, Result: result}
 	c.config.Log.Send(&wire.Command{Body: &wire.Command_Report{Report: report}})
-	return result, e.waits, nil
 }
 
 // Read makes an opaque read. The result is DONE or REFUSED.

@@ -5,12 +5,13 @@ import (
 	"sync"
 	"time"
 
+	"sluice/internal/catalog"
 	"sluice/internal/stack"
 	"sluice/internal/wire"
 )
 
 // Pool delivers the jobs that are pushed to a gateway, each on its own
-// goroutine. The services' concurrency limits bound how many there are.
+// goroutine or in a convoy. The services' concurrency limits bound how many there are.
 type Pool struct {
 	// Delivered, if set before the first job, is told of each that was carried to its end.
 	Delivered func(job *wire.Job, result *wire.Result, took time.Duration)
@@ -18,10 +19,12 @@ type Pool struct {
 	courier *Courier
 	active  sync.WaitGroup
 	spawn   func(func())
+	life    context.Context
+	stop    context.CancelFunc
 
-	mu      sync.Mutex
-	running map[uint64]run // by the job's first effect
-	closed  bool
+	mu        sync.Mutex
+	running   map[uint64]run // by the job's first effect
+	gathering map[*catalog.Records]*convoy
 
 	recoveries int               // under way
 	ended      map[uint64]uint64 // the grants of the jobs that have ended meanwhile
@@ -42,7 +45,9 @@ func NewPool(courier *Courier) *Pool {
 // NewPoolOn returns a Pool whose deliveries are started by spawn, which must not
 // run them before it returns. Close does not wait for those.
 func NewPoolOn(courier *Courier, spawn func(delivery func())) *Pool {
-	return &Pool{courier: courier, spawn: spawn, running: map[uint64]run{}, ended: map[uint64]uint64{}}
+	p := &Pool{courier: courier, spawn: spawn, running: map[uint64]run{}, gathering: map[*catalog.Records]*convoy{}, ended: map[uint64]uint64{}}
+	p.life, p.stop = context.WithCancel(context.Background())
+	return p
 }
 
 // Recover takes the jobs that list finds. A list is old by the time it arrives, and
@@ -69,7 +74,7 @@ func (p *Pool) Take(jobs []*wire.Job) {
 	defer p.mu.Unlock()
 	for _, job := range jobs {
 		older, found := p.running[job.Effects[0].Id]
-		if p.closed || max(older.grant, p.ended[job.Effects[0].Id]) >= job.Grant {
+		if p.life.Err() != nil || max(older.grant, p.ended[job.Effects[0].Id]) >= job.Grant {
 			continue
 		}
 		if found {
@@ -80,30 +85,35 @@ func (p *Pool) Take(jobs []*wire.Job) {
 }
 
 func (p *Pool) start(job *wire.Job) {
-	effect, grant := job.Effects[0].Id, job.Grant
 	ctx, cancel := context.WithCancel(context.Background())
-	p.running[effect] = run{grant, cancel}
-	p.spawn(func() {
-		stack.Reserve()
-		defer cancel()
-		p.deliver(ctx, job)
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if p.running[effect].grant == grant {
-			delete(p.running, effect)
-		}
-		if p.recoveries > 0 {
-			p.ended[effect] = max(p.ended[effect], grant)
-		}
-	})
+	p.running[job.Effects[0].Id] = run{job.Grant, cancel}
+	if b, ok := p.courier.gatherable(job); ok {
+		p.board(ctx, job, b)
+		return
+	}
+	p.spawn(func() { p.deliver(ctx, job, p.courier.config.Clock.Now()) })
 }
 
-func (p *Pool) deliver(ctx context.Context, job *wire.Job) {
-	clock := p.courier.config.Clock
-	began := clock.Now()
-	result, _, err := p.courier.Deliver(ctx, job) // it reports for itself, or the job is another's
-	if err == nil && p.Delivered != nil {
-		p.Delivered(job, result, clock.Now().Sub(began))
+func (p *Pool) deliver(ctx context.Context, job *wire.Job, began time.Time) {
+	stack.Reserve()
+	result, _, _ := p.courier.Deliver(ctx, job) // it reports for itself, or the job is another's
+	p.end(job, result, began)
+}
+
+// end takes a nil result for a job that was not carried to its end.
+func (p *Pool) end(job *wire.Job, result *wire.Result, began time.Time) {
+	if result != nil && p.Delivered != nil {
+		p.Delivered(job, result, p.courier.config.Clock.Now().Sub(began))
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	effect := job.Effects[0].Id
+	if run := p.running[effect]; run.grant == job.Grant {
+		run.cancel()
+		delete(p.running, effect)
+	}
+	if p.recoveries > 0 {
+		p.ended[effect] = max(p.ended[effect], job.Grant)
 	}
 }
 
@@ -111,7 +121,7 @@ func (p *Pool) deliver(ctx context.Context, job *wire.Job) {
 // another courier once this one's lease expires.
 func (p *Pool) Close() {
 	p.mu.Lock()
-	p.closed = true
+	p.stop()
 	for _, run := range p.running {
 		run.cancel()
 	}

@@ -21,15 +21,12 @@ type batch struct {
 	writes  []driver.Write
 }
 
-// store delivers a job of writes. Each names the version it follows, so any
-// number of resends and late copies apply it once, and nothing need be logged.
-func (e *errand) store(ctx context.Context, job *wire.Job) (*wire.Result, error) {
-	var batches []batch
+func (c *Courier) batches(job *wire.Job) (batches []batch, err error) {
 	for _, effect := range job.Effects {
 		for _, write := range effect.Writes {
-			records, key := e.config.Catalog.RecordsOf(write.Resource)
+			records, key := c.config.Catalog.RecordsOf(write.Resource)
 			if records == nil || records.Account {
-				return unsendable(job, fmt.Errorf("the configuration has no collection of records for %s", write.Resource)), nil
+				return nil, fmt.Errorf("the configuration has no collection of records for %s", write.Resource)
 			}
 			if len(batches) == 0 || batches[len(batches)-1].records != records {
 				batches = append(batches, batch{records: records})
@@ -37,6 +34,16 @@ func (e *errand) store(ctx context.Context, job *wire.Job) (*wire.Result, error)
 			last := &batches[len(batches)-1]
 			last.writes = append(last.writes, driver.Write{Key: key, Version: write.Version, Value: write.Value})
 		}
+	}
+	return batches, nil
+}
+
+// store delivers a job of writes. Each names the version it follows, so any
+// number of resends and late copies apply it once, and nothing need be logged.
+func (e *errand) store(ctx context.Context, job *wire.Job) (*wire.Result, error) {
+	batches, err := e.batches(job)
+	if err != nil {
+		return unsendable(job, err), nil
 	}
 	for i, batch := range batches {
 		begun := i > 0 || job.Effects[0].Grants > 1

@@ -51,6 +51,9 @@ var mutants = []mutant{
 	{name: "no-fencing-of-couriers", file: "internal/outbox/jobs.go", edits: []edit{
 		{"job == nil || job.Grant != a.Grant {", "job == nil {"},
 	}},
+	{name: "convoy-believed-after-a-mismatch", file: "internal/courier/convoy.go", edits: []edit{
+		{"if answer.Kind == driver.Done {", "if answer.Kind == driver.Done || answer.Kind == driver.Mismatch {"},
+	}},
 	{name: "compensate-without-resolving", file: "internal/txn/posting.go", edits: []edit{
 		{"m.outbox.Add(e, p.Effect, after)", "m.outbox.Add(e, 0, after)"},
 	}},

@@ -121,6 +121,9 @@ func (r record) answer(kind driver.Kind, key string) driver.Answer {
 func (c caller) Store(ctx context.Context, deadline time.Time, _ *catalog.Records, writes []driver.Write) driver.Answer {
 	// Once for all copies of the request: a refusal says that it had no effect.
 	refused := c.flake("service: refused what was owed")
+	if writes[0].Key != writes[len(writes)-1].Key {
+		c.world.count("service: writes to several records shared a request")
+	}
 	return c.request(ctx, deadline, true, func() driver.Answer {
 		if refused {
 			return driver.Answer{Kind: driver.Refused, Reason: "on a whim"}
