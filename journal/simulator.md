@@ -18,8 +18,11 @@ real counterpart cannot be found here.
 
 **Not simulated:** calls of one try side by side; unary clients; torn or damaged writes and full
 disks; `TrustDisk`; outcomes that expire; foreign writers; an operator who gives up on a committed
-effect; the outbox's tables spilling, which starts at 50,000 rows and is left to
-`txn.TestABacklogThatSpillsIsDeliveredLikeOneInMemory`.
+effect.
+
+The outbox spills to disk at 50,000 rows, which no seed reaches. So in three seeds of ten, replica N keeps
+only N - 1 rows of each table, and must still give the replies of a machine that keeps them all. Of 2,000 fresh seeds,
+184 read back an effect that had spilled, 86 a lane and 26 a queue's link, 680 dropped a page of the shelf, and none failed.
 
 **What it assumes:** only a minority has lost data at a time. Before an operator resolves a parked
 effect, the service is made to refuse its old key. A request is repeated by the network only to a service

@@ -42,6 +42,7 @@ type Set struct {
 	spare      []saver  // slots in it that the store will make needless, and
 	saved      []saver  // those of the last one
 	lengths    []func() // each puts a spilling table's length in the checkpoint
+	keep       int      // a cap on every spilling table's
 	key, value []byte
 }
 
@@ -53,8 +54,12 @@ type saver interface {
 
 // NewSet returns an empty set of tables over store.
 func NewSet(store Store) *Set {
-	return &Set{store: store, generation: 1, value: []byte{}}
+	return &Set{store: store, generation: 1, keep: math.MaxInt, value: []byte{}}
 }
+
+// KeepAtMost has every spilling table spill beyond this many rows, so that a test can
+// get there with few. It changes where rows are, and never what they hold.
+func (s *Set) KeepAtMost(rows int) { s.keep = rows }
 
 // StartCheckpoint begins an image of the present. A nil value deletes its key.
 func (s *Set) StartCheckpoint(put func(key, value []byte)) {
@@ -259,7 +264,7 @@ func (t *Table[K, T, R]) Each(visit func(R)) {
 	})
 }
 
-func (t *Table[K, T, R]) full() bool { return t.spills && t.slots.len > t.keep }
+func (t *Table[K, T, R]) full() bool { return t.spills && t.slots.len > min(t.keep, t.set.keep) }
 
 func (t *Table[K, T, R]) fetch(key K) R {
 	if t.cold == 0 {

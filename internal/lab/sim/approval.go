@@ -10,7 +10,7 @@ import (
 	"sluice/internal/wire"
 )
 
-// approvalPlan has dice of its own, so that it moves nothing in the seeds that lack it.
+// approvalPlan is empty in most seeds.
 type approvalPlan struct {
 	Guarded        []string // the tools that need a yes
 	Wait, Ponder   time.Duration

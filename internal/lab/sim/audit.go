@@ -111,6 +111,9 @@ func (a *audit) commit(e *pb.Entry) {
 	}
 	eachRow(c.Rows, func(key, value []byte) {
 		a.rows[string(key)] = append(a.rows[string(key)], version{e.GetIndex(), value})
+		if key[0] == shelfPage && value == nil {
+			a.world.count("log: a page of the shelf expired")
+		}
 	})
 	a.applier.Saved()
 	a.checkLeases()

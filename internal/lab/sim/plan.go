@@ -17,6 +17,7 @@ type plan struct {
 	Replicas, Gateways, Workers int
 	Files                       bool // the real log and Pebble, on a file system in memory
 	Limits                      core.Limits
+	Cramped                     bool // a replica keeps next to none of the outbox in memory
 
 	Claims                                                 string
 	Lease, CourierLease, Idle, Budget, Queue, RecordMemory time.Duration

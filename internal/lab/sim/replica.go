@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"sluice/internal/replica/core"
-	"sluice/internal/txn"
 	"sluice/internal/wire"
 )
 
@@ -57,14 +56,6 @@ type proposal struct {
 	commands []byte
 }
 
-// halting takes its checkpoints a few rows at a time, so that entries are applied in between.
-type halting struct {
-	*txn.Machine
-	dice dice
-}
-
-func (m halting) StepCheckpoint(int) bool { return m.Machine.StepCheckpoint(1 + m.dice.rand.IntN(16)) }
-
 func (w *world) startReplica(s *site) {
 	r := &replica{process: s.boot(), world: w, site: s, started: w.now, sessions: map[sessionKey]*session{}}
 	s.replica = r
@@ -102,7 +93,7 @@ func (r *replica) crash() {
 }
 
 func (r *replica) load(at core.Position) {
-	r.applier = core.NewApplier(halting{txn.Load(r.store), r.world.dice}, at, r.world.plan.Limits)
+	r.applier = core.NewApplier(r.loadMachine(), at, r.world.plan.Limits)
 }
 
 func (r *replica) time() core.Time {

@@ -101,7 +101,9 @@ func (w *world) play() {
 
 func (w *world) build() {
 	w.plan = drawPlan(w.dice)
-	w.plan.drawApproval(diceOf(^w.result.Seed))
+	aside := diceOf(^w.result.Seed) // so that these move nothing in the seeds that lack them
+	w.plan.drawApproval(aside)
+	w.plan.Cramped = aside.chance(0.3)
 	w.trace(nil, "%+v", *w.plan)
 	if w.plan.Files {
 		w.count("replica: ran on the real log and Pebble")
