@@ -60,6 +60,11 @@ func (d *desk) begin(r *api.BeginRequest) (_ *api.BeginResponse, err error) {
 	if limit := d.gateway.Catalog.Runtime.MaxOpen; d.open.Load() >= int64(limit) && r.Hop == 0 {
 		return nil, api.Errorf(api.Error_OVERLOADED, "this gateway has %d workflows open already", limit)
 	}
+	if r.Hop == 0 {
+		if err := d.door.admit(r.Workflow, d.open.Load()); err != nil {
+			return nil, err
+		}
+	}
 	if err := d.caller.reserveTry(r.Hop > 0); err != nil {
 		return nil, err
 	}

@@ -41,6 +41,7 @@ type server struct {
 	gateway *gateway.Gateway
 	life    context.Context
 	pulse   *pulse
+	door    *door
 	callers map[*access.Caller]*caller
 	open    atomic.Int64 // tries on all desks
 
@@ -53,6 +54,7 @@ func Serve(stop context.Context, g *gateway.Gateway, listener net.Listener, conf
 	defer drained()
 	group, ctx := errgroup.WithContext(ctx)
 	s := &server{Config: config, Watch: watch, gateway: g, life: ctx, pulse: &pulse{gateway: g}}
+	s.door = &door{started: time.Now()}
 	s.addCallers()
 	defer context.AfterFunc(stop, func() {
 		if s.Drain > 0 {
@@ -85,6 +87,7 @@ func Serve(stop context.Context, g *gateway.Gateway, listener net.Listener, conf
 	group.Go(func() error { return web.Serve(webListener) })
 	group.Go(port.Serve)
 	group.Go(func() error { return s.pulse.run(ctx) })
+	group.Go(func() error { return s.probe(ctx) })
 	<-ctx.Done()
 	cause := context.Cause(ctx)
 	listener.Close()

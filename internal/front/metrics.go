@@ -17,6 +17,8 @@ func (s *server) metrics() http.Handler {
 	registry.MustRegister(
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "sluice_gateway_open_tries", Help: "Tries that are open on this gateway."},
 			func() float64 { return float64(s.open.Load()) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "sluice_gateway_admission_limit", Help: "The open tries that it aims for while overloaded, or 0."},
+			func() float64 { return float64(s.door.limit()) }),
 		clusterMetrics{admin{gateway: s.gateway, Watch: s.Watch}})
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }

@@ -35,6 +35,7 @@ type Options struct {
 	Aged     string // a disk from age.Fill for the replicas to start on, or empty
 	Profile  bool
 	TLS      bool
+	Pins     map[string]string // see cluster.Group
 	// Progress is told how the run goes, and Results what it came to.
 	Progress, Results io.Writer
 }
@@ -79,6 +80,11 @@ func inDirectory(ctx context.Context, options Options, do func(*run) error) erro
 	}
 	if options.Gateways < 0 {
 		return fmt.Errorf("--gateways must not be negative, as %d is", options.Gateways)
+	}
+	for role := range options.Pins {
+		if !cluster.Role(role).Runtime() {
+			return fmt.Errorf("--pin takes %s or %s, and not %q", cluster.Gateway, cluster.Replica, role)
+		}
 	}
 	r := &run{Options: options, workload: w, schedule: fault.NewSchedule(w, options.Seed), display: newDisplay(options.Progress)}
 	if r.dir, err = makeDirectory(options.Out); err != nil {
@@ -125,6 +131,7 @@ func (r *run) record(ctx context.Context) (manifest history.Manifest, err error)
 		return manifest, err
 	}
 	defer r.group.Close()
+	r.group.Pins = r.Pins
 	r.network = cluster.NewNetwork()
 	defer r.network.Close()
 

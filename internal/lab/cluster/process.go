@@ -69,9 +69,8 @@ func (p *Process) Start(extra ...string) error {
 	}
 	defer log.Close()
 
-	cmd := exec.Command(p.group.binary, slices.Concat(p.args, extra)...)
+	cmd := p.command(slices.Concat(p.args, extra))
 	cmd.Stdout, cmd.Stderr = log, log
-	cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", threadsEach())}, os.Environ()...)
 	cmd.SysProcAttr = childAttributes()
 	run := &incarnation{exited: make(chan struct{})}
 	started := make(chan error)
@@ -82,6 +81,15 @@ func (p *Process) Start(extra ...string) error {
 	run.os = cmd.Process
 	p.current = run
 	return nil
+}
+
+func (p *Process) command(args []string) *exec.Cmd {
+	if cores := p.group.Pins[string(p.Role)]; cores != "" {
+		return exec.Command("taskset", slices.Concat([]string{"--cpu-list", cores, p.group.binary}, args)...)
+	}
+	cmd := exec.Command(p.group.binary, args...)
+	cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", threadsEach())}, os.Environ()...)
+	return cmd
 }
 
 // threadsEach is a process's share of the machine. A dozen processes that each

@@ -1,0 +1,109 @@
+// Package admission decides which new workflows a gateway takes when it, or the
+// leader, has more work than it can do. It has no clock, goroutine or setting.
+//
+// A workflow makes its demands for many seconds after it is let in, so to steer
+// the rate of admission by a delay is to act on old news. But the work that is
+// asked for now follows the number of tries that are open now. So a measured delay
+// steers a limit on those, and Little's law makes that a rate. See journal/overload.md.
+package admission
+
+import (
+	"hash/crc64"
+	"time"
+)
+
+const (
+	// liftAfter is how long a limit outlasts its last refusal.
+	liftAfter = 5 * time.Second
+	// stiffness is by how many percent the rate falls for each percent of tries over the limit.
+	// To let one in for each that ends would repeat the first surge as a wave, for ever.
+	stiffness = 1.5
+	// burst is for how long an unused rate is saved up. A workflow that was refused before
+	// may only use the upper half, or those would crowd out newcomers long after the overload.
+	burst      = 200 * time.Millisecond
+	leastBurst = 20
+
+	// A workflow's hint doubles with each refusal. A short overload then costs it
+	// little, and a long one costs the gateway few refusals.
+	firstHint    = 250 * time.Millisecond
+	maxDoublings = 5
+
+	slots = 1 << 20
+)
+
+// Door is one gateway's admission. Its zero value is open. It is not safe for
+// concurrent use. Times are since any one moment before the first call.
+type Door struct {
+	limit  limit
+	flow   flow
+	probed time.Duration
+
+	// While there is a limit:
+	permits float64
+	filled  time.Duration
+	needed  time.Duration // when it was set, or last refused anybody
+	refused demand        // since the last probe
+	known   []slot        // by the hash of a workflow's id; a collision forgets the older
+}
+
+type slot struct{ check, refusals uint16 }
+
+var hashTable = crc64.MakeTable(crc64.ECMA)
+
+// Observe takes the delay of a probe that went through every queue that a commit does,
+// and the number of open tries. Probes go one at a time, many a second.
+func (d *Door) Observe(now, delay time.Duration, open int) {
+	if d.limit.tries == 0 {
+		d.needed = now
+	}
+	d.flow.observe(now-d.probed, open)
+	d.limit.observe(probe{now, min(now-d.probed, maxStep), delay, float64(open), d.flow.lifetime(), d.refused})
+	d.probed, d.refused = now, nobody
+	if d.limit.tries == 0 || now-d.needed > liftAfter {
+		d.limit.tries, d.known = 0, nil
+	}
+}
+
+// Limit is how many open tries the door aims for, or 0 while it lets everyone in.
+func (d *Door) Limit() int { return int(d.limit.tries) }
+
+// Admit says whether a workflow may begin a try while others are open and, if not, when to ask again.
+func (d *Door) Admit(now time.Duration, workflow string, open int) (retryAfter time.Duration, ok bool) {
+	if d.limit.tries != 0 {
+		retryAfter = d.ration(now, workflow, float64(open))
+	}
+	if retryAfter == 0 {
+		d.flow.begun++
+	}
+	return retryAfter, retryAfter == 0
+}
+
+func (d *Door) ration(now time.Duration, workflow string, open float64) (retryAfter time.Duration) {
+	rate := d.limit.tries / d.flow.lifetime() * max(0, 1+stiffness*(1-open/d.limit.tries))
+	full := max(leastBurst, rate*burst.Seconds())
+	d.permits, d.filled = min(full, d.permits+rate*(now-d.filled).Seconds()), now
+
+	s, check := d.slotOf(workflow)
+	who, reserved := newcomers, 0.0
+	if s.check == check && s.refusals > 0 {
+		who, reserved = returners, full/2
+	}
+	if d.permits >= reserved+1 {
+		d.permits--
+		return 0
+	}
+	if who == newcomers {
+		*s = slot{check: check}
+	}
+	s.refusals = min(s.refusals, maxDoublings) + 1
+	d.needed, d.refused = now, max(d.refused, who)
+	return firstHint << (s.refusals - 1)
+}
+
+func (d *Door) slotOf(workflow string) (s *slot, check uint16) {
+	if d.known == nil {
+		d.known = make([]slot, slots)
+	}
+	hash := crc64.Checksum([]byte(workflow), hashTable)
+	return &d.known[hash%slots], uint16(hash >> 48)
+}

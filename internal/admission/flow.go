@@ -1,0 +1,27 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+// The lifetime is averaged over about one lifetime, but within these bounds, in seconds.
+const leastMemory, maxMemory = 1, 60
+
+// flow estimates how long a try stays open.
+type flow struct {
+	begun int // since the last probe
+	open  int // at it
+
+	trySeconds, ended float64 // decaying sums
+}
+
+func (f *flow) observe(elapsed time.Duration, open int) {
+	kept := math.Exp(-elapsed.Seconds() / min(max(f.lifetime(), leastMemory), maxMemory))
+	f.trySeconds = f.trySeconds*kept + float64(open)*elapsed.Seconds()
+	f.ended = f.ended*kept + float64(max(0, f.open+f.begun-open)) // tries that move here are not begun here
+	f.begun, f.open = 0, open
+}
+
+// lifetime is in seconds, and above 0.
+func (f *flow) lifetime() float64 { return (f.trySeconds + 1) / (f.ended + 1) }

@@ -1,0 +1,168 @@
+package admission
+
+import (
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"time"
+)
+
+const (
+	ms     = time.Millisecond
+	second = time.Second
+)
+
+// model is gateways in front of one server with one queue. A workflow makes a trip to
+// the server after each of its pauses. The last, its commit, is two fifths of its cost.
+type model struct {
+	capacity float64 // workflows a second
+	gateways int
+	pauses   int
+	pause    time.Duration // the mean
+	patience time.Duration
+	length   time.Duration
+
+	offered func(now time.Duration) float64       // as a share of capacity
+	extra   func(now time.Duration) time.Duration // added to a trip, without queueing
+	stalled func(now time.Duration) bool          // the server does nothing
+	held    func(now time.Duration) bool          // a service answers nobody
+
+	random  *rand.Rand
+	now     time.Duration
+	due     map[time.Duration][]func()
+	queue   []trip
+	doors   []Door
+	open    []int
+	seconds []tally
+}
+
+type trip struct {
+	cost float64
+	done func()
+}
+
+// tally is one second.
+type tally struct {
+	committed, refusals, newcomersRefused int
+	delay                                 time.Duration // of its slowest probe
+}
+
+func newModel(offered func(time.Duration) float64) *model {
+	never := func(time.Duration) bool { return false }
+	return &model{
+		capacity: 1000, gateways: 1, pauses: 12, pause: 580 * ms, patience: 60 * second, length: 100 * second,
+		offered: offered, extra: func(time.Duration) time.Duration { return 2 * ms }, stalled: never, held: never,
+	}
+}
+
+func (m *model) run(seed uint64) {
+	m.random, m.due = rand.New(rand.NewPCG(seed, 0)), map[time.Duration][]func(){}
+	m.doors, m.open, m.seconds = make([]Door, m.gateways), make([]int, m.gateways), make([]tally, m.length/second)
+	for g := range m.gateways {
+		m.probe(g)
+	}
+	arrival, id := 0.0, 0
+	for m.now = 0; m.now < m.length; m.now += ms {
+		for ; arrival < m.now.Seconds(); arrival += m.random.ExpFloat64() / (m.capacity * m.offered(m.now)) {
+			id++
+			m.begin(m.random.IntN(m.gateways), strconv.Itoa(id), m.now)
+		}
+		for _, do := range m.due[m.now] {
+			do()
+		}
+		delete(m.due, m.now)
+		if !m.stalled(m.now) {
+			m.serve(m.capacity * ms.Seconds())
+		}
+	}
+}
+
+func (m *model) serve(work float64) {
+	for ; len(m.queue) > 0 && m.queue[0].cost <= work; m.queue = m.queue[1:] {
+		work -= m.queue[0].cost
+		m.after(m.extra(m.now), m.queue[0].done)
+	}
+	if len(m.queue) > 0 {
+		m.queue[0].cost -= work
+	}
+}
+
+func (m *model) after(d time.Duration, do func()) {
+	at := m.now + max(ms, d.Truncate(ms))
+	m.due[at] = append(m.due[at], do)
+}
+
+func (m *model) tally() *tally { return &m.seconds[m.now/second] }
+
+func (m *model) probe(g int) {
+	sent := m.now
+	m.queue = append(m.queue, trip{0, func() {
+		m.doors[g].Observe(m.now, m.now-sent, m.open[g])
+		m.tally().delay = max(m.tally().delay, m.now-sent)
+		m.after(50*ms, func() { m.probe(g) })
+	}})
+}
+
+func (m *model) begin(g int, id string, arrived time.Duration) {
+	hint, ok := m.doors[g].Admit(m.now, id, m.open[g])
+	if ok {
+		m.open[g]++
+		m.step(g, m.pauses)
+		return
+	}
+	if m.tally().refusals++; arrived == m.now {
+		m.tally().newcomersRefused++
+	}
+	if m.now+hint-arrived <= m.patience {
+		m.after(hint, func() { m.begin(g, id, arrived) })
+	}
+}
+
+func (m *model) step(g, left int) {
+	switch {
+	case left == 0:
+		m.queue = append(m.queue, trip{0.4, func() { m.open[g]--; m.tally().committed++ }})
+	case left == 1 && m.held(m.now):
+		m.after(m.drawPause(), func() { m.step(g, left) })
+	default:
+		m.queue = append(m.queue, trip{0.6 / float64(m.pauses), func() {
+			m.after(m.drawPause(), func() { m.step(g, left-1) })
+		}})
+	}
+}
+
+// drawPause is log-uniform over a range of 20 to 1.
+func (m *model) drawPause() time.Duration {
+	return time.Duration(float64(m.pause) * math.Pow(20, m.random.Float64()) * math.Log(20) / 19)
+}
+
+// over sums the seconds of a span, and takes their worst delay.
+func (m *model) over(from, to int) (sum tally) {
+	for _, s := range m.seconds[from:to] {
+		sum = tally{sum.committed + s.committed, sum.refusals + s.refusals, sum.newcomersRefused + s.newcomersRefused, max(sum.delay, s.delay)}
+	}
+	return sum
+}
+
+// share is how much of its capacity the server committed in a span.
+func (m *model) share(from, to int) float64 {
+	return float64(m.over(from, to).committed) / m.capacity / float64(to-from)
+}
+
+func steady(share float64) func(time.Duration) float64 {
+	return func(time.Duration) float64 { return share }
+}
+
+func between(from, to time.Duration) func(time.Duration) bool {
+	return func(now time.Duration) bool { return from <= now && now < to }
+}
+
+// surge offers half the capacity, but some multiple of it between two seconds.
+func surge(times float64, from, to time.Duration) func(time.Duration) float64 {
+	return func(now time.Duration) float64 {
+		if between(from, to)(now) {
+			return times
+		}
+		return 0.5
+	}
+}

@@ -1,0 +1,68 @@
+package front
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"sluice/api"
+	"sluice/internal/admission"
+	"sluice/internal/wire"
+)
+
+const probeEvery = 50 * time.Millisecond
+
+// door gives an admission.Door a clock and a lock.
+type door struct {
+	started time.Time
+
+	mu    sync.Mutex
+	rules admission.Door
+}
+
+func (d *door) admit(workflow string, open int64) *api.Error {
+	d.mu.Lock()
+	after, ok := d.rules.Admit(time.Since(d.started), workflow, int(open))
+	d.mu.Unlock()
+	if ok {
+		return nil
+	}
+	refusal := api.Errorf(api.Error_OVERLOADED, "this gateway or the leader has all the work that it can finish")
+	refusal.RetryAfterMs = uint32(after.Milliseconds())
+	return refusal
+}
+
+func (d *door) limit() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.rules.Limit()
+}
+
+func (d *door) observe(delay time.Duration, open int64) {
+	was := d.limit()
+	d.mu.Lock()
+	d.rules.Observe(time.Since(d.started), delay, int(open))
+	d.mu.Unlock()
+	slog.Info("DBG", "t", int(time.Since(d.started).Seconds()), "delay", delay.Milliseconds(), "open", open, "limit", d.limit())
+	switch is := d.limit(); {
+	case was == 0 && is != 0:
+		slog.Warn("overloaded, so some new workflows will be refused", "delay", delay, "open", open)
+	case was != 0 && is == 0:
+		slog.Info("no longer refusing new workflows", "delay", delay, "open", open)
+	}
+}
+
+// probe times a command that does nothing. It waits wherever a seal would: for this
+// process's cores, the line to the leader, the log and the state machine. But it never
+// waits for a record or a service, so neither can be taken for an overload.
+func (s *server) probe(ctx context.Context) error {
+	for {
+		due := time.Now().Add(probeEvery)
+		time.Sleep(probeEvery)
+		if _, err := s.gateway.Confirm(ctx, &wire.Query{Body: &wire.Query_Probe{Probe: &wire.Probe{}}}); err != nil {
+			return nil // the gateway is stopping
+		}
+		s.door.observe(time.Since(due), s.open.Load())
+	}
+}
