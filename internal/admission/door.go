@@ -15,9 +15,6 @@ import (
 const (
 	// liftAfter is how long a limit outlasts its last refusal.
 	liftAfter = 5 * time.Second
-	// stiffness is by how many percent the rate falls for each percent of tries over the limit.
-	// To let one in for each that ends would repeat the first surge as a wave, for ever.
-	stiffness = 1.5
 	// burst is for how long an unused rate is saved up. A workflow that was refused before
 	// may only use the upper half, or those would crowd out newcomers long after the overload.
 	burst      = 200 * time.Millisecond
@@ -79,7 +76,7 @@ func (d *Door) Admit(now time.Duration, workflow string, open int) (retryAfter t
 }
 
 func (d *Door) ration(now time.Duration, workflow string, open float64) (retryAfter time.Duration) {
-	rate := d.limit.tries / d.flow.lifetime() * max(0, 1+stiffness*(1-open/d.limit.tries))
+	rate := d.limit.tries / d.flow.lifetime() * d.limit.share(open)
 	full := max(leastBurst, rate*burst.Seconds())
 	d.permits, d.filled = min(full, d.permits+rate*(now-d.filled).Seconds()), now
 

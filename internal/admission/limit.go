@@ -8,7 +8,7 @@ import (
 const (
 	// leastTarget is the queueing that a limit aims for, unless a round trip takes longer at rest.
 	leastTarget = 30 * time.Millisecond
-	// standFor is how long every probe must be over the target before there is a limit.
+	// standFor is how long the queue must be twice the target before there is a limit. A longer one needs half of it.
 	standFor = time.Second
 	// maxStep is the most time that one probe speaks for, so no single pause counts for much.
 	maxStep = 250 * time.Millisecond
@@ -26,6 +26,12 @@ const (
 	leastPace = 3
 	// slack is how far the limit may be steered away from the open tries. They need time to follow it.
 	slack = 0.1
+
+	// stiffness is by how many percent the rate falls for each percent of tries over the limit.
+	// To let one in for each that ends would repeat the first surge as a wave, for ever.
+	stiffness = 1.5
+	// brakeFrom is the multiple of the target above which the rate also falls with the delay.
+	brakeFrom = 2
 )
 
 // demand says who was refused between two probes.
@@ -41,16 +47,19 @@ const (
 type limit struct {
 	tries float64 // 0 while there is none
 
-	recent  [3]time.Duration // delays, the latest first
-	rest    time.Duration    // the part of a delay that is not queueing
-	excused time.Duration    // until when a queue is put down to a stall
-	spell   spell
+	recent   [3]time.Duration // delays, the latest first
+	rest     time.Duration    // the part of a delay that is not queueing
+	excused  time.Duration    // until when a queue is put down to a stall
+	pressure float64          // seconds over the target, less those under it
+	calm     float64          // the open tries when that was last 0
+	load     float64          // the standing queue, as a multiple of the target
+	spell    spell
 }
 
 // spell is an unbroken run of probes that were over the target.
 type spell struct {
-	length, least, most time.Duration
-	open                float64 // at its start
+	least, most time.Duration
+	open        float64 // at its start
 }
 
 // probe is one measurement, and what goes with it.
@@ -67,16 +76,15 @@ func (l *limit) observe(p probe) {
 	switch {
 	case load <= 1 || p.at < l.excused:
 		*s = spell{}
-	case s.length == 0:
-		*s = spell{p.step, delay, delay, p.open}
+	case s.least == 0:
+		*s = spell{delay, delay, p.open}
 	default:
-		*s = spell{s.length + p.step, min(s.least, delay), max(s.most, delay), s.open}
+		*s = spell{min(s.least, delay), max(s.most, delay), s.open}
 	}
+	l.load = load
 	switch {
 	case l.tries == 0:
-		if s.length >= standFor && p.open >= leastLimit {
-			l.tries = max(leastLimit, (s.open+p.open)/2)
-		}
+		l.watch(p)
 	case p.open < s.open/2 && s.most < s.least*3/2:
 		// Half the work has not changed the delay. It is a slow disk or a long way, and refusing does no good.
 		l.tries, l.rest, *s = 0, min(s.least, maxStep), spell{}
@@ -86,17 +94,37 @@ func (l *limit) observe(p probe) {
 	}
 }
 
-// standing returns the least of the last few delays, which no brief pause can raise.
+// watch sets a limit once a queue has stood for a while.
+func (l *limit) watch(p probe) {
+	l.pressure = max(0, l.pressure+min(l.load-1, 2)*p.step.Seconds())
+	switch {
+	case l.pressure == 0 || p.at < l.excused || p.open < leastLimit:
+		l.pressure, l.calm = 0, p.open
+	case l.pressure >= standFor.Seconds():
+		l.pressure, l.tries = 0, max(leastLimit, min(l.calm, p.open), p.open*(1-2*slack))
+	}
+}
+
+// share is how much of its usual rate the door should let in. A queue that is far too long
+// cannot wait for the limit to move: heartbeats are in it too.
+func (l *limit) share(open float64) float64 {
+	crowded := 1 + stiffness*(1-open/l.tries)
+	return max(0, crowded) * min(1, brakeFrom/max(l.load, 1))
+}
+
+// standing returns the median of the last three delays, which no one pause can raise.
 func (l *limit) standing(p probe) time.Duration {
 	if l.recent[0] == 0 || p.delay < l.rest {
 		l.rest = min(p.delay, maxStep)
 	}
 	// A queue grows from one probe to the next. An election or a pause comes all at once, and its backlog clears.
-	if l.tries == 0 && l.spell.length == 0 && p.delay > maxStep && p.delay > 8*l.recent[0] {
+	if l.tries == 0 && l.pressure == 0 && p.delay > maxStep && p.delay > 8*l.recent[0] {
 		l.excused = max(l.excused, p.at+min(3*p.delay, maxExcuse))
 	}
 	l.recent = [...]time.Duration{p.delay, l.recent[0], l.recent[1]}
-	return slices.Min(l.recent[:])
+	sorted := l.recent
+	slices.Sort(sorted[:])
+	return sorted[1]
 }
 
 // growth is the share by which the limit should rise in a lifetime. load is 1 at the target.

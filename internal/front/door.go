@@ -3,6 +3,7 @@ package front
 import (
 	"context"
 	"log/slog"
+	"runtime"
 	"sync"
 	"time"
 
@@ -60,6 +61,7 @@ func (s *server) probe(ctx context.Context) error {
 	for {
 		due := time.Now().Add(probeEvery)
 		time.Sleep(probeEvery)
+		runtime.Gosched() // a timer jumps the scheduler's queue, where a worker's request stands at the back
 		if _, err := s.gateway.Confirm(ctx, &wire.Query{Body: &wire.Query_Probe{Probe: &wire.Probe{}}}); err != nil {
 			return nil // the gateway is stopping
 		}
