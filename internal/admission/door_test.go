@@ -1,0 +1,124 @@
+package admission
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+)
+
+func TestAnOverloadIsRefusedAndEndsWithItsCause(t *testing.T) {
+	for name, c := range map[string]struct {
+		times  float64
+		adjust func(*model)
+		worst  time.Duration // of any probe, the first wave included
+	}{
+		"twice the capacity": {2, func(*model) {}, 350 * ms},
+		"five times":         {5, func(*model) {}, 750 * ms},
+		"short workflows":    {2, func(m *model) { m.pause = 5 * ms }, 350 * ms},
+		"one busy leader":    {2, func(m *model) { m.gateways = 4 }, 350 * ms},
+		"far from the leader": {2, func(m *model) {
+			m.extra = func(time.Duration) time.Duration { return 60 * ms }
+		}, 500 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newModel(surge(c.times, 15*second, 55*second))
+			m.patience, m.length = 10*second, 90*second
+			c.adjust(m)
+			m.run(1)
+			if before := m.over(0, 15); before.refusals > 0 {
+				t.Errorf("%d refusals before the overload", before.refusals)
+			}
+			if share := m.share(25, 55); share < 0.9 {
+				t.Errorf("committed %.2f of the capacity", share)
+			}
+			if delay := m.over(0, 90).delay; delay > c.worst {
+				t.Errorf("a trip took %v", delay)
+			}
+			if after := m.over(60, 90); after.newcomersRefused > 0 {
+				t.Errorf("%d newcomers were refused over 5 s after the overload", after.newcomersRefused)
+			}
+			if slices.ContainsFunc(m.doors, func(d Door) bool { return d.Limit() != 0 }) {
+				t.Error("a limit was never lifted")
+			}
+		})
+	}
+}
+
+func TestWorkflowsOfAMinuteAreSteeredToo(t *testing.T) {
+	t.Parallel()
+	m := newModel(surge(2, 60*second, 400*second))
+	m.capacity, m.pause, m.length, m.patience = 200, 5*second, 400*second, 10*second
+	m.run(1)
+	if share, delay := m.share(150, 400), m.over(0, 400).delay; share < 0.9 || delay > second {
+		t.Errorf("committed %.2f of the capacity, and a trip took %v", share, delay)
+	}
+}
+
+func TestPatientRetriesCrowdOutNoNewcomer(t *testing.T) {
+	t.Parallel()
+	m := newModel(surge(2, 10*second, 50*second))
+	m.length = 80 * second
+	m.run(1)
+	if after := m.over(55, 80); after.refusals == 0 || after.newcomersRefused > 0 {
+		t.Errorf("of %d refusals after the overload, %d were of newcomers", after.refusals, after.newcomersRefused)
+	}
+}
+
+func TestNothingIsRefusedWithoutAnOverload(t *testing.T) {
+	for name, adjust := range map[string]func(*model){
+		"nearly full":       func(m *model) { m.offered = steady(0.9) },
+		"an election":       func(m *model) { m.stalled = between(20*second, 21500*ms) },
+		"all replicas down": func(m *model) { m.stalled = between(20*second, 28*second) },
+		"collections":       func(m *model) { m.stalled = func(now time.Duration) bool { return now%(2*second) > 1800*ms } },
+		"a slow service":    func(m *model) { m.offered, m.held = steady(0.2), between(20*second, 30*second) },
+		"a long way":        func(m *model) { m.extra = func(time.Duration) time.Duration { return 150 * ms } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newModel(steady(0.6))
+			m.length = 50 * second
+			adjust(m)
+			m.run(1)
+			if all := m.over(0, 50); all.refusals > 0 {
+				t.Errorf("%d refusals", all.refusals)
+			}
+		})
+	}
+}
+
+func TestADelayThatRefusalsDoNotShortenIsAccepted(t *testing.T) {
+	t.Parallel()
+	m := newModel(steady(0.5))
+	m.length = 70 * second
+	m.extra = func(now time.Duration) time.Duration {
+		if now < 20*second {
+			return 2 * ms
+		}
+		return 100*ms + time.Duration(m.random.IntN(40))*ms // the disk has turned slow
+	}
+	m.run(1)
+	if late := m.over(40, 70); late.refusals > 0 {
+		t.Errorf("%d refusals, 20 s on", late.refusals)
+	}
+}
+
+func TestAWorkflowsHintDoubles(t *testing.T) {
+	var d Door
+	now := time.Duration(0)
+	for ; d.Limit() == 0; now += 50 * ms {
+		d.Observe(now, ms+now/10, 1000)
+	}
+	for i := range 2 * leastBurst {
+		d.Admit(now, strconv.Itoa(i), 5000)
+	}
+	var hints []time.Duration
+	for range 7 {
+		hint, _ := d.Admit(now, "again", 5000)
+		hints = append(hints, hint)
+	}
+	if want := []time.Duration{250 * ms, 500 * ms, second, 2 * second, 4 * second, 8 * second, 8 * second}; !slices.Equal(hints, want) {
+		t.Errorf("the hints were %v", hints)
+	}
+}
