@@ -40,7 +40,7 @@ func (m *Machine) submitSeal(t *try, w *wire.Wait, seal *wire.Seal) *wire.Reply 
 	m.takeTicket(t)
 	m.narrowScope(t, seal)
 	m.run(t, false)
-	if !t.decided && w.AtGate && m.hopeless(t, seal, w) {
+	if !t.decided && takesTurns(w) && m.hopeless(t, w) {
 		m.abort(t, api.Errorf(api.Error_OVERLOADED, "too many workflows are waiting to overwrite %s", w.Resource))
 	}
 	return nil
@@ -72,25 +72,15 @@ func (m *Machine) inadmissible(t *try, seal *wire.Seal) *api.Error {
 	return nil
 }
 
-// hopeless reports whether a newcomer needs the exact value of a record that
-// already has more repairs queued than it can do in reasonable time.
-func (m *Machine) hopeless(t *try, seal *wire.Seal, w *wire.Wait) bool {
+// hopeless reports whether a newcomer must overwrite a record that already
+// has more repairs queued than it can do in reasonable time.
+func (m *Machine) hopeless(t *try, w *wire.Wait) bool {
 	r := m.resources.Get(w.Resource)
-	if t.Repairs > 0 || r == nil || len(r.HoldsUs) < holdsKept || !readsExactly(seal, w.Resource) {
+	if t.Repairs > 0 || r == nil || len(r.HoldsUs) < holdsKept {
 		return false
 	}
 	// The quickest of the last few, so that one slow repair among quick ones refuses nobody.
-	room := int(m.settings().QueueUs / max(1, slices.Min(r.HoldsUs)))
-	queued := m.waiters[keyOf(w)]
-	if len(queued) <= room {
-		return false
-	}
-	for _, other := range queued {
-		if other != t && readsExactly(other.seal(), w.Resource) {
-			room--
-		}
-	}
-	return room < 0
+	return m.turns[w.Resource].Len()-1 > int(m.settings().QueueUs/max(1, slices.Min(r.HoldsUs)))
 }
 
 func readsExactly(seal *wire.Seal, resource string) bool {

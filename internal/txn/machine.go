@@ -31,6 +31,7 @@ type Machine struct {
 	waiters    map[waitKey]map[*wire.Wait]*try
 	holdWaits  int                              // waits for another try's reversible effect
 	lines      map[string]*btree.BTreeG[caller] // by service; none is empty
+	turns      map[string]*btree.BTreeG[turn]   // by record; none is empty
 	subtrees   map[string]*subtree
 	asking     map[*try]bool  // those with a question
 	idle       []idleResource // in the order they fell quiet
@@ -38,6 +39,7 @@ type Machine struct {
 
 	// Empty between commands.
 	woken, stale queue
+	moved        []string // records whose turns have lost a member
 	// Empty between entries.
 	quiet []*resource // may be ready for the shelf
 
@@ -72,6 +74,7 @@ func Load(store table.Store) *Machine {
 		timers:     btree.NewG(16, timer.before),
 		waiters:    map[waitKey]map[*wire.Wait]*try{},
 		lines:      map[string]*btree.BTreeG[caller]{},
+		turns:      map[string]*btree.BTreeG[turn]{},
 		subtrees:   map[string]*subtree{},
 		asking:     map[*try]bool{},
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"sluice/api"
+	"sluice/internal/frontier"
 	"sluice/internal/wire"
 )
 
@@ -198,6 +199,8 @@ func (m *Machine) describe(t *try) *api.Workflow {
 		shown := &api.Wait{Resource: wait.Resource, ForMs: (m.now() - wait.SinceUs) / 1000}
 		if holder := m.tries.Get(wait.Holder); holder != nil && holder != t {
 			shown.Holder = holder.Id.Workflow
+		} else if follows(wait) {
+			shown.Holder = m.blocker(t, wait.Resource, frontier.Write).holder.Id.Workflow
 		}
 		if wait.Holder != t.Born && wait.Resource != person {
 			shown.Frontier = m.frontierOf(wait.Resource)

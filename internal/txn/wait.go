@@ -22,13 +22,14 @@ type obstacle struct {
 type waitKey struct {
 	holder   uint64
 	resource string
+	follows  bool // nothing wakes these all at once
 }
 
 func keyOf(w *wire.Wait) waitKey {
 	if w.Holder != 0 {
 		return waitKey{holder: w.Holder}
 	}
-	return waitKey{resource: w.Resource}
+	return waitKey{resource: w.Resource, follows: follows(w)}
 }
 
 // submit takes a command that may have to wait.
@@ -60,6 +61,7 @@ func (m *Machine) settle() {
 			m.run(m.woken.take(), false)
 		case m.stale.Len() > 0:
 			m.run(m.stale.take(), true)
+		case m.nextTurn():
 		default:
 			if m.outbox.Dispatch(); !m.callNext() {
 				return
@@ -112,8 +114,15 @@ func (m *Machine) advance(t *try, w *wire.Wait, mayRepair bool) (*wire.Reply, *o
 
 func (m *Machine) block(t *try, w *wire.Wait, o *obstacle) {
 	w.Resource, w.AtGate, w.InLine = o.resource, o.atGate, o.inLine
+	if m.mayFollow(t, w) {
+		m.indexWait(t, w)
+		return
+	}
 	if o.holder != nil {
 		w.Holder = o.holder.Born
+		if slices.ContainsFunc(o.holder.Waits, follows) {
+			m.wake(o.holder) // to name its own holder
+		}
 	}
 	m.indexWait(t, w)
 	if o.holder != nil && o.holder.awaitsPerson() {
@@ -168,6 +177,9 @@ func (m *Machine) indexWait(t *try, w *wire.Wait) {
 		m.joinLine(t, w)
 		return
 	}
+	if takesTurns(w) {
+		m.joinTurns(t, w)
+	}
 	key := keyOf(w)
 	if m.waiters[key] == nil {
 		m.waiters[key] = map[*wire.Wait]*try{}
@@ -181,6 +193,9 @@ func (m *Machine) indexWait(t *try, w *wire.Wait) {
 func (m *Machine) unindexWait(t *try, w *wire.Wait) {
 	if w.InLine {
 		m.leaveLine(t, w)
+	}
+	if takesTurns(w) {
+		m.leaveTurns(t, w)
 	}
 	key := keyOf(w)
 	if delete(m.waiters[key], w); len(m.waiters[key]) == 0 {

@@ -293,7 +293,7 @@ func (w *world) finish() {
 
 func (w *world) checkNothingIsLeft() {
 	m, image := w.machine, table.Memory{}
-	if n := len(m.byWorkflow) + len(m.byLease) + len(m.byTicket) + m.timers.Len() + len(m.waiters) + m.holdWaits + len(m.subtrees) + len(m.idle) + len(m.asking); n != 0 {
+	if n := len(m.byWorkflow) + len(m.byLease) + len(m.byTicket) + m.timers.Len() + len(m.waiters) + len(m.turns) + m.holdWaits + len(m.subtrees) + len(m.idle) + len(m.asking); n != 0 {
 		w.t.Errorf("the indexes still have entries: %+v", m)
 	}
 	checkpoint(m, image)
