@@ -45,7 +45,6 @@ func (d *door) observe(delay time.Duration, open int64) {
 	d.mu.Lock()
 	d.rules.Observe(time.Since(d.started), delay, int(open))
 	d.mu.Unlock()
-	slog.Info("DBG", "t", int(time.Since(d.started).Seconds()), "delay", delay.Milliseconds(), "open", open, "limit", d.limit())
 	switch is := d.limit(); {
 	case was == 0 && is != 0:
 		slog.Warn("overloaded, so some new workflows will be refused", "delay", delay, "open", open)
