@@ -21,9 +21,9 @@ const (
 	calmLooks = 20
 	// Threads are added when they are busier than crowded, and taken away if the rest would be within roomy.
 	crowded, roomy = 0.85, 0.7
-	// longQueue is how many runnable goroutines for each thread show that it is behind,
-	// even if other processes leave it too little of a core to look busy.
-	longQueue = 32
+	// A thread that shares its core never looks busy, but is late: lateLooks of calmLooks, by over lateAfter.
+	// Another thread helps if the present ones are busier than starved. It then stays for waryLooks.
+	lateAfter, lateLooks, starved, waryLooks = 2 * time.Millisecond, 4, 0.3, 200
 	// nearCollection is a share of the heap's room for garbage. Go starts to collect by 95%.
 	nearCollection = 0.92
 )
@@ -35,8 +35,8 @@ func Fit(ctx context.Context, least int) {
 	g := newGauge()
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
-	for current := most; ctx.Err() == nil; <-ticker.C {
-		if next := f.next(g.read()); next != current {
+	for current := most; ctx.Err() == nil; {
+		if next := f.next(g.read(<-ticker.C)); next != current {
 			current = next
 			runtime.GOMAXPROCS(next)
 		}
@@ -45,8 +45,8 @@ func Fit(ctx context.Context, least int) {
 
 // reading is the state of the process since the last one.
 type reading struct {
-	cores    float64 // in use, on average
-	runnable int
+	cores float64       // in use, on average
+	late  time.Duration // the look itself
 	// collecting is also set just before a collection: during one, GOMAXPROCS cannot change.
 	collecting bool
 }
@@ -56,29 +56,36 @@ type fitter struct {
 	least, most int
 	needed      int // between collections
 
-	queued bool    // at the last look
-	calm   int     // looks since needed was last judged
-	cores  float64 // their sum
+	looks, late int     // since needed was last judged
+	cores       float64 // their sum
+	wary        int     // looks until a thread may go
 }
 
 func (f *fitter) next(r reading) int {
 	if r.collecting {
 		return f.most
 	}
-	queued := r.runnable > longQueue*f.needed
-	f.calm, f.cores = f.calm+1, f.cores+r.cores
-	switch {
-	case r.cores > crowded*float64(f.needed), queued && f.queued:
-		f.settle(f.needed + (f.needed+1)/2)
-	case f.calm == calmLooks:
-		f.settle(min(f.needed, int(math.Ceil(f.cores/calmLooks/roomy))))
+	f.looks, f.cores, f.wary = f.looks+1, f.cores+r.cores, max(f.wary-1, 0)
+	if r.late > lateAfter {
+		f.late++
 	}
-	f.queued = queued
+	switch cores := f.cores / float64(f.looks); {
+	case r.cores > crowded*float64(f.needed):
+		f.settle(f.needed + (f.needed+1)/2)
+	case f.late >= lateLooks && cores > starved*float64(f.needed):
+		f.settle(f.needed + 1)
+		f.wary = waryLooks
+	case f.looks < calmLooks:
+	case f.wary > 0:
+		f.settle(f.needed)
+	default:
+		f.settle(min(f.needed, int(math.Ceil(cores/roomy))))
+	}
 	return f.needed
 }
 
 func (f *fitter) settle(threads int) {
-	f.needed, f.calm, f.cores = min(max(threads, f.least), f.most), 0, 0
+	f.needed, f.looks, f.late, f.cores = min(max(threads, f.least), f.most), 0, 0, 0
 }
 
 // gauge takes readings.
@@ -92,7 +99,6 @@ type gauge struct {
 
 func newGauge() *gauge {
 	return &gauge{at: time.Now(), cpu: cpuTime(), samples: []metrics.Sample{
-		{Name: "/sched/goroutines/runnable:goroutines"},
 		{Name: "/memory/classes/heap/objects:bytes"},
 		{Name: "/gc/heap/live:bytes"},
 		{Name: "/gc/heap/goal:bytes"},
@@ -100,15 +106,15 @@ func newGauge() *gauge {
 	}}
 }
 
-func (g *gauge) read() reading {
+func (g *gauge) read(due time.Time) reading {
 	metrics.Read(g.samples)
 	value := func(i int) float64 { return float64(g.samples[i].Value.Uint64()) }
-	runnable, heap, live, goal, cycles := value(0), value(1), value(2), value(3), value(4)
+	heap, live, goal, cycles := value(0), value(1), value(2), value(3)
 	now, cpu := time.Now(), cpuTime()
 	soon := heap + 2*max(heap-g.heap, 0)
 	r := reading{
 		cores:      float64(cpu-g.cpu) / float64(max(now.Sub(g.at), lookEvery)),
-		runnable:   int(runnable),
+		late:       now.Sub(due),
 		collecting: soon > live+nearCollection*(goal-live) || cycles != g.cycles,
 	}
 	g.at, g.cpu, g.heap, g.cycles = now, cpu, heap, cycles

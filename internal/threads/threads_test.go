@@ -3,6 +3,7 @@ package threads
 import (
 	"runtime"
 	"testing"
+	"time"
 )
 
 func feed(f *fitter, looks int, r reading) (threads int) {
@@ -24,8 +25,10 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 		{"a long one does", 1, reading{cores: 0.3}, 1},
 		{"a collection gets every thread", 3, reading{cores: 6, collecting: true}, 10},
 		{"and is not taken for load", 1, reading{cores: 0.3}, 1},
-		{"one burst is no queue", 1, reading{cores: 0.3, runnable: 500}, 1},
-		{"a queue that lasts is", 1, reading{cores: 0.3, runnable: 500}, 2},
+		{"a thread that has little to do may be late", 2*calmLooks - 1, reading{cores: 0.1, late: time.Second}, 1},
+		{"a busy one gets help", lateLooks, reading{cores: 0.5, late: time.Second}, 2},
+		{"which stays for a while", waryLooks - 1, reading{cores: 0.5}, 2},
+		{"and then goes", calmLooks, reading{cores: 0.5}, 1},
 		{"a steady load keeps what it has", 3 * calmLooks, reading{cores: 1.5}, 2},
 		{"a surge gets all within a few looks", 4, reading{cores: 10}, 10},
 		{"an idle process keeps the least", calmLooks, reading{}, 1},
@@ -38,9 +41,9 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 
 func TestTheGaugeNoticesACollection(t *testing.T) {
 	g := newGauge()
-	g.read()
+	g.read(time.Now())
 	runtime.GC()
-	if !g.read().collecting {
+	if !g.read(time.Now()).collecting {
 		t.Error("a reading that spans a collection does not say so")
 	}
 }
