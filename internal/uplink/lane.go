@@ -35,22 +35,22 @@ type call struct {
 type lane struct {
 	role    link.Role
 	wake    chan struct{}
-	ride    *time.Timer  // runs while held
+	pen     pen
 	backlog atomic.Int64 // len(unsent), len(riders) and the sum of untaken
 
 	mu        sync.Mutex
 	ring      call // the unanswered calls, oldest first
 	byID      map[uint64]*call
-	unsent    []*call // on this connection
-	riders    []*call // follow unsent, with the next command that is waited for
-	untaken   []int   // the number of commands in each frame that the leader has not taken
-	abandoned int     // since unsent was last weeded
-	held      bool    // something is waiting for company
+	unsent    []*call     // on this connection
+	riders    []*call     // follow unsent, with the next command that is waited for
+	untaken   []int       // the number of commands in each frame that the leader has not taken
+	abandoned int         // since unsent was last weeded
+	ride      *time.Timer // nil unless something is held
 	closed    bool
 }
 
 func newLane(role link.Role) *lane {
-	l := &lane{role: role, wake: make(chan struct{}, 1), ride: time.NewTimer(rideWait), byID: map[uint64]*call{}}
+	l := &lane{role: role, wake: make(chan struct{}, 1), byID: map[uint64]*call{}}
 	l.ring.prev, l.ring.next = &l.ring, &l.ring
 	return l
 }
@@ -75,18 +75,11 @@ func (l *lane) submit(c *call) bool {
 // rides reports whether a call may be held, to leave with another.
 func (c *call) rides() bool { return c.reply == nil || c.heard != nil }
 
-func (l *lane) flush() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
-}
-
 func (l *lane) enqueue(c *call) {
 	l.backlog.Add(1)
-	if c.rides() && !l.held {
-		l.held = true
-		l.ride.Reset(rideWait)
+	if c.rides() && l.ride == nil {
+		// A new one each time: after a Reset, Go goes through every timer that the thread has.
+		l.ride = time.AfterFunc(rideWait, l.depart)
 	}
 	if c.reply == nil {
 		l.riders = append(l.riders, c)
@@ -96,6 +89,15 @@ func (l *lane) enqueue(c *call) {
 		l.board()
 	}
 	l.unsent = append(l.unsent, c)
+}
+
+// depart sends what has found no company.
+func (l *lane) depart() {
+	l.mu.Lock()
+	l.board()
+	l.ride = nil
+	l.mu.Unlock()
+	l.flush()
 }
 
 func (l *lane) board() {
@@ -167,7 +169,7 @@ func (l *lane) abandon(c *call) {
 }
 
 // next takes up to a batch of the calls that are next in line.
-func (l *lane) next(commands, queries []*call) (_, _ []*call) {
+func (l *lane) next(commands, queries []*call) (_, _ []*call, more bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	n := 0
@@ -181,15 +183,15 @@ func (l *lane) next(commands, queries []*call) (_, _ []*call) {
 		}
 	}
 	clear(l.unsent[:n])
-	if l.unsent = l.unsent[n:]; l.held && len(l.riders) == 0 {
-		l.held = false
+	if l.unsent = l.unsent[n:]; l.ride != nil && len(l.riders) == 0 {
 		l.ride.Stop()
+		l.ride = nil
 	}
 	l.backlog.Add(int64(len(commands) - n))
 	if len(commands) > 0 {
 		l.untaken = append(l.untaken, len(commands))
 	}
-	return commands, queries
+	return commands, queries, len(l.unsent) > 0
 }
 
 func (l *lane) taken() {
@@ -198,42 +200,6 @@ func (l *lane) taken() {
 	if len(l.untaken) > 0 {
 		l.backlog.Add(-int64(l.untaken[0]))
 		l.untaken = l.untaken[1:]
-	}
-}
-
-// write sends calls until the connection ends. Whatever is submitted during one
-// write becomes the next batch.
-func (l *lane) write(conn *link.Conn) {
-	var commands, queries []*call
-	batch := func(b []byte) []byte {
-		for _, c := range commands {
-			b = append(b, c.payload...)
-		}
-		return b
-	}
-	for {
-		if commands, queries = l.next(commands[:0], queries[:0]); len(commands)+len(queries) == 0 {
-			select {
-			case <-l.wake:
-				continue
-			case <-l.ride.C:
-				l.mu.Lock()
-				l.board()
-				l.mu.Unlock()
-				continue
-			case <-conn.Done():
-				return
-			}
-		}
-		for _, q := range queries {
-			conn.Put(link.Query, link.Bytes(q.payload))
-		}
-		if len(commands) > 0 {
-			conn.Put(link.Commands, batch)
-		}
-		if conn.Push() != nil {
-			return
-		}
 	}
 }
 

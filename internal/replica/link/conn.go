@@ -189,8 +189,8 @@ func (c *Conn) Write(kind Kind, fill func([]byte) []byte) error {
 
 // Send is Flush, except that the caller makes the write if that takes no waiting.
 // It costs the caller a system call, and spares waking another thread.
-func (c *Conn) Send() {
-	sent := false
+// It reports whether all was written so.
+func (c *Conn) Send() (sent bool) {
 	if c.writing.TryLock() {
 		if c.spool.Drained() {
 			c.writeQueued()
@@ -201,6 +201,7 @@ func (c *Conn) Send() {
 	if !sent {
 		c.Flush()
 	}
+	return sent
 }
 
 // Push writes what is queued, and so is held up by a slow reader.
