@@ -33,6 +33,7 @@ var commands = []func() *cobra.Command{
 	simCommand,
 	stubCommand,
 	stubConfigCommand,
+	stubDoorCommand,
 	tokenCommand,
 	workerCommand,
 }
@@ -79,7 +80,7 @@ func prepareHeap(command *cobra.Command) (ballast [][]byte) {
 
 // fitThreads is for the servers that wait only for the network.
 func fitThreads(command *cobra.Command) {
-	if command.Name() == "stub" || command.Name() == "serve" && !command.Flags().Changed("id") {
+	if command.Name() == "stub" || command.Name() == "stub-door" || command.Name() == "serve" && !command.Flags().Changed("id") {
 		go threads.Fit(command.Context(), 1)
 	}
 }

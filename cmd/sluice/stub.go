@@ -47,3 +47,25 @@ func stubCommand() *cobra.Command {
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return cmd
 }
+
+func stubDoorCommand() *cobra.Command {
+	var listen string
+	cmd := &cobra.Command{
+		Use:   "stub-door ADDRESS",
+		Short: "Hold HTTP/1.1 connections for the stub at an address",
+		Long: "Hold HTTP/1.1 connections for the stub at an address, which could not open enough files\n" +
+			"for all of them. See docs/bench.md.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			listener, err := net.Listen("tcp", listen)
+			if err != nil {
+				return err
+			}
+			defer listener.Close()
+			fmt.Fprintf(cmd.OutOrStdout(), "door to %s on http://%s\n", args[0], listener.Addr())
+			return stub.ServeDoor(cmd.Context(), listener, args[0])
+		},
+	}
+	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "the `address` to serve on")
+	return cmd
+}

@@ -11,6 +11,7 @@ import (
 	"sluice/internal/access"
 	"sluice/internal/lab/bench"
 	"sluice/internal/lab/load"
+	"sluice/internal/lab/stub"
 	"sluice/internal/lab/workload"
 )
 
@@ -61,6 +62,7 @@ func workerCommand() *cobra.Command {
 func stubConfigCommand() *cobra.Command {
 	var stubs bench.Stubs
 	var file, claims string
+	var doors bool
 	cmd := &cobra.Command{
 		Use:   "stub-config",
 		Short: "Print the gateways' configuration for stub services at given URLs",
@@ -74,11 +76,15 @@ func stubConfigCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if doors {
+				config = stub.DoorConfig(w, stubs, claims)
+			}
 			_, err = cmd.OutOrStdout().Write(config)
 			return err
 		},
 	}
 	cmd.Flags().StringVar(&file, "workload", "", "the workload `file`")
+	cmd.Flags().BoolVar(&doors, "doors", false, "the URLs are those of doors, so use HTTP/1.1 at any rate")
 	stubsFlag(cmd, &stubs)
 	claimsFlag(cmd, &claims)
 	requireFlags(cmd, "workload")

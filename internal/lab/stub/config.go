@@ -14,6 +14,15 @@ import (
 // Tidewater example with the stubs' URLs (by service name), claims, time-outs that
 // fit their latency, their ways to deduplicate, and a hold if the carrier rejects.
 func Config(w *workload.Workload, urls map[string]string, claims string) []byte {
+	return configure(w, urls, claims, false)
+}
+
+// DoorConfig is Config for the URLs of doors, which speak HTTP/1.1 at any rate.
+func DoorConfig(w *workload.Workload, urls map[string]string, claims string) []byte {
+	return configure(w, urls, claims, true)
+}
+
+func configure(w *workload.Workload, urls map[string]string, claims string, doors bool) []byte {
 	var config map[string]any
 	if err := toml.Unmarshal(tidewater.Config, &config); err != nil {
 		panic(err)
@@ -24,10 +33,9 @@ func Config(w *workload.Workload, urls map[string]string, claims string) []byte 
 		service["url"] = urls[name]
 		service["timeout"] = Timeout(settings.Latency.High).String()
 		// HTTP/1.1 takes half the CPU, but a file descriptor for each request in flight.
-		if inFlight(w, settings) <= maxConnections {
-			service["concurrency"] = maxConnections
-		} else {
-			service["http2"], service["concurrency"] = true, inFlight(w, settings)
+		service["concurrency"] = max(inFlight(w, settings), maxConnections)
+		if inFlight(w, settings) > maxConnections && !doors {
+			service["http2"] = true
 		}
 		if settings.Dedupe != workload.DedupeKey {
 			service["dedupe"] = string(settings.Dedupe)

@@ -20,15 +20,18 @@ const maxHeaderBytes = 8 << 10
 // parses the requests. Its server cannot date an answer or notice that a client
 // has left, and net/http's wakes a second goroutine twice for every request.
 type conversation struct {
-	*Server
-	conn   net.Conn
-	reader *bufio.Reader
+	receive receiver
+	conn    net.Conn
+	reader  *bufio.Reader
 }
 
-func (s *Server) converse(ctx context.Context, conn net.Conn) {
+// receiver is Server.receive, or a door's.
+type receiver func(method string, target *url.URL, field func(name string) string, body []byte, reached time.Time) func() reply
+
+func converse(ctx context.Context, conn net.Conn, receive receiver) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	c := conversation{s, conn, bufio.NewReaderSize(conn, maxHeaderBytes)}
+	c := conversation{receive, conn, bufio.NewReaderSize(conn, maxHeaderBytes)}
 	for c.exchange() {
 	}
 }

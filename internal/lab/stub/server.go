@@ -32,6 +32,9 @@ const (
 	maxStreams = 100_000
 )
 
+// The headers that a stub reads.
+const keyField, referenceField, deadlineField = "Idempotency-Key", "Reference", "Deadline"
+
 // Server runs one service over HTTP in real time, and logs what it applies.
 type Server struct {
 	name     string
@@ -66,10 +69,10 @@ func NewServer(name string, w *workload.Workload, seed uint64, dir string) (*Ser
 	return s, nil
 }
 
-// Serve speaks HTTP/1.1 and unencrypted HTTP/2 on l until ctx ends, and then finishes.
+// Serve speaks HTTP/1.1 and unencrypted HTTP/2 on l, and to doors, until ctx ends, and then finishes.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	port := cmux.New(socket.Listener(l))
-	http2, http1 := port.Match(cmux.HTTP2()), port.Match(cmux.Any())
+	http2, doors, http1 := port.Match(cmux.HTTP2()), port.Match(cmux.PrefixMatcher(doorGreeting)), port.Match(cmux.Any())
 	server := &http.Server{
 		Handler:   s,
 		Protocols: new(http.Protocols),
@@ -78,14 +81,15 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	server.Protocols.SetUnencryptedHTTP2(true)
 	defer server.Close()
 	defer context.AfterFunc(ctx, func() { _ = l.Close() })()
-	// Both end when l does, and so does Accept.
+	// These end when l does, and so does Accept.
 	go func() { _ = port.Serve() }()
 	go func() { _ = server.Serve(http2) }()
+	go s.serveDoors(ctx, doors)
 	for {
 		conn, err := http1.Accept()
 		switch {
 		case err == nil:
-			go s.converse(ctx, conn)
+			go converse(ctx, conn, s.receive)
 		case ctx.Err() != nil:
 			return s.Finish()
 		default:
@@ -134,9 +138,9 @@ func (s *Server) receive(method string, target *url.URL, field func(name string)
 	}
 	req := Request{
 		Method: method, Path: target.Path, Body: body, Reached: history.At(reached),
-		Key: field("Idempotency-Key"), Reference: field("Reference"),
+		Key: field(keyField), Reference: field(referenceField),
 	}
-	if deadline := field("Deadline"); deadline != "" {
+	if deadline := field(deadlineField); deadline != "" {
 		ms, err := strconv.ParseInt(deadline, 10, 64)
 		if err != nil {
 			return atOnce(failure(http.StatusBadRequest, fmt.Sprintf("header Deadline: %q is not in Unix milliseconds", deadline)))
