@@ -41,7 +41,7 @@ type try struct {
 	commit   *commit // nil unless a commit is unanswered
 	outcome  *api.Outcome
 
-	steps       map[stepKey][]byte
+	steps       []step
 	slowestStep time.Duration
 }
 

@@ -23,7 +23,6 @@ type Tx struct {
 	calls      []*call
 	unanswered int
 	sealed     bool
-	stepCounts map[stepKey]int
 }
 
 type call struct {
@@ -214,9 +213,11 @@ func (c *call) result() (Answer, error) {
 	}
 }
 
-type stepKey struct {
+// A step is one occurrence of a name and an input in a run.
+type step struct {
 	name, input string
-	occurrence  int
+	run         uint32 // the last that came to it
+	result      []byte // nil until it has succeeded
 }
 
 // Step runs something slow or costly that has no effects, usually a model call,
@@ -230,7 +231,7 @@ func Step[T any](ctx context.Context, tx *Tx, name string, input any, fn func(co
 	if err != nil {
 		return value, fmt.Errorf("the input of step %s: %w", name, err)
 	}
-	key, result, err := tx.recall(ctx, stepKey{name: name, input: string(inputJSON)})
+	index, result, err := tx.recall(ctx, name, string(inputJSON))
 	if err != nil {
 		return value, err
 	}
@@ -243,7 +244,7 @@ func Step[T any](ctx context.Context, tx *Tx, name string, input any, fn func(co
 		if result, err = json.Marshal(fresh); err != nil {
 			return value, fmt.Errorf("the result of step %s: %w", name, err)
 		}
-		tx.remember(key, result, time.Since(start))
+		tx.remember(index, result, time.Since(start))
 	}
 	// Every run decodes a copy of its own, so all of them see the same value.
 	if err := json.Unmarshal(result, &value); err != nil {
@@ -252,25 +253,30 @@ func Step[T any](ctx context.Context, tx *Tx, name string, input any, fn func(co
 	return value, nil
 }
 
-// recall numbers this occurrence of a step, and returns its result if that is known.
-func (tx *Tx) recall(ctx context.Context, step stepKey) (stepKey, []byte, error) {
-	tx.try.mu.Lock()
-	defer tx.try.mu.Unlock()
-	if tx.stepCounts == nil {
-		tx.stepCounts = map[stepKey]int{}
-	}
-	tx.stepCounts[step]++
-	step.occurrence = tx.stepCounts[step]
-	return step, tx.try.steps[step], tx.usable(ctx)
-}
-
-func (tx *Tx) remember(step stepKey, result []byte, took time.Duration) {
+// recall finds this occurrence of a step among the try's, and returns its result if that is known.
+func (tx *Tx) recall(ctx context.Context, name, input string) (index int, result []byte, err error) {
 	t := tx.try
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.steps == nil {
-		t.steps = map[stepKey][]byte{}
+	if err := tx.usable(ctx); err != nil {
+		return 0, nil, err
 	}
-	t.steps[step] = result
+	if tx.run > 1 {
+		for i := range t.steps {
+			if s := &t.steps[i]; s.run != tx.run && s.name == name && s.input == input {
+				s.run = tx.run
+				return i, s.result, nil
+			}
+		}
+	}
+	t.steps = append(t.steps, step{name: name, input: input, run: tx.run})
+	return len(t.steps) - 1, nil, nil
+}
+
+func (tx *Tx) remember(index int, result []byte, took time.Duration) {
+	t := tx.try
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.steps[index].result = result
 	t.slowestStep = max(t.slowestStep, took)
 }
