@@ -1,10 +1,7 @@
 package main
 
 import (
-	"crypto/tls"
 	"fmt"
-	"net"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -53,49 +50,4 @@ func tokenCommand() *cobra.Command {
 	cmd.Flags().IntVar(&caller.MaxOpen, "max-open", 50_000, "how many workflows a worker may have open on each gateway")
 	cmd.Flags().IntVar(&caller.MaxStreams, "max-streams", 5000, "how many SDK clients may use a worker's token on each gateway")
 	return cmd
-}
-
-func certsFlag(cmd *cobra.Command, dir *string) {
-	cmd.Flags().StringVar(dir, "certs", "", "use TLS, with this machine's `directory` from sluice certs")
-}
-
-// listen refuses an address that other machines can reach, unless that is allowed.
-func listen(what, address string, allowed bool, remedy string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", what, err)
-	}
-	if !allowed && !access.Loopback(listener) {
-		listener.Close()
-		return nil, fmt.Errorf("%s %s is open to other machines: %s, or accept that with --insecure", what, address, remedy)
-	}
-	return listener, nil
-}
-
-// reachFlags say how a client reaches a gateway. No flag holds the token itself, as other users can read flags.
-type reachFlags struct {
-	tls           bool
-	ca, tokenFile string
-}
-
-func addReachFlags(cmd *cobra.Command) *reachFlags {
-	f := &reachFlags{}
-	cmd.Flags().BoolVar(&f.tls, "tls", false, "reach the gateway over TLS, trusting the system's authorities")
-	cmd.Flags().StringVar(&f.ca, "ca", os.Getenv("SLUICE_CA"), "use TLS, trusting the certificates in this PEM `file`; also read from SLUICE_CA")
-	cmd.Flags().StringVar(&f.tokenFile, "token-file", "", "read the bearer token from this `file` rather than SLUICE_TOKEN")
-	return f
-}
-
-func (f *reachFlags) load() (secure *tls.Config, token string, err error) {
-	if secure, err = access.ClientTLS(f.ca); err != nil {
-		return nil, "", fmt.Errorf("--ca: %w", err)
-	}
-	if secure == nil && f.tls {
-		secure = &tls.Config{}
-	}
-	if f.tokenFile == "" {
-		return secure, os.Getenv("SLUICE_TOKEN"), nil
-	}
-	content, err := os.ReadFile(f.tokenFile)
-	return secure, strings.TrimSpace(string(content)), err
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -15,8 +14,6 @@ import (
 	"sluice/internal/codec"
 	"sluice/internal/operator"
 )
-
-const defaultGateway = "127.0.0.1:7420"
 
 // adminCommands builds the commands that show and steer a running cluster.
 func adminCommands() []*cobra.Command {
@@ -88,7 +85,7 @@ func resolveCommand() *cobra.Command {
   done     it took effect
   give-up  it did not, and never will: let what follows it go`
 	cmd.Flags().StringVar(&result, "result", "", "with done: its result as `JSON`, if later effects quote it")
-	cmd.Flags().StringVar(&by, "by", os.Getenv("USER"), "the `person` who is recorded, after the token's name")
+	byFlag(cmd, &by)
 	return cmd
 }
 
@@ -100,6 +97,34 @@ func resolvedCommand() *cobra.Command {
 	return cmd
 }
 
+func approvalsCommand() *cobra.Command {
+	var after uint64
+	var limit uint32
+	cmd := adminCommand("approvals", "Show the workflows that wait for a yes, with all their effects, and the latest answers", 0,
+		func(ctx context.Context, o *operator.Operator, _ []string) error {
+			return o.Approvals(ctx, after, limit)
+		})
+	cmd.Flags().Uint64Var(&after, "after", 0, "start after this `position`")
+	cmd.Flags().Uint32Var(&limit, "limit", 20, "the most to list of each")
+	return cmd
+}
+
+func judgeCommand(verb, short string, kind api.Verdict_Kind) *cobra.Command {
+	v := &api.Verdict{Kind: kind}
+	cmd := adminCommand(verb+" ID DIGEST", short, 2, func(ctx context.Context, o *operator.Operator, args []string) error {
+		v.Workflow, v.Digest = args[0], args[1]
+		return o.Judge(ctx, v)
+	})
+	cmd.Long = short + ".\nThe digest is the one that `sluice approvals` or `sluice why` shows below its effects."
+	cmd.Flags().StringVar(&v.Reason, "reason", "", "why, for the record; a workflow that is denied is told")
+	byFlag(cmd, &v.By)
+	return cmd
+}
+
+func byFlag(cmd *cobra.Command, by *string) {
+	cmd.Flags().StringVar(by, "by", os.Getenv("USER"), "the `person` who is recorded, after the token's name")
+}
+
 func adminCommand(use, short string, args int, run func(context.Context, *operator.Operator, []string) error) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: func(cmd *cobra.Command, given []string) error {
 		if len(given) != args {
@@ -107,7 +132,7 @@ func adminCommand(use, short string, args int, run func(context.Context, *operat
 		}
 		return nil
 	}}
-	gateway := cmd.Flags().String("gateway", cmp.Or(os.Getenv("SLUICE_GATEWAY"), defaultGateway), "a gateway's `address`, also read from SLUICE_GATEWAY")
+	gateway := cmd.Flags().String("gateway", gatewayFromEnvironment(), "a gateway's `address`, also read from SLUICE_GATEWAY")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON, as the HTTP API would")
 	timeout := cmd.Flags().Duration("timeout", 10*time.Second, "how long to wait for the cluster")
 	reach := addReachFlags(cmd)
@@ -123,15 +148,19 @@ func adminCommand(use, short string, args int, run func(context.Context, *operat
 		defer conn.Close()
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
-		err = run(ctx, operator.New(conn, cmd.OutOrStdout(), *asJSON), args)
-		switch s, ok := status.FromError(err); {
-		case !ok || err == nil:
-			return err
-		case s.Code() == codes.Unavailable:
-			return fmt.Errorf("gateway %s: %s\n--gateway takes HOST:PORT, and `sluice dev` starts a cluster to try", *gateway, s.Message())
-		default:
-			return fmt.Errorf("gateway %s: %s", *gateway, s.Message())
-		}
+		return explain(*gateway, run(ctx, operator.New(conn, cmd.OutOrStdout(), *asJSON), args))
 	}
 	return cmd
+}
+
+// explain names the gateway in an error that came from it.
+func explain(gateway string, err error) error {
+	switch s, ok := status.FromError(err); {
+	case !ok || err == nil:
+		return err
+	case s.Code() == codes.Unavailable:
+		return fmt.Errorf("gateway %s: %s\n--gateway takes HOST:PORT, and `sluice dev` starts a cluster to try", gateway, s.Message())
+	default:
+		return fmt.Errorf("gateway %s: %s", gateway, s.Message())
+	}
 }

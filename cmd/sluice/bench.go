@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"sluice/internal/lab/age"
 	"sluice/internal/lab/bench"
 )
 
@@ -71,8 +72,21 @@ func devCommand() *cobra.Command {
 			return bench.Dev(cmd.Context(), options)
 		},
 	}
-	cmd.Flags().StringVar(&options.Listen, "listen", "127.0.0.1:7420", "the first gateway's `address`")
+	cmd.Flags().StringVar(&options.Listen, "listen", defaultGateway, "the first gateway's `address`")
 	cmd.Flags().BoolVar(&options.NoBrowser, "no-browser", false, "do not open the console")
 	cmd.Flags().StringVar(&options.Config, "config", "", "your own configuration `file` (default: Tidewater's tools, on stub services)")
+	return cmd
+}
+
+func ageCommand() *cobra.Command {
+	var past age.Past
+	cmd := &cobra.Command{
+		Use:   "age DIR",
+		Short: "Make a replica's disk that is full of old outcomes, for bench --aged",
+		Args:  cobra.ExactArgs(1),
+		RunE:  func(cmd *cobra.Command, args []string) error { return age.Fill(cmd.Context(), args[0], past) },
+	}
+	cmd.Flags().IntVar(&past.Outcomes, "outcomes", 50_000_000, "how many; each takes about 70 bytes")
+	cmd.Flags().Float64Var(&past.Rate, "rate", 3000, "how many of them expire each second")
 	return cmd
 }

@@ -16,28 +16,6 @@ import (
 	"sluice/internal/threads"
 )
 
-// commands builds the subcommands.
-var commands = []func() *cobra.Command{
-	ageCommand,
-	backupCommand,
-	benchCommand,
-	certsCommand,
-	checkCommand,
-	demoCommand,
-	devCommand,
-	mcpCommand,
-	replicaCommand,
-	restoreCommand,
-	settleCommand,
-	serveCommand,
-	simCommand,
-	stubCommand,
-	stubConfigCommand,
-	stubDoorCommand,
-	tokenCommand,
-	workerCommand,
-}
-
 func main() {
 	// A command stops when its context ends. A second signal ends the process at once.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -46,9 +24,9 @@ func main() {
 	var ballast [][]byte
 	defer runtime.KeepAlive(&ballast)
 	root := rootCommand()
-	root.PersistentPreRun = func(command *cobra.Command, _ []string) {
-		ballast = prepareHeap(command)
-		fitThreads(command)
+	root.PersistentPreRun = func(cmd *cobra.Command, _ []string) {
+		ballast = prepareHeap(cmd)
+		fitThreads(cmd)
 	}
 
 	if err := root.ExecuteContext(ctx); err != nil {
@@ -64,23 +42,24 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	for _, command := range commands {
-		root.AddCommand(command())
-	}
+	root.AddCommand(serveCommand(), mcpCommand(), certsCommand(), tokenCommand(), replicaCommand(), backupCommand(), restoreCommand())
 	root.AddCommand(adminCommands()...)
+	// The lab.
+	root.AddCommand(demoCommand(), devCommand(), benchCommand(), checkCommand(), simCommand(), ageCommand())
+	root.AddCommand(workerCommand(), stubCommand(), stubDoorCommand(), stubConfigCommand(), settleCommand())
 	return root
 }
 
-func prepareHeap(command *cobra.Command) (ballast [][]byte) {
-	if command.Name() == "serve" && command.Flags().Changed("id") {
+func prepareHeap(cmd *cobra.Command) (ballast [][]byte) {
+	if cmd.Name() == "serve" && cmd.Flags().Changed("id") {
 		return heap.PrepareReplica()
 	}
 	return heap.Prepare()
 }
 
 // fitThreads is for the servers that wait only for the network.
-func fitThreads(command *cobra.Command) {
-	if command.Name() == "stub" || command.Name() == "stub-door" || command.Name() == "serve" && !command.Flags().Changed("id") {
-		go threads.Fit(command.Context(), 1)
+func fitThreads(cmd *cobra.Command) {
+	if cmd.Name() == "stub" || cmd.Name() == "stub-door" || cmd.Name() == "serve" && !cmd.Flags().Changed("id") {
+		go threads.Fit(cmd.Context(), 1)
 	}
 }

@@ -1,10 +1,8 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"log/slog"
-	"os"
 	"strings"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
@@ -31,7 +29,7 @@ func mcpCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.serve(cmd) },
 	}
 	flags := cmd.Flags()
-	gateways := strings.Split(cmp.Or(os.Getenv("SLUICE_GATEWAY"), defaultGateway), ",")
+	gateways := strings.Split(gatewayFromEnvironment(), ",")
 	flags.StringSliceVar(&f.config.Client.Gateways, "gateway", gateways, "the gateways' `addresses`, also read from SLUICE_GATEWAY")
 	flags.DurationVar(&f.config.Timeout, "timeout", mcpfront.DefaultTimeout, "how long a workflow may stay open")
 	flags.BoolVar(&f.http, "http", false, "serve streamable HTTP instead of stdio")

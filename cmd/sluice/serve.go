@@ -31,15 +31,15 @@ type serveFlags struct {
 
 func serveCommand() *cobra.Command {
 	var f serveFlags
-	command := &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run a replica (--id, --data), a gateway (--config), or both",
 		Example: "  sluice serve --replicas 1=a:7421,2=b:7421,3=c:7421 --id 1 --data /var/lib/sluice --found\n" +
 			"  sluice serve --replicas 1=a:7421,2=b:7421,3=c:7421 --config sluice.toml",
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return f.serve(command.Context()) },
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.serve(cmd.Context()) },
 	}
-	flags := command.Flags()
+	flags := cmd.Flags()
 	flags.StringSliceVar(&f.replicas, "replicas", nil, "every replica, as ID=HOST:PORT,..., or @FILE to read that from a file, and again when it changes")
 	flags.Uint64Var(&f.replica.ID, "id", 0, "be the replica with this id")
 	flags.StringVar(&f.replica.Dir, "data", "", "the replica's directory")
@@ -49,17 +49,17 @@ func serveCommand() *cobra.Command {
 	flags.Uint32Var(&f.cacheMiB, "cache-mib", replica.DefaultCacheBytes>>20, "memory for reading the replica's data: 128, and 2 for each million outcomes")
 	flags.Uint32Var(&f.copyMiB, "copy-mib", replica.DefaultCopyRate>>20, "how much a second the replica may send to a blank one, or to a backup")
 	flags.StringVar(&f.config, "config", "", "be a gateway for the tools in this file")
-	flags.StringVar(&f.listen, "listen", "127.0.0.1:7420", "where the gateway serves gRPC and HTTP/JSON")
+	flags.StringVar(&f.listen, "listen", defaultGateway, "where the gateway serves gRPC and HTTP/JSON")
 	flags.StringVar(&f.debugListen, "debug-listen", "", "where to serve Go's profiles")
-	certsFlag(command, &f.certs)
+	certsFlag(cmd, &f.certs)
 	flags.StringVar(&f.tokens, "tokens", "", "serve only the callers in this `file`, which sluice token writes")
 	flags.BoolVar(&f.insecure, "insecure", false, "listen beyond loopback without --certs and --tokens, where anyone who can connect can do anything")
 	flags.DurationVar(&f.gateway.Drain, "drain", 30*time.Second, "after SIGTERM, the longest that the gateway takes to hand its work on")
 	flags.BoolVar(&f.gateway.Strand, "strand", false, "start though --config cannot deliver effects that are owed, which are then parked")
-	_ = command.MarkFlagRequired("replicas")
-	command.MarkFlagsRequiredTogether("id", "data")
-	command.MarkFlagsOneRequired("id", "config")
-	return command
+	requireFlags(cmd, "replicas")
+	cmd.MarkFlagsRequiredTogether("id", "data")
+	cmd.MarkFlagsOneRequired("id", "config")
+	return cmd
 }
 
 func (f *serveFlags) serve(ctx context.Context) error {

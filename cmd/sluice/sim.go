@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
@@ -18,42 +20,46 @@ func simCommand() *cobra.Command {
 		seeds, parallel int
 		trace           bool
 	)
-	command := &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "sim",
 		Short: "Run a cluster under faults on a simulated clock, and check its promises",
 		Example: "  sluice sim --seeds 10000     fresh seeds\n" +
 			"  sluice sim --seed 7 --trace  one seed, step by step",
 		Args: cobra.NoArgs,
 	}
-	flags := command.Flags()
+	flags := cmd.Flags()
 	flags.Uint64Var(&seed, "seed", 0, "the seed to run, or the first of them (default: a fresh one)")
 	flags.IntVar(&seeds, "seeds", 1, "how many consecutive seeds to run")
 	flags.IntVar(&parallel, "parallel", runtime.GOMAXPROCS(0), "how many to run at once")
 	flags.BoolVar(&trace, "trace", false, "print all that happens in one seed")
-	command.MarkFlagsMutuallyExclusive("trace", "seeds")
-	command.RunE = func(command *cobra.Command, _ []string) error {
+	cmd.MarkFlagsMutuallyExclusive("trace", "seeds")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if seeds < 1 || parallel < 1 {
 			return errors.New("--seeds and --parallel must be at least 1")
 		}
 		if !flags.Changed("seed") {
 			seed = rand.Uint64N(1e12)
 		}
-		out := command.OutOrStdout()
+		out := cmd.OutOrStdout()
 		if trace {
 			if sim.Run(seed, out).Failure != "" {
 				return fmt.Errorf("seed %d failed", seed)
 			}
 			return nil
 		}
-		debug.SetGCPercent(800) // a seed keeps little and discards much
-		fmt.Fprintf(out, "seeds %d to %d\n", seed, seed+uint64(seeds)-1)
-		summary := sim.Sweep(command.Context(), seed, seeds, parallel, func(r sim.Result) {
-			fmt.Fprintf(out, "seed %d: %s\n\trepeat with: %s\n", r.Seed, r.Failure, r.Command())
-		})
-		if err := summary.Print(out); err != nil || summary.Failed == 0 {
-			return errors.Join(err, command.Context().Err())
-		}
-		return fmt.Errorf("%d of %d seeds failed", summary.Failed, summary.Seeds)
+		return sweep(cmd.Context(), out, seed, seeds, parallel)
 	}
-	return command
+	return cmd
+}
+
+func sweep(ctx context.Context, out io.Writer, first uint64, seeds, parallel int) error {
+	debug.SetGCPercent(800) // a seed keeps little and discards much
+	fmt.Fprintf(out, "seeds %d to %d\n", first, first+uint64(seeds)-1)
+	summary := sim.Sweep(ctx, first, seeds, parallel, func(r sim.Result) {
+		fmt.Fprintf(out, "seed %d: %s\n\trepeat with: %s\n", r.Seed, r.Failure, r.Command())
+	})
+	if err := summary.Print(out); err != nil || summary.Failed == 0 {
+		return errors.Join(err, ctx.Err())
+	}
+	return fmt.Errorf("%d of %d seeds failed", summary.Failed, summary.Seeds)
 }

@@ -86,8 +86,8 @@ func checkToolsCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			for _, doubt := range c.Doubts() {
-				fmt.Fprintf(cmd.OutOrStdout(), "%s: warning: %s\n", args[0], doubt)
+			for _, warning := range c.Warnings() {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s: warning: %s\n", args[0], warning)
 			}
 			var mistakes []error
 			if !offline {

@@ -98,7 +98,7 @@ type Records struct {
 	// Account says that they are balances, changed by reversible entries.
 	Account bool
 
-	Table *Table // for PostgreSQL, in place of all that follows
+	Table *SQLTable // for PostgreSQL, in place of all that follows
 
 	Load  *Request
 	Store *Request       // nil for accounts, as is

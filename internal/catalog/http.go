@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"net/url"
-	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -67,18 +66,9 @@ func parseHTTP(t *table, service *Service) {
 		}
 	}
 	if t.table("lookup").values != nil {
-		service.HTTP.Lookup = parseRequest(t, "lookup", "GET", nil, scope{runtime: []string{"@key"}})
+		service.HTTP.Lookup = parseHTTPRequest(t, "lookup", "GET", nil, scope{runtime: []string{"@key"}})
 	}
 	service.Dedupe, service.RemembersRefusals = parseDedupe(t, service), t.flag("remembers_refusals")
-}
-
-func parseURL(t *table, service *Service, schemes ...string) *url.URL {
-	text, complete := expand(t, "url", service)
-	parsed, err := url.Parse(text)
-	if complete && (err != nil || !slices.Contains(schemes, parsed.Scheme) || parsed.Hostname() == "") {
-		t.failf("url", "must be an %s:// URL", strings.Join(schemes, ":// or ")) // never quoted: it may be a secret
-	}
-	return parsed
 }
 
 func parseHeaders(t *table, service *Service) map[string]string {
@@ -91,24 +81,6 @@ func parseHeaders(t *table, service *Service) map[string]string {
 		headers[headerName(t, name, name)] = value
 	}
 	return headers
-}
-
-var variablePattern = regexp.MustCompile(`\$\{\w+\}`)
-
-// expand reads a string, replaces each ${NAME} in it, and notes those values as secrets.
-func expand(t *table, key string, service *Service) (text string, complete bool) {
-	complete = true
-	text = variablePattern.ReplaceAllStringFunc(t.text(key, ""), func(variable string) string {
-		name := variable[2 : len(variable)-1]
-		value := os.Getenv(name)
-		if value == "" {
-			t.failf(key, "the environment variable %s is not set", name)
-			complete = false
-		}
-		service.Secrets = append(service.Secrets, value)
-		return value
-	})
-	return text, complete
 }
 
 func headerName(t *table, key, name string) string {
@@ -133,9 +105,9 @@ func statuses(t *table, key string, fallback ...int64) []int {
 
 var pathPattern = regexp.MustCompile(`^/[\w/.~%!$&'()*+,;=:@-]*$`)
 
-// parseRequest reads the required table under key. body is the default for the
+// parseHTTPRequest reads the required table under key. body is the default for the
 // methods that usually have one.
-func parseRequest(parent *table, key, method string, body any, in scope) *Request {
+func parseHTTPRequest(parent *table, key, method string, body any, in scope) *Request {
 	t := parent.table(key)
 	defer t.finish()
 	t.require("path")

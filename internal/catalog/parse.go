@@ -134,13 +134,13 @@ func (c *Catalog) parseRecords(name string, t *table) *Records {
 	records := &Records{Name: name, Service: c.service(t)}
 	switch records.Service.Driver {
 	case DriverPostgres:
-		records.Table = parseTable(t)
+		records.Table = parseSQLTable(t)
 		return records
 	case DriverSMTP, DriverMCP:
 		t.failf("service", "must have the driver %q or %q to hold records", DriverHTTP, DriverPostgres)
 	}
 	records.Account = t.flag("account")
-	records.Load = parseRequest(t, "load", "GET", nil, scope{runtime: []string{"@record"}})
+	records.Load = parseHTTPRequest(t, "load", "GET", nil, scope{runtime: []string{"@record"}})
 	records.VersionPath = t.text("version_path", "version")
 	if records.Account {
 		records.ValuePath = t.text("balance_path", "balance")
@@ -151,7 +151,7 @@ func (c *Catalog) parseRecords(name string, t *table) *Records {
 	}
 	records.KeyPath = t.text("key_path", "key")
 	records.ValuePath = t.text("value_path", "value")
-	records.Store = parseRequest(t, "store", "POST", map[string]any{"writes": "{@writes}"}, scope{runtime: []string{"@writes"}})
+	records.Store = parseHTTPRequest(t, "store", "POST", map[string]any{"writes": "{@writes}"}, scope{runtime: []string{"@writes"}})
 	records.Gather = t.duration("gather", 10*time.Millisecond, 0, time.Second)
 	records.Write = t.document("write",
 		map[string]any{"key": "{@record}", "version": "{@version}", "value": "{@value}"},

@@ -138,12 +138,12 @@ func TestHeldToolsAreOrderedUnlessTheyCommute(t *testing.T) {
 	}
 }
 
-func TestDoubts(t *testing.T) {
+func TestWarnings(t *testing.T) {
 	const described = "schema.properties = {}\n"
 	c := parse(t, opaque("blind", "tier = 'read'")+opaque("careful", described+"resources = ['a']")+
 		opaque("loose", "resources = ['a']")+opaque("risky", reversible+described+"resources = ['a']")+opaque("unseen", described))
 	want := []string{"tools.blind: it has no resources", "tools.loose: its schema", "tools.risky: it is reversible", "tools.unseen: it has no resources"}
-	if got := c.Doubts(); !slices.EqualFunc(got, want, strings.HasPrefix) {
+	if got := c.Warnings(); !slices.EqualFunc(got, want, strings.HasPrefix) {
 		t.Errorf("got %q", got)
 	}
 }

@@ -18,9 +18,9 @@ type Postgres struct {
 	Connections int    // from one gateway
 }
 
-// Table is a table whose rows are records. A record's key has a segment for each
+// SQLTable is a table whose rows are records. A record's key has a segment for each
 // of Key, and its value is an object of Columns.
-type Table struct {
+type SQLTable struct {
 	Name         []string // with its schema first, if it has one
 	Key, Columns []string
 }
@@ -41,18 +41,18 @@ func parsePostgres(t *table, service *Service) {
 	service.Postgres = Postgres{URL: url, Connections: t.integer("connections", 16, 1, 10_000)}
 }
 
-func parseTable(t *table) *Table {
+func parseSQLTable(t *table) *SQLTable {
 	t.require("table")
-	table := &Table{
+	s := &SQLTable{
 		Name:    strings.Split(t.text("table", ""), "."),
 		Key:     parseColumns(t, "key_columns"),
 		Columns: parseColumns(t, "columns"),
 	}
-	all := slices.Concat(table.Key, table.Columns)
-	if slices.Sort(all); len(slices.Compact(all)) < len(table.Key)+len(table.Columns) {
+	all := slices.Concat(s.Key, s.Columns)
+	if slices.Sort(all); len(slices.Compact(all)) < len(s.Key)+len(s.Columns) {
 		t.failf("columns", "must name each column once, and none of key_columns")
 	}
-	return table
+	return s
 }
 
 func parseColumns(t *table, key string) []string {
@@ -63,40 +63,40 @@ func parseColumns(t *table, key string) []string {
 	return columns
 }
 
-func (b *Table) checkOperation(t *table, op *operation) {
+func (s *SQLTable) checkOperation(t *table, op *operation) {
 	column, _, _ := strings.Cut(op.field, ".")
-	if (op.kind == wire.Op_ADD || op.kind == wire.Op_CHECK) && !slices.Contains(b.Columns, column) {
-		t.failf("field", "must be one of the columns %v", b.Columns)
+	if (op.kind == wire.Op_ADD || op.kind == wire.Op_CHECK) && !slices.Contains(s.Columns, column) {
+		t.failf("field", "must be one of the columns %v", s.Columns)
 	}
-	if _, err := b.Segments(op.key.Shape()); err != nil {
-		t.failf("key", "must have a segment for each of %v", b.Key)
+	if _, err := s.Segments(op.key.Shape()); err != nil {
+		t.failf("key", "must have a segment for each of %v", s.Key)
 	}
 }
 
 // Segments returns the value of each key column.
-func (b *Table) Segments(key string) ([]string, error) {
-	segments := strings.SplitN(key, "/", len(b.Key))
-	if len(segments) < len(b.Key) {
-		return nil, fmt.Errorf("the key %q must have a segment for each of %v", key, b.Key)
+func (s *SQLTable) Segments(key string) ([]string, error) {
+	segments := strings.SplitN(key, "/", len(s.Key))
+	if len(segments) < len(s.Key) {
+		return nil, fmt.Errorf("the key %q must have a segment for each of %v", key, s.Key)
 	}
 	return segments, nil
 }
 
 // check finds what could not be stored while the workflow can still be told. value may be empty.
-func (b *Table) check(key string, value []byte) error {
-	if b == nil {
+func (s *SQLTable) check(key string, value []byte) error {
+	if s == nil {
 		return nil
 	}
-	if _, err := b.Segments(key); err != nil || len(value) == 0 {
+	if _, err := s.Segments(key); err != nil || len(value) == 0 {
 		return err
 	}
 	row := gjson.ParseBytes(value)
 	if !row.IsObject() {
-		return fmt.Errorf("the value must be an object with the members %v", b.Columns)
+		return fmt.Errorf("the value must be an object with the members %v", s.Columns)
 	}
 	for _, name := range row.Get("@keys").Array() {
-		if !slices.Contains(b.Columns, name.Str) {
-			return fmt.Errorf("the value has a member %q, but the columns are %v", name.Str, b.Columns)
+		if !slices.Contains(s.Columns, name.Str) {
+			return fmt.Errorf("the value has a member %q, but the columns are %v", name.Str, s.Columns)
 		}
 	}
 	return checkStorable(value)

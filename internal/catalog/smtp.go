@@ -8,6 +8,7 @@ import (
 	"net/mail"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -100,12 +101,7 @@ func plain(text *template.Text, values *template.Values, early bool) (string, er
 }
 
 func needsRuntime(holes []template.Hole) bool {
-	for _, hole := range holes {
-		if hole.Runtime() {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(holes, template.Hole.Runtime)
 }
 
 func addresses(field string, pattern *template.JSON, values *template.Values, early bool, least, most int) ([]*mail.Address, error) {

@@ -126,9 +126,9 @@ func (t *Tool) parseRequest(parent *table, key string, runtime ...string) *Reque
 		return &Request{Upstream: parseUpstream(parent.table(key), t.Name, in)}
 	}
 	if t.Tier == Read {
-		return parseRequest(parent, key, "GET", "{@arguments}", in)
+		return parseHTTPRequest(parent, key, "GET", "{@arguments}", in)
 	}
-	return parseRequest(parent, key, "POST", "{@arguments}", in)
+	return parseHTTPRequest(parent, key, "POST", "{@arguments}", in)
 }
 
 // parseTier reads a tier, of which the first allowed is the default.
@@ -180,7 +180,7 @@ func (c *Catalog) relate(tool *Tool, t *table) {
 	}
 	if tool.Held() {
 		if name := t.text("hold", ""); name != "" {
-			tool.Hold = c.opaqueReversible(t, "hold", name)
+			tool.Hold = c.findHold(t, name)
 		}
 		if tool.Hold != nil { // or the hold's effect could be had without a yes
 			tool.Approval = cmp.Or(tool.Approval, tool.Hold.Approval)
@@ -197,11 +197,11 @@ func (c *Catalog) relate(tool *Tool, t *table) {
 	}
 }
 
-func (c *Catalog) opaqueReversible(t *table, key, name string) *Tool {
+func (c *Catalog) findHold(t *table, name string) *Tool {
 	if tool := c.Tools[name]; tool != nil && tool.Records == nil && tool.Tier == Reversible {
 		return tool
 	}
-	t.failf(key, "must name a reversible tool that is not a record tool, not %q", name)
+	t.failf("hold", "must name a reversible tool that is not a record tool, not %q", name)
 	return nil
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"net"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -56,6 +58,64 @@ func workerCommand() *cobra.Command {
 	cobra.CheckErr(flags.MarkHidden("born"))
 	cmd.MarkFlagsMutuallyExclusive("part", "workers")
 	requireFlags(cmd, "out")
+	return cmd
+}
+
+func stubCommand() *cobra.Command {
+	var file, listen, out string
+	var seed uint64
+	cmd := &cobra.Command{
+		Use:   "stub " + strings.Join(workload.ServiceNames, "|"),
+		Short: "Run one stub service, as a workload file describes it",
+		Long: "Run one stub service, as a workload file describes it. It logs what it applies\n" +
+			"to the run directory, and adds its final state when it is told to stop.",
+		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
+		ValidArgs: workload.ServiceNames,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			w, err := workload.Load(file)
+			if err != nil {
+				return err
+			}
+			listener, err := net.Listen("tcp", listen)
+			if err != nil {
+				return err
+			}
+			defer listener.Close()
+			server, err := stub.NewServer(args[0], w, seed, out)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%s stub on http://%s\n", args[0], listener.Addr())
+			return server.Serve(cmd.Context(), listener)
+		},
+	}
+	cmd.Flags().StringVar(&file, "workload", "", "the workload `file`")
+	cmd.Flags().Uint64Var(&seed, "seed", 0, "the run's seed")
+	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "the `address` to serve on")
+	cmd.Flags().StringVar(&out, "out", "", "the run `directory`")
+	requireFlags(cmd, "workload", "out")
+	return cmd
+}
+
+func stubDoorCommand() *cobra.Command {
+	var listen string
+	cmd := &cobra.Command{
+		Use:   "stub-door ADDRESS",
+		Short: "Hold HTTP/1.1 connections for the stub at an address",
+		Long: "Hold HTTP/1.1 connections for the stub at an address, which could not open enough files\n" +
+			"for all of them. See docs/bench.md.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			listener, err := net.Listen("tcp", listen)
+			if err != nil {
+				return err
+			}
+			defer listener.Close()
+			fmt.Fprintf(cmd.OutOrStdout(), "door to %s on http://%s\n", args[0], listener.Addr())
+			return stub.ServeDoor(cmd.Context(), listener, args[0])
+		},
+	}
+	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "the `address` to serve on")
 	return cmd
 }
 
@@ -136,12 +196,6 @@ func claimsFlag(cmd *cobra.Command, claims *string) {
 func stubsFlag(cmd *cobra.Command, stubs *bench.Stubs) {
 	cmd.Flags().StringToStringVar((*map[string]string)(stubs), "stubs", nil, "the stubs, as `inventory=URL,ledger=URL,carrier=URL,email=URL`")
 	requireFlags(cmd, "stubs")
-}
-
-func requireFlags(cmd *cobra.Command, names ...string) {
-	for _, name := range names {
-		cobra.CheckErr(cmd.MarkFlagRequired(name))
-	}
 }
 
 func unixTime(seconds float64) time.Time { return time.UnixMilli(int64(math.Round(seconds * 1000))) }

@@ -29,12 +29,12 @@ func (c *Catalog) Requests(service *Service) iter.Seq2[string, Use] {
 	}
 }
 
-// Doubts lists what is allowed, but weakens a promise in a way that its author may not expect.
-func (c *Catalog) Doubts() (doubts []string) {
+// Warnings lists what is allowed, but weakens a promise in a way that its author may not expect.
+func (c *Catalog) Warnings() (warnings []string) {
 	tools := inOrder(c.Tools)
 	for _, tool := range tools {
-		doubt := func(format string, args ...any) {
-			doubts = append(doubts, "tools."+tool.Name+": "+fmt.Sprintf(format, args...))
+		warn := func(format string, args ...any) {
+			warnings = append(warnings, "tools."+tool.Name+": "+fmt.Sprintf(format, args...))
 		}
 		writes := func(other *Tool) bool { return other.Service == tool.Service && other.Tier != Read }
 		reads := func(other *Tool) bool {
@@ -43,16 +43,16 @@ func (c *Catalog) Doubts() (doubts []string) {
 		switch {
 		case tool.Records != nil || len(tool.resources) > 0:
 		case tool.Tier == Read && slices.ContainsFunc(tools, writes):
-			doubt("it has no resources, so a workflow can commit on an answer that a write has made stale")
+			warn("it has no resources, so a workflow can commit on an answer that a write has made stale")
 		case tool.Tier != Read && slices.ContainsFunc(tools, reads):
-			doubt("it has no resources, so no read waits for it or is made stale by it")
+			warn("it has no resources, so no read waits for it or is made stale by it")
 		}
 		if tool.Tier == Reversible && tool.Dedupe == DedupeNone {
-			doubt(`it is reversible with dedupe = "none", so each unanswered call or undo needs an operator`)
+			warn(`it is reversible with dedupe = "none", so each unanswered call or undo needs an operator`)
 		}
 		if tool.Tier != Read && !gjson.Get(tool.schema.source, "properties").Exists() {
-			doubt("its schema has no properties, so bad arguments may be found only after the commit")
+			warn("its schema has no properties, so bad arguments may be found only after the commit")
 		}
 	}
-	return doubts
+	return warnings
 }
