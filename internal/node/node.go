@@ -12,13 +12,13 @@ import (
 	"net"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"sluice/internal/access"
 	"sluice/internal/activity"
 	"sluice/internal/catalog"
 	"sluice/internal/courier"
-	"sluice/internal/driver"
 	"sluice/internal/driver/drivers"
 	"sluice/internal/front"
 	"sluice/internal/gateway"
@@ -61,38 +61,14 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	defer config.Listener.Close()
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
-	serving := context.AfterFunc(stop, cancel) // until then there is nothing to drain
-	open := map[string]driver.Driver{}
-	for name, service := range config.Catalog.Services {
-		d, err := drivers.Open(service)
-		if err != nil {
-			return err
-		}
-		defer d.Close()
-		open[name] = d
+	startServing := context.AfterFunc(stop, cancel) // until then there is nothing to drain
+	open, closeDrivers, err := drivers.OpenAll(config.Catalog)
+	if err != nil {
+		return err
 	}
-
-	// Jobs that are pushed before there is a pool are recovered once there is.
-	var pool *courier.Pool
-	joined, connected := make(chan struct{}), make(chan struct{}, 1)
-	id := binary.BigEndian.Uint64(random(8)) | 1
-	host, _ := os.Hostname() // without one, the address must do
-	link := uplink.Dial(uplink.Config{
-		Gateway: id, Name: fmt.Sprint(host, " ", config.Listener.Addr()), Replicas: config.Replicas, Locate: config.Locate, TLS: config.TLS,
-		OnJobs: func(jobs []*wire.Job) {
-			select {
-			case <-joined:
-				pool.Take(jobs)
-			default:
-			}
-		},
-		OnConnect: func() {
-			select {
-			case connected <- struct{}{}:
-			default:
-			}
-		},
-	})
+	defer closeDrivers()
+	id, jobs := binary.BigEndian.Uint64(random(8))|1, newJobFeed()
+	link := dial(id, config, jobs)
 	defer link.Close()
 
 	slow := time.AfterFunc(explainAfter, func() { explainWait(ctx, config) })
@@ -102,7 +78,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	}
 	identity := &wire.Identity{Cluster: "sluice-" + rand.Text()[:12], Secret: random(32)}
 	g, err := gateway.Join(ctx, gateway.Config{ID: id, Catalog: config.Catalog, Drivers: open, Uplink: link, Identity: identity})
-	if err != nil || !serving() {
+	if err != nil || !startServing() {
 		return nil // stop ended while it waited for a leader
 	}
 	slow.Stop()
@@ -112,15 +88,22 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 		return fmt.Errorf("the OTEL_ environment variables: %w", err)
 	}
 	defer stopExport()
-	pool = courier.NewPool(g.Courier)
+	pool := courier.NewPool(g.Courier)
 	pool.Delivered = watch.Recorder.Released
 	defer pool.Close()
 	defer cancel() // first, so that no call meets a closed driver
-	close(joined)
-	go recoverJobs(ctx, g, pool, connected)
+	jobs.start(ctx, g, pool)
 	go followWrites(ctx, g)
 	slog.Info("gateway joined", "cluster", g.Identity.Cluster, "listen", config.Listener.Addr())
 	return front.Serve(stop, g, access.ForClients(socket.Listener(config.Listener), config.TLS), config.Config, watch)
+}
+
+func dial(id uint64, config GatewayConfig, jobs *jobFeed) *uplink.Link {
+	host, _ := os.Hostname() // without one, the address must do
+	return uplink.Dial(uplink.Config{
+		Gateway: id, Name: fmt.Sprint(host, " ", config.Listener.Addr()), Replicas: config.Replicas, Locate: config.Locate, TLS: config.TLS,
+		OnJobs: jobs.take, OnConnect: jobs.reconnected,
+	})
 }
 
 // explainAfter is how long a gateway waits for a leader in silence.
@@ -159,14 +142,39 @@ func checkDuties(ctx context.Context, link *uplink.Link, config GatewayConfig) e
 		"keep it until they are delivered, with retired = true on a tool to stop new calls", strings.Join(needed, " and "))
 }
 
-func recoverJobs(ctx context.Context, g *gateway.Gateway, pool *courier.Pool, connected <-chan struct{}) {
-	for g.Recover(ctx, pool) == nil {
-		select {
-		case <-connected:
-		case <-ctx.Done():
-			return
-		}
+// jobFeed passes the leader's jobs to the pool. Those that are pushed before there
+// is a pool, or lost with a connection, are asked for again.
+type jobFeed struct {
+	pool      atomic.Pointer[courier.Pool]
+	connected chan struct{}
+}
+
+func newJobFeed() *jobFeed { return &jobFeed{connected: make(chan struct{}, 1)} }
+
+func (f *jobFeed) take(jobs []*wire.Job) {
+	if pool := f.pool.Load(); pool != nil {
+		pool.Take(jobs)
 	}
+}
+
+func (f *jobFeed) reconnected() {
+	select {
+	case f.connected <- struct{}{}:
+	default:
+	}
+}
+
+func (f *jobFeed) start(ctx context.Context, g *gateway.Gateway, pool *courier.Pool) {
+	f.pool.Store(pool)
+	go func() {
+		for g.Recover(ctx, pool) == nil {
+			select {
+			case <-f.connected:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
 }
 
 func followWrites(ctx context.Context, g *gateway.Gateway) {
