@@ -117,11 +117,20 @@ type tokenFile struct {
 
 // Find returns the caller of an Authorization header, or nil for a stranger.
 func (t Tokens) Find(authorization string) *Caller {
-	scheme, token, _ := strings.Cut(authorization, " ")
-	if !strings.EqualFold(scheme, "Bearer") {
+	token := Bearer(authorization)
+	if token == "" {
 		return nil
 	}
-	return t[hash(strings.TrimSpace(token))] // the time that this takes tells only of the hash
+	return t[hash(token)] // the time that this takes tells only of the hash
+}
+
+// Bearer returns the token in an Authorization header, or "" if it has none.
+func Bearer(authorization string) string {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(token)
 }
 
 func hash(token string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(token))) }

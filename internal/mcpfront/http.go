@@ -5,13 +5,14 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"sluice/internal/access"
 )
 
 // Path is where [ServeHTTP] serves MCP.
@@ -58,7 +59,7 @@ type seat struct {
 }
 
 func (p *pool) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	token := bearerToken(r)
+	token := access.Bearer(r.Header.Get("Authorization"))
 	seat, err := p.take(token)
 	if err != nil {
 		refuse(w, err)
@@ -72,14 +73,6 @@ func (p *pool) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	options := &mcp.StreamableHTTPOptions{Stateless: true, PropagateRequestCancellation: true}
 	mcp.NewStreamableHTTPHandler(func(*http.Request) *mcp.Server { return s.mcp }, options).ServeHTTP(w, r)
-}
-
-func bearerToken(r *http.Request) string {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return ""
-	}
-	return strings.TrimSpace(token)
 }
 
 func refuse(w http.ResponseWriter, err error) {

@@ -154,10 +154,10 @@ func committed(id string, epoch uint64, result json.RawMessage, byAnother bool) 
 func aborted(id string, cause error) reply {
 	reason := cause.Error()
 	if e, ok := errors.AsType[*api.Error](cause); ok {
-		if reason = e.GetMessage(); e.GetCode() == api.Error_DEADLINE {
-			reason = "it timed out"
-		}
-		if e.GetCode() == api.Error_DENIED {
+		switch reason = e.GetMessage(); e.GetCode() {
+		case api.Error_DEADLINE:
+			reason = errTimedOut.Message
+		case api.Error_DENIED:
 			return reply{Status: statusAborted, Message: fmt.Sprintf(
 				"The workflow was %s. Nothing that it held will happen, and what it did is being undone. That answer is final: do not try the same work again.", reason)}
 		}

@@ -47,7 +47,7 @@ type workflow struct {
 	spec     client.Workflow
 	requests chan *request
 	ended    chan struct{}
-	verdict  reply // set before ended is closed
+	ending   reply // set before ended is closed
 
 	timeout     time.Duration
 	patience    time.Duration             // how long a request waits for a person; 0 if no tool needs one
@@ -82,7 +82,7 @@ func (w *workflow) ask(r *request) reply {
 			if len(r.reply) > 0 {
 				return <-r.reply
 			}
-			return w.verdict
+			return w.ending
 		case <-r.ctx.Done():
 			return unknown(w.spec.ID, "the request was cancelled")
 		}
@@ -103,11 +103,11 @@ func (w *workflow) run(ctx context.Context, c *client.Client, begun func()) {
 		return client.Step(ctx, tx, "model", tx.Run(), func(ctx context.Context) (json.RawMessage, error) { return w.serve(ctx, tx) })
 	})
 	if _, doubt := errors.AsType[*client.UnknownOutcomeError](err); doubt {
-		w.verdict = unknown(w.spec.ID, err.Error())
+		w.ending = unknown(w.spec.ID, err.Error())
 	} else if err != nil {
-		w.verdict = aborted(w.spec.ID, err)
+		w.ending = aborted(w.spec.ID, err)
 	} else {
-		w.verdict = committed(w.spec.ID, out.Epoch, out.Value, out.Repeat)
+		w.ending = committed(w.spec.ID, out.Epoch, out.Value, out.Repeat)
 	}
 }
 

@@ -44,7 +44,7 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 	if err == nil {
 		return d.answer(call, result)
 	}
-	if ctx.Err() == nil && !isReply(err) {
+	if ctx.Err() == nil && replyIn(err) == nil {
 		d.drop(s)
 	}
 	if reason := post.turnedAway.Load(); reason != nil {
@@ -56,17 +56,20 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 // The library's own errors have these codes.
 const codeClientClosing, codeServerClosing, codeRejected = -32003, -32004, -32005
 
-// isReply reports whether err is the server's answer, and not a broken connection.
-func isReply(err error) bool {
+// replyIn returns the server's answer, or nil if err is a broken connection.
+func replyIn(err error) *jsonrpc.Error {
 	reply, ok := errors.AsType[*jsonrpc.Error](err)
-	return ok && !slices.Contains([]int64{codeClientClosing, codeServerClosing, codeRejected}, reply.Code)
+	if !ok || slices.Contains([]int64{codeClientClosing, codeServerClosing, codeRejected}, reply.Code) {
+		return nil
+	}
+	return reply
 }
 
 func (d *Driver) failed(call *driver.Call, err error) driver.Answer {
-	if !isReply(err) {
+	reply := replyIn(err)
+	if reply == nil {
 		return driver.Answer{Reason: "no answer: " + driver.Describe(err)}
 	}
-	reply, _ := errors.AsType[*jsonrpc.Error](err)
 	answer := driver.Answer{Reason: fmt.Sprintf("service %s answered %d: %s", d.service.Name, reply.Code, d.redactor.Quote(reply.Message))}
 	if reply.Code == jsonrpc.CodeInvalidParams || reply.Code == jsonrpc.CodeMethodNotFound || call.Tool.Tier == catalog.Read {
 		answer.Kind = driver.Refused

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// claimSQL waits for any other copy of the call that is under way, and returns its answer.
-	claimSQL = `INSERT INTO sluice_calls (key, expires) VALUES ($1, now() + make_interval(secs => $2))
+	// lockCallSQL waits for any other copy of the call that is under way, and returns its answer.
+	lockCallSQL = `INSERT INTO sluice_calls (key, expires) VALUES ($1, now() + make_interval(secs => $2))
 		ON CONFLICT (key) DO UPDATE SET key = excluded.key RETURNING answer`
 	// answerSQL removes more old answers than it adds, so that the table stays bounded.
 	answerSQL = `WITH old AS (DELETE FROM sluice_calls WHERE key IN (
@@ -35,7 +35,7 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 	}
 	return d.transact(ctx, deadline, pgx.ReadWrite, func(ctx context.Context, tx pgx.Tx) (driver.Answer, error) {
 		var first *string
-		if err := tx.QueryRow(ctx, claimSQL, call.Key, d.service.KeyLifetime.Seconds()).Scan(&first); err != nil {
+		if err := tx.QueryRow(ctx, lockCallSQL, call.Key, d.service.KeyLifetime.Seconds()).Scan(&first); err != nil {
 			return driver.Answer{}, err
 		}
 		if first != nil {
@@ -134,25 +134,25 @@ func appendValue(list []byte, oid uint32, text []byte) []byte {
 	return template.AppendString(list, string(text))
 }
 
-// kept is an answer as the driver's tables hold it. They outlive any one version of Sluice.
-type kept struct {
+// storedAnswer is an answer as the driver's tables hold it. They outlive any one version of Sluice.
+type storedAnswer struct {
 	Refusal string `json:"refusal,omitempty"`
 	Changed string `json:"changed,omitempty"` // the resource of a mismatch
 	Value   string `json:"value,omitempty"`
 }
 
 func encodeAnswer(answer driver.Answer) string {
-	text, _ := json.Marshal(kept{answer.Reason, answer.Key, string(answer.Value)}) // strings always can be
+	text, _ := json.Marshal(storedAnswer{answer.Reason, answer.Key, string(answer.Value)}) // strings always can be
 	return string(text)
 }
 
 func decodeAnswer(text string) (driver.Answer, error) {
-	var k kept
-	err := json.Unmarshal([]byte(text), &k)
-	answer := driver.Answer{Kind: driver.Done, Reason: k.Refusal, Key: k.Changed, Value: []byte(k.Value)}
-	if k.Changed != "" {
+	var stored storedAnswer
+	err := json.Unmarshal([]byte(text), &stored)
+	answer := driver.Answer{Kind: driver.Done, Reason: stored.Refusal, Key: stored.Changed, Value: []byte(stored.Value)}
+	if stored.Changed != "" {
 		answer.Kind = driver.Mismatch
-	} else if k.Refusal != "" {
+	} else if stored.Refusal != "" {
 		answer.Kind = driver.Refused
 	}
 	return answer, err
