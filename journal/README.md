@@ -37,4 +37,3 @@ measurement or a counter-example overturned it, the entry says so.
 | --- | --- |
 | [approval](approval.md) | waiting for a person |
 | [sdk](sdk.md), [agent-frameworks](agent-frameworks.md), [mcp](mcp.md), [postgres](postgres.md) | clients and services |
-| [watching](watching.md) | waits, hot resources and timelines |

@@ -27,30 +27,22 @@ func Check(h *history.History, file *workload.Workload, hot string) *check.Verdi
 	var w history.Workflow
 	for number := range h.Len() {
 		h.ReadWorker(number, &w)
-		steps := committedSteps(&w)
-		all.enter(steps)
-		if slices.ContainsFunc(steps, func(s history.Step) bool { return s.Key == hot && changes(s) }) {
+		winner := w.Winner()
+		if winner == nil {
+			continue
+		}
+		all.enter(winner.Steps)
+		if slices.ContainsFunc(winner.Steps, func(s history.Step) bool { return s.Key == hot && changes(s) }) {
 			verdict.Busiest.Commits = append(verdict.Busiest.Commits, w.End.At)
 		}
 	}
-	for _, service := range []string{history.Inventory, history.Ledger} {
+	for _, service := range []string{workload.Inventory, workload.Ledger} {
 		for state := range h.Final(service) {
 			all.key(state.Key).final = state.Value
 		}
 	}
 	all.judge(verdict)
 	return verdict
-}
-
-func committedSteps(w *history.Workflow) []history.Step {
-	for _, outcome := range w.Outcomes {
-		for _, run := range w.Runs {
-			if outcome.Decision == history.Commit && run.RunID == outcome.Winner {
-				return run.Steps
-			}
-		}
-	}
-	return nil
 }
 
 func changes(s history.Step) bool {

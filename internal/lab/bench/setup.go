@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
@@ -57,3 +58,6 @@ func cut(phases []workload.Phase, left time.Duration) []workload.Phase {
 func (s Setup) flags() []string {
 	return []string{"--workload", s.File, "--seed", fmt.Sprint(s.Seed), "--scale", fmt.Sprint(s.Scale), "--for", s.For.String()}
 }
+
+// NewSeed returns a fresh seed that is short enough to type, and that JSON keeps exactly.
+func NewSeed() uint64 { return uint64(rand.Uint32()) }

@@ -46,14 +46,14 @@ type checker struct {
 	slack    history.Time // the allowed clock error
 	parked   parked
 
-	commits   []commit // in epoch order, once ordered
-	places    []int32  // by a workflow's number, its index in commits, or -1
-	keys      map[string]*key
-	undecided []int32          // the numbers of workflows with a run that did not commit
-	waiting   []undelivered    // irreversible effects that are missing or parked
-	unsent    map[string]int32 // by subject, the first commit whose mail is parked and was never applied
-	leftovers map[string]int64 // by account, the entries whose reversal is parked
-	holders   map[claim][]holder
+	commits     []commit // in epoch order, once ordered
+	places      []int32  // by a workflow's number, its index in commits, or -1
+	keys        map[string]*key
+	uncommitted []int32          // the numbers of workflows with a run that did not commit
+	undelivered []undelivered    // irreversible effects that are missing or parked
+	unsent      map[string]int32 // by subject, the first commit whose mail is parked and was never applied
+	leftovers   map[string]int64 // by account, the entries whose reversal is parked
+	holders     map[claim][]holder
 
 	w history.Workflow // the one being looked at
 }
@@ -73,6 +73,21 @@ func Check(h *history.History, file *workload.Workload) *Verdict {
 		c.Add(Stuck, stuck)
 	}
 	c.findBusiest()
+	return c.Verdict
+}
+
+// Unordered makes only the checks that need no epochs, for a system that names no
+// serial order: each run follows its shape; a committed workflow's entries, bookings
+// and mails took effect once, as it made them; and the others left none. It says
+// nothing of records or of what was read.
+func Unordered(h *history.History, file *workload.Workload) *Verdict {
+	c := newChecker(h, file)
+	c.readWorkflows()
+	for _, u := range c.undelivered {
+		if !u.applied {
+			c.report(MissingEffect, "the %v %v about %s never took effect", kindOf(u.step.Verb), u.memo, u.step.Key)
+		}
+	}
 	return c.Verdict
 }
 
@@ -122,7 +137,7 @@ func (c *checker) readWorkflows() {
 		}
 		c.checkEffects(number, winner)
 		if len(c.w.Runs) > 1 || len(c.w.Runs) == 1 && !committed {
-			c.undecided = append(c.undecided, int32(number))
+			c.uncommitted = append(c.uncommitted, int32(number))
 		}
 	}
 	c.Committed = len(c.commits)

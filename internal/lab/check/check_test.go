@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"sluice/internal/lab/history"
+	"sluice/internal/lab/workload"
 )
 
 type (
@@ -266,11 +267,11 @@ var planted = []struct {
 	{"a booking cut short", []Kind{WrongContent}, func(s *story) { effect(s.committed("buy"), history.Booking).Padding-- }},
 	{"a mail of an aborted workflow", []Kind{StrayEffect}, func(s *story) {
 		w := s.last(shape("in-turn"), ended(history.Aborted))
-		w.Effects = append(w.Effects, history.Effect{Kind: history.Message, Key: "slot/1", Memo: memoOf(&w.Runs[0], 2).String()})
+		w.Effects = append(w.Effects, history.Effect{Kind: history.Message, Key: "slot/1", Memo: w.Runs[0].Memo(2).String()})
 	}},
 	{"a losing branch's booking, which the carrier lost", []Kind{StrayEffect}, func(s *story) {
 		w := s.withLosingBranch()
-		w.Requests = append(w.Requests, history.Request{Memo: memoOf(&w.Runs[0], 2).String(), Reached: w.End.At, Silent: true})
+		w.Requests = append(w.Requests, history.Request{Memo: w.Runs[0].Memo(2).String(), Reached: w.End.At, Silent: true})
 	}},
 	{"a booking of no workflow", []Kind{StrayEffect}, func(s *story) {
 		s.workflows[0].Effects = append(s.workflows[0].Effects, history.Effect{Kind: history.Booking, Memo: "w9999.t1.b0.s5"})
@@ -294,17 +295,17 @@ var planted = []struct {
 	}},
 	{"a mail that passed a parked one", []Kind{EffectOrder}, func(s *story) {
 		w := s.committed("in-turn")
-		s.park(history.Mail, remove(s.committed("in-turn", earlier(w), sharing(w, 0)), history.Message), false)
+		s.park(workload.Email, remove(s.committed("in-turn", earlier(w), sharing(w, 0)), history.Message), false)
 	}},
 	{"a mail missing ahead of a parked one", []Kind{MissingEffect}, func(s *story) {
 		w := s.committed("in-turn")
 		before := s.committed("in-turn", earlier(w), sharing(w, 0))
-		s.park(history.Mail, *effect(w, history.Message), false)
+		s.park(workload.Email, *effect(w, history.Message), false)
 		remove(before, history.Message)
 	}},
 	{"a parked mail sent twice", []Kind{DuplicateEffect}, func(s *story) {
 		w := s.committed("buy")
-		s.park(history.Mail, *effect(w, history.Message), false)
+		s.park(workload.Email, *effect(w, history.Message), false)
 		repeat(w, history.Message)
 	}},
 }
@@ -325,7 +326,7 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 
 func TestEachServicesFinalStateIsChecked(t *testing.T) {
 	for service, key := range map[string]string{
-		history.Inventory: "price/1", history.Ledger: "revenue/1", history.Carrier: "order/1", history.Mail: "order/1",
+		workload.Inventory: "price/1", workload.Ledger: "revenue/1", workload.Carrier: "order/1", workload.Email: "order/1",
 	} {
 		s := newStory(t)
 		s.skew = map[string]map[string]int64{service: {key: 1}}
@@ -349,20 +350,20 @@ var allowed = map[string]func(s *story) int{
 	},
 	"a parked booking, with its mail and the later mails behind it": func(s *story) int {
 		w := s.committed("buy", earlier(s.workflows[200]))
-		s.park(history.Carrier, remove(w, history.Booking), false)
+		s.park(workload.Carrier, remove(w, history.Booking), false)
 		return 1 + s.removeFrom(w, history.Message, effect(w, history.Message).Key)
 	},
 	"a parked mail that did arrive": func(s *story) int {
-		s.park(history.Mail, *effect(s.committed("buy"), history.Message), false)
+		s.park(workload.Email, *effect(s.committed("buy"), history.Message), false)
 		return 1
 	},
 	"a parked write, with the later writes behind it": func(s *story) int {
 		w := s.committed("in-turn", earlier(s.workflows[200]))
-		s.park(history.Inventory, *effect(w, history.Write), false)
+		s.park(workload.Inventory, *effect(w, history.Write), false)
 		return s.removeFrom(w, history.Write, effect(w, history.Write).Key)
 	},
 	"a parked reversal": func(s *story) int {
-		s.park(history.Ledger, remove(s.last(having(history.Reversal)), history.Reversal), true)
+		s.park(workload.Ledger, remove(s.last(having(history.Reversal)), history.Reversal), true)
 		return 1
 	},
 }
@@ -401,7 +402,7 @@ func TestPorcupine(t *testing.T) {
 		"a wrong read":      {NotSerializable, func(s *story) { s.committed("give-back").Runs[0].Steps[2].Value += 1000 }},
 		"a false refusal":   {NotSerializable, (*story).declineFalsely},
 		"a wrong final state": {NotSerializable, func(s *story) {
-			s.skew = map[string]map[string]int64{history.Ledger: {"revenue/1": 1}}
+			s.skew = map[string]map[string]int64{workload.Ledger: {"revenue/1": 1}}
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

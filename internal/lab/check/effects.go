@@ -22,19 +22,15 @@ func (c *checker) checkEffects(number int, winner *history.Run) {
 	}
 }
 
-func memoOf(run *history.Run, step int) history.Memo {
-	return history.Memo{Workflow: run.Workflow, Try: run.Try, Branch: run.Branch, Step: uint32(step)}
-}
-
-// parse reads a memo that the history has filed under a workflow, and so is well formed.
-func parse(memo string) history.Memo {
+// parseMemo reads a memo that the history has filed under a workflow, and so is well formed.
+func parseMemo(memo string) history.Memo {
 	m, _ := history.ParseMemo(memo)
 	return m
 }
 
 // keptStep finds the step of the committed run that a memo names, unless it was refused.
 func keptStep(winner *history.Run, memo history.Memo) (history.Step, bool) {
-	if winner == nil || int(memo.Step) >= len(winner.Steps) || memo != memoOf(winner, int(memo.Step)) {
+	if winner == nil || int(memo.Step) >= len(winner.Steps) || memo != winner.Memo(int(memo.Step)) {
 		return history.Step{}, false
 	}
 	return winner.Steps[memo.Step], !winner.Steps[memo.Step].Refused
@@ -75,7 +71,7 @@ func (c *checker) checkReversibles(winner *history.Run) {
 				continue
 			}
 			change, _ := perform(s, 0)
-			r := tally(&all, reversible{memo: memoOf(winner, i), key: s.Key, amount: change})
+			r := tally(&all, reversible{memo: winner.Memo(i), key: s.Key, amount: change})
 			if r.standing == 0 {
 				c.blame(MissingEffect, "it committed %s, but no such entry stands in the ledger", describe(i, s))
 			}
@@ -90,7 +86,7 @@ func (c *checker) checkReversibles(winner *history.Run) {
 }
 
 func (c *checker) countReversible(all *[]reversible, e history.Effect) {
-	content := reversible{memo: parse(e.Memo), key: e.Key, hold: e.Kind != history.Entry && e.Kind != history.Reversal}
+	content := reversible{memo: parseMemo(e.Memo), key: e.Key, hold: e.Kind != history.Entry && e.Kind != history.Reversal}
 	switch e.Kind {
 	case history.Entry, history.Hold:
 		content.amount = e.Amount
@@ -117,7 +113,7 @@ func (c *checker) countReversible(all *[]reversible, e history.Effect) {
 func (c *checker) checkLeftover(winner *history.Run, r reversible) {
 	_, kept := keptStep(winner, r.memo)
 	booked := slices.ContainsFunc(c.w.Effects, func(e history.Effect) bool {
-		return e.Kind == history.Booking && parse(e.Memo) == r.memo
+		return e.Kind == history.Booking && parseMemo(e.Memo) == r.memo
 	})
 	switch {
 	case r.hold && kept && !booked: // it waits for its booking, which is accounted for as missing
@@ -137,13 +133,13 @@ func (c *checker) checkNothingStray(winner *history.Run) {
 		if e.Kind != history.Booking && e.Kind != history.Message {
 			continue
 		}
-		if s, kept := keptStep(winner, parse(e.Memo)); !kept || kindOf(s.Verb) != e.Kind {
+		if s, kept := keptStep(winner, parseMemo(e.Memo)); !kept || kindOf(s.Verb) != e.Kind {
 			c.blame(StrayEffect, "the %v %s about %s was applied at %s, but is not committed", e.Kind, e.Memo, e.Key, c.since(e.Applied))
 			return
 		}
 	}
 	for _, r := range c.w.Requests {
-		if s, kept := keptStep(winner, parse(r.Memo)); !kept || !isIrreversible(s.Verb) {
+		if s, kept := keptStep(winner, parseMemo(r.Memo)); !kept || !isIrreversible(s.Verb) {
 			c.blame(StrayEffect, "a request for %s reached its stub at %s, but is not committed", r.Memo, c.since(r.Reached))
 			return
 		}
@@ -155,7 +151,7 @@ func kindOf(v history.Verb) history.Kind {
 	switch v {
 	case history.Book:
 		return history.Booking
-	case history.Email:
+	case history.Mail:
 		return history.Message
 	}
 	return 0
@@ -182,7 +178,7 @@ func (c *checker) checkCarrierRefusals() {
 			if s.Verb != history.Book || !s.Refused {
 				continue
 			}
-			if e, _ := c.find(history.Refusal, memoOf(run, i)); e == nil || c.before(run.At, e.Applied) {
+			if e, _ := c.find(history.Refusal, run.Memo(i)); e == nil || c.before(run.At, e.Applied) {
 				c.blame(FalseRefusal, "run %v: %s, but the carrier had not refused it", run.RunID, describe(i, s))
 			}
 		}
@@ -192,7 +188,7 @@ func (c *checker) checkCarrierRefusals() {
 // find returns the workflow's first effect of a kind with a memo, and how many there are.
 func (c *checker) find(kind history.Kind, memo history.Memo) (first *history.Effect, count int) {
 	for i := range slices.Backward(c.w.Effects) {
-		if e := &c.w.Effects[i]; e.Kind == kind && parse(e.Memo) == memo {
+		if e := &c.w.Effects[i]; e.Kind == kind && parseMemo(e.Memo) == memo {
 			first, count = e, count+1
 		}
 	}
@@ -208,10 +204,10 @@ func (c *checker) checkIrreversibles(number int, winner *history.Run) {
 		if !isIrreversible(s.Verb) || s.Refused {
 			continue
 		}
-		memo := memoOf(winner, i)
+		memo := winner.Memo(i)
 		e, count := c.find(kindOf(s.Verb), memo)
 		if _, parked := c.parked.memos[memo]; parked || e == nil {
-			c.waiting = append(c.waiting, undelivered{int32(number), memo, s, e != nil})
+			c.undelivered = append(c.undelivered, undelivered{int32(number), memo, s, e != nil})
 		}
 		if e == nil {
 			c.Deliveries[number].Incomplete, gap = true, true
@@ -232,7 +228,7 @@ func (c *checker) checkContent(winner *history.Run, i int, e *history.Effect) {
 	subject, padding, text := winner.Steps[i].Key, c.shapes[c.w.Shape].Payload, e.Text
 	if e.Kind == history.Message {
 		text = history.MailBody(winner.Steps[:i], func(step int) string {
-			if booking, _ := c.find(history.Booking, memoOf(winner, step)); booking != nil {
+			if booking, _ := c.find(history.Booking, winner.Memo(step)); booking != nil {
 				return booking.Text
 			}
 			return "(no booking)"

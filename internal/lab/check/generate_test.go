@@ -74,7 +74,7 @@ func (g *generator) run(plan workload.Plan, id history.RunID) (history.Run, []hi
 		s := history.Step{Verb: history.ParseVerb(string(step.Verb)), Key: plan.Key(step),
 			Sent: run.BeginAcked + history.Time(i)*3*ms, Answered: run.BeginAcked + history.Time(i+1)*3*ms}
 		s.Amount, _ = amountOf(s, run.Steps, plan.Qty, plan.Shape.Priced)
-		changes = g.call(&s, memoOf(&run, i), changes)
+		changes = g.call(&s, run.Memo(i), changes)
 		if run.Steps = append(run.Steps, s); s.Refused && !step.Optional {
 			run.Ending = history.Refused
 			break
@@ -86,7 +86,7 @@ func (g *generator) run(plan workload.Plan, id history.RunID) (history.Run, []hi
 
 func (g *generator) call(s *history.Step, memo history.Memo, changes []history.Effect) []history.Effect {
 	if !hasValue(s.Verb) {
-		if reject := g.file.Services[history.Carrier].Reject; s.Verb == history.Book && reject > 0 {
+		if reject := g.file.Services[workload.Carrier].Reject; s.Verb == history.Book && reject > 0 {
 			r := workload.NewRand(1, memo.String())
 			s.Refused = r.Float64() < reject
 			kind := map[bool]history.Kind{false: history.Hold, true: history.Refusal}[s.Refused]
@@ -133,13 +133,13 @@ func (g *generator) drop(run history.Run, changes []history.Effect) {
 	}
 	for i, s := range run.Steps {
 		if g.held(s) {
-			g.apply(history.Effect{Kind: history.Cancellation, Key: s.Key, Memo: memoOf(&run, i).String()}, -ms)
+			g.apply(history.Effect{Kind: history.Cancellation, Key: s.Key, Memo: run.Memo(i).String()}, -ms)
 		}
 	}
 }
 
 func (g *generator) held(s history.Step) bool {
-	return s.Verb == history.Book && !s.Refused && g.file.Services[history.Carrier].Reject > 0
+	return s.Verb == history.Book && !s.Refused && g.file.Services[workload.Carrier].Reject > 0
 }
 
 func (g *generator) tell(id history.RunID, o history.Outcome) {
@@ -164,8 +164,8 @@ func (g *generator) end(run history.Run, changes []history.Effect) {
 	reference := func(step int) string { return fmt.Sprint("BK-", run.Workflow, "-", step) }
 	for i, s := range run.Steps {
 		if isIrreversible(s.Verb) {
-			e := history.Effect{Kind: kindOf(s.Verb), Key: s.Key, Memo: memoOf(&run, i).String(), Text: reference(i), Padding: 300, Held: g.held(s)}
-			if s.Verb == history.Email {
+			e := history.Effect{Kind: kindOf(s.Verb), Key: s.Key, Memo: run.Memo(i).String(), Text: reference(i), Padding: 300, Held: g.held(s)}
+			if s.Verb == history.Mail {
 				e.Text = history.MailBody(run.Steps[:i], reference)
 			}
 			g.apply(e, 10*ms)
@@ -229,25 +229,25 @@ func (r *recorder) workflow(w *history.Workflow) {
 		_ = r.worker.End(w.End)
 	}
 	for _, request := range w.Requests {
-		_ = r.stubs[history.Carrier].Request(request)
+		_ = r.stubs[workload.Carrier].Request(request)
 	}
 }
 
 // effect writes an effect, and changes the final state as a stub would.
 func (r *recorder) effect(e history.Effect) {
-	service := history.Carrier
+	service := workload.Carrier
 	switch e.Kind {
 	case history.Write:
-		service = history.Inventory
+		service = workload.Inventory
 		r.final[service][e.Key] = e.Value
 	case history.Entry, history.Reversal:
-		service = history.Ledger
+		service = workload.Ledger
 		if _, touched := r.final[service][e.Key]; !touched {
 			r.final[service][e.Key] = r.file.KeyspaceOf(e.Key).Initial
 		}
 		r.final[service][e.Key] += e.Amount
 	case history.Message:
-		service = history.Mail
+		service = workload.Email
 		r.final[service][e.Key]++
 	case history.Booking:
 		r.final[service][e.Key]++

@@ -32,7 +32,7 @@ func perform(s history.Step, value int64) (after int64, truthful bool) {
 }
 
 func isExactRead(v history.Verb) bool    { return v == history.Get || v == history.Balance }
-func isIrreversible(v history.Verb) bool { return v == history.Book || v == history.Email }
+func isIrreversible(v history.Verb) bool { return v == history.Book || v == history.Mail }
 func isOverwrite(v history.Verb) bool    { return v == history.Put || v == history.Rewrite }
 func isEntry(v history.Verb) bool        { return v == history.Charge || v == history.Credit }
 
@@ -46,6 +46,11 @@ func isRefusable(v history.Verb) bool {
 // writes says whether a step changes its key.
 func writes(s history.Step) bool {
 	return hasValue(s.Verb) && !isExactRead(s.Verb) && s.Verb != history.Check && !s.Refused
+}
+
+// refusedByValue says whether a run was ended by a record's or an account's refusal.
+func refusedByValue(run *history.Run) bool {
+	return run.Ending == history.Refused && len(run.Steps) > 0 && hasValue(run.Steps[len(run.Steps)-1].Verb)
 }
 
 // amountOf is what a step must send, after the given steps. ok is false for a verb

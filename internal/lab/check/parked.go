@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"sluice/internal/lab/history"
+	"sluice/internal/lab/workload"
 )
 
 // parked is what the runtime left for an operator.
@@ -30,12 +31,12 @@ func indexParked(list []history.Parked) parked {
 		}
 		memo, err := history.ParseMemo(args.Memo)
 		switch {
-		case effect.Service == history.Inventory:
+		case effect.Service == workload.Inventory:
 			for _, w := range args.Writes {
-				p.records[strings.TrimPrefix(w.Resource, history.Inventory+"/")]++
+				p.records[strings.TrimPrefix(w.Resource, workload.Inventory+"/")]++
 			}
 		case err != nil:
-		case effect.Compensation || effect.Service == history.Ledger:
+		case effect.Compensation || effect.Service == workload.Ledger:
 			p.reversing[tryOf(memo)] = max(p.reversing[tryOf(memo)], memo.Step)
 		default:
 			p.memos[memo] = struct{}{}
@@ -67,11 +68,11 @@ type undelivered struct {
 // checkUndelivered sees that each missing booking or mail is parked, or must follow one
 // that is: in its own workflow or, for a mail, about its subject.
 func (c *checker) checkUndelivered() {
-	slices.SortStableFunc(c.waiting, func(a, b undelivered) int { return cmp.Compare(c.places[a.number], c.places[b.number]) })
+	slices.SortStableFunc(c.undelivered, func(a, b undelivered) int { return cmp.Compare(c.places[a.number], c.places[b.number]) })
 	stuckWorkflow := int32(-1)
 	stuckSubjects := map[string]bool{}
-	for _, u := range c.waiting {
-		isMail := u.step.Verb == history.Email
+	for _, u := range c.undelivered {
+		isMail := u.step.Verb == history.Mail
 		if _, isParked := c.parked.memos[u.memo]; !isParked {
 			if u.number != stuckWorkflow && !(isMail && stuckSubjects[u.step.Key]) {
 				c.report(MissingEffect, "%v: the %v %v about %s never took effect",

@@ -103,7 +103,7 @@ func (s *search) addWorkflow(number int) {
 		s.add(s.w.Runs[decided.run].Steps, false, decided.requested, decided.acked)
 	}
 	for _, run := range s.w.Runs {
-		if n := len(run.Steps); run.Ending == history.Refused && n > 0 && hasValue(run.Steps[n-1].Verb) {
+		if refusedByValue(&run) {
 			s.add(run.Steps, true, run.BeginSent, run.At)
 		}
 	}
@@ -115,7 +115,7 @@ func (s *search) addFinalState() {
 	for name, index := range s.indexes {
 		final[name] = s.initial[index]
 	}
-	for _, service := range []string{history.Inventory, history.Ledger} {
+	for _, service := range []string{workload.Inventory, workload.Ledger} {
 		for state := range s.history.Final(service) {
 			final[state.Key] = state.Value
 		}

@@ -109,7 +109,7 @@ func (c *checker) origin(k *key) string {
 
 // checkUncommittedRuns checks what was told to the runs that are not in the replay.
 func (c *checker) checkUncommittedRuns() {
-	for _, number := range c.undecided {
+	for _, number := range c.uncommitted {
 		c.history.ReadWorker(int(number), &c.w)
 		for r := range c.w.Runs {
 			if place := c.places[number]; place >= 0 && int(c.commits[place].run) == r {
@@ -117,7 +117,7 @@ func (c *checker) checkUncommittedRuns() {
 			}
 			run := &c.w.Runs[r]
 			c.checkReads(run)
-			if n := len(run.Steps); run.Ending == history.Refused && n > 0 && hasValue(run.Steps[n-1].Verb) {
+			if refusedByValue(run) {
 				c.checkRefusal(run)
 			}
 		}

@@ -6,12 +6,13 @@ import (
 	"slices"
 
 	"sluice/internal/lab/history"
+	"sluice/internal/lab/workload"
 )
 
 // checkMailOrder sees that the mails about each subject were applied in epoch order.
 func (c *checker) checkMailOrder() {
 	latest := map[string]int32{}
-	for e := range c.history.Effects(history.Mail) {
+	for e := range c.history.Effects(workload.Email) {
 		number, known := c.history.Number(e.Memo)
 		if !known || c.places[number] < 0 {
 			continue // reported as stray
@@ -31,7 +32,7 @@ func (c *checker) checkMailOrder() {
 
 // checkInventory sees that each record was given the replay's values, one by one.
 func (c *checker) checkInventory() {
-	for e := range c.history.Effects(history.Inventory) {
+	for e := range c.history.Effects(workload.Inventory) {
 		if k := c.key(e.Key); !k.diverged {
 			k.diverged = !c.checkWrite(k, e)
 		}
@@ -91,7 +92,7 @@ func (c *checker) checkUnwritten(name string, k *key) {
 
 // checkFinalState compares what the services hold at the end with the replay.
 func (c *checker) checkFinalState() {
-	for _, service := range []string{history.Inventory, history.Ledger} {
+	for _, service := range []string{workload.Inventory, workload.Ledger} {
 		for state := range c.history.Final(service) {
 			k := c.key(state.Key)
 			k.dumped = true
@@ -103,8 +104,8 @@ func (c *checker) checkFinalState() {
 			c.checkFinalValue(name, k, k.initial)
 		}
 	}
-	c.checkFinalCounts(history.Carrier, history.Booking)
-	c.checkFinalCounts(history.Mail, history.Message)
+	c.checkFinalCounts(workload.Carrier, history.Booking)
+	c.checkFinalCounts(workload.Email, history.Message)
 }
 
 func (c *checker) checkFinalValue(name string, k *key, value int64) {

@@ -59,6 +59,13 @@ const (
 	WrongCompensation Kind = "wrong compensation"
 	// FinalState: a service's final state is not the replay's.
 	FinalState Kind = "final state"
+
+	// These two are seen while a run goes on, and not in its logs.
+
+	// Stuck: the cluster never drained, or a replica never caught up.
+	Stuck Kind = "stuck"
+	// LeaseKept: a worker stalled for longer than a lease may last, and was never seen to lose it.
+	LeaseKept Kind = "lease kept"
 )
 
 // examplesPerKind bounds the violations that are kept with their evidence.
@@ -120,6 +127,9 @@ func (v *Verdict) String() string {
 	}
 	return b.String()
 }
+
+// Add records a violation that is no one workflow's.
+func (v *Verdict) Add(kind Kind, evidence string) { v.report(kind, "%s", evidence) }
 
 func (v *Verdict) report(kind Kind, format string, args ...any) {
 	v.Counts[kind]++

@@ -59,7 +59,7 @@ func smallRun(t *testing.T, withMail bool) string {
 	must(t,
 		w.End(history.End{Workflow: 0, Status: history.Failed, At: at(900), Code: "INVALID"}), // in the warm-up
 		w.Run(history.Run{Workflow: 1, RunID: run, Qty: 2, Ending: history.Sealed, At: at(1990), Steps: []history.Step{
-			{Verb: history.Restock, Key: "order/1", Amount: 2}, {Verb: history.Book, Key: "order/1"}, {Verb: history.Email, Key: "order/1"}}}),
+			{Verb: history.Restock, Key: "order/1", Amount: 2}, {Verb: history.Book, Key: "order/1"}, {Verb: history.Mail, Key: "order/1"}}}),
 		w.Outcome(history.Outcome{Workflow: 1, Try: 1, Decision: history.Commit, Epoch: 1, Winner: run, At: at(2000)}),
 		w.End(history.End{Workflow: 1, Status: history.Committed, At: at(2000), Think: 600 * time.Millisecond, StubWait: 370 * time.Millisecond, Repairs: 2, Rethinks: 1}),
 		w.End(history.End{Workflow: 2, Status: history.Aborted, At: at(4000)}),
@@ -77,14 +77,14 @@ func recordStubs(t *testing.T, dir string, withMail bool) {
 		must(t, err)
 		final := []history.State{{Key: "order/1", Value: 1}}
 		switch {
-		case service == history.Inventory:
+		case service == workload.Inventory:
 			final[0].Value = 2
 			must(t, s.Effect(history.Effect{Kind: history.Write, Key: "order/1", Value: 2, Reached: at(2001), Applied: at(6500)}))
-		case service == history.Carrier:
+		case service == workload.Carrier:
 			must(t, s.Request(history.Request{Memo: booking, Reached: at(2010), Silent: true}),
 				s.Request(history.Request{Memo: booking, Reached: at(5510), Latency: 200 * time.Millisecond}),
 				s.Effect(history.Effect{Kind: history.Booking, Key: "order/1", Memo: booking, Text: "B", Padding: 300, Reached: at(5510), Applied: at(5600)}))
-		case service == history.Mail && withMail:
+		case service == workload.Email && withMail:
 			must(t, s.Request(history.Request{Memo: mail, Reached: at(5720), Latency: time.Second}),
 				s.Effect(history.Effect{Kind: history.Message, Key: "order/1", Memo: mail, Text: "book1=B", Padding: 300, Reached: at(5720), Applied: at(6000)}))
 		default:

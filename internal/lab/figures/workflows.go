@@ -178,17 +178,10 @@ func releaseLag(w *history.Workflow) (Millis, bool) {
 
 // lastIrreversible is the memo of the last booking or mail that a workflow committed.
 func lastIrreversible(w *history.Workflow) (memo string, ok bool) {
-	told := slices.IndexFunc(w.Outcomes, func(o history.Outcome) bool { return o.Decision == history.Commit })
-	if told < 0 {
-		return "", false
-	}
-	for _, run := range w.Runs {
-		if run.RunID != w.Outcomes[told].Winner {
-			continue
-		}
+	if run := w.Winner(); run != nil {
 		for i, s := range slices.Backward(run.Steps) {
-			if (s.Verb == history.Book || s.Verb == history.Email) && !s.Refused {
-				return history.Memo{Workflow: w.Workflow, Try: run.Try, Branch: run.Branch, Step: uint32(i)}.String(), true
+			if (s.Verb == history.Book || s.Verb == history.Mail) && !s.Refused {
+				return run.Memo(i).String(), true
 			}
 		}
 	}

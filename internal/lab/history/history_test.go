@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"sluice/internal/lab/workload"
 )
 
 func must(t *testing.T, errs ...error) {
@@ -41,10 +43,10 @@ func record(t *testing.T) (dir, workerFile string) {
 	w, err := CreateWorkerLog(dir, "worker")
 	must(t, err, WriteManifest(dir, Manifest{Seed: 1 << 63}))
 	must(t, w.Arrival(sample.Arrival), w.Run(sample.Runs[0]), w.Outcome(sample.Outcomes[0]), w.End(sample.End), w.Close())
-	for _, service := range []string{Inventory, Ledger, Carrier, Mail} {
+	for _, service := range workload.ServiceNames {
 		s, err := CreateStubLog(dir, service)
 		must(t, err)
-		if service == Carrier {
+		if service == workload.Carrier {
 			must(t, s.Effect(sample.Effects[0]), s.Request(sample.Requests[0]), s.Effect(Effect{Kind: Hold, Memo: "nonsense"}))
 		}
 		must(t, s.Finish([]State{{Key: service, Value: 9}}))
@@ -68,10 +70,10 @@ func TestEverythingWrittenIsRead(t *testing.T) {
 			t.Fatalf("read %+v\nwrote %+v", w, sample)
 		}
 	}
-	if effects := slices.Collect(h.Effects(Carrier)); len(effects) != 2 || effects[0] != sample.Effects[0] {
+	if effects := slices.Collect(h.Effects(workload.Carrier)); len(effects) != 2 || effects[0] != sample.Effects[0] {
 		t.Errorf("effects: %+v", effects)
 	}
-	if final := slices.Collect(h.Final(Ledger)); !slices.Equal(final, []State{{Ledger, 9}}) {
+	if final := slices.Collect(h.Final(workload.Ledger)); !slices.Equal(final, []State{{workload.Ledger, 9}}) {
 		t.Errorf("final state: %+v", final)
 	}
 	if len(h.Strays) != 1 || h.Len() != 1 || h.Manifest.Seed != 1<<63 {

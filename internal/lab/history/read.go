@@ -6,8 +6,11 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
+
+	"sluice/internal/lab/workload"
 )
 
 // History is an open run directory. It maps the logs into memory and keeps only an
@@ -148,7 +151,7 @@ func countArrivals(records []position) int {
 }
 
 func (h *History) indexStubs(dir string) error {
-	for _, service := range []string{Inventory, Ledger, Carrier, Mail} {
+	for _, service := range workload.ServiceNames {
 		s := &stub{file: len(h.files)}
 		h.stubs[service] = s
 		path := filepath.Join(dir, stubsDir, service+".log")
@@ -207,6 +210,16 @@ type Workflow struct {
 	End      End // its Status is Lost if there is none
 	Effects  []Effect
 	Requests []Request
+}
+
+// Winner returns the run that its first commit names, or nil.
+func (w *Workflow) Winner() *Run {
+	if told := slices.IndexFunc(w.Outcomes, func(o Outcome) bool { return o.Decision == Commit }); told >= 0 {
+		if i := slices.IndexFunc(w.Runs, func(r Run) bool { return r.RunID == w.Outcomes[told].Winner }); i >= 0 {
+			return &w.Runs[i]
+		}
+	}
+	return nil
 }
 
 // Read fills w with the workflow of that number, reusing the memory that w has.
@@ -285,5 +298,5 @@ func records[T any](data []byte, want byte, code func(*T, *coder)) iter.Seq[T] {
 // earlier or later process of the same name.
 func (f Fault) Hits(log string) bool {
 	rest, found := strings.CutPrefix(log, f.Process)
-	return f.Target == "worker" && found && (rest == "" || rest[0] == '.')
+	return workload.Target(f.Target) == workload.Worker && found && (rest == "" || rest[0] == '.')
 }

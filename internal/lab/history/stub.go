@@ -5,14 +5,6 @@ import (
 	"time"
 )
 
-// The services, by the names that their logs have.
-const (
-	Inventory = "inventory"
-	Ledger    = "ledger"
-	Carrier   = "carrier"
-	Mail      = "email"
-)
-
 // Kind is what a stub did.
 type Kind uint8
 

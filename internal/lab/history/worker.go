@@ -46,7 +46,7 @@ const (
 	Credit
 	Quote
 	Book
-	Email
+	Mail
 )
 
 var verbNames = []string{"", "get", "check", "reserve", "restock", "put", "rewrite",
@@ -112,6 +112,11 @@ type Run struct {
 	Steps                 []Step   // Steps[i] is the shape's i-th step
 	Ending                Ending
 	At                    Time // after the last answer, before asking to commit or abort
+}
+
+// Memo is what the step at that index puts in its effect.
+func (r *Run) Memo(step int) Memo {
+	return Memo{Workflow: r.Workflow, Try: r.Try, Branch: r.Branch, Step: uint32(step)}
 }
 
 // Decision is what the runtime said of a try or an id. The values are the API's.

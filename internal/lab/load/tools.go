@@ -70,7 +70,7 @@ func (s *Script) request(step history.Step, index int) (tool string, arguments [
 		o = o.text("account", step.Key).number("amount", step.Amount).text("memo", memo.String())
 	case history.Book:
 		o = o.text("subject", step.Key).text("memo", memo.String()).padding(memo, s.plan.Shape.Payload)
-	case history.Email:
+	case history.Mail:
 		body := history.MailBody(s.last.Steps, history.Reference)
 		o = o.text("subject", step.Key).text("memo", memo.String()).text("body", body).padding(memo, s.plan.Shape.Payload)
 	}

@@ -105,9 +105,9 @@ func (f *front) pulse() {
 		for _, h := range gathered {
 			heartbeats = append(heartbeats, h.Heartbeat)
 		}
-		verdict := f.gateway.Pulse(ctx, heartbeats)
+		renewal := f.gateway.Pulse(ctx, heartbeats)
 		for i, h := range gathered {
-			h.answer(verdict(i))
+			h.answer(renewal(i))
 		}
 	})
 }
@@ -201,8 +201,8 @@ func (d *desk) commit(r *api.CommitRequest) response {
 	if t == nil {
 		return d.absent(r.Workflow, r.Try)
 	}
-	verdict, err := t.Commit(d.ctx, r)
-	return d.tidy(r.Try, respond(response{repair: verdict.GetRepair(), outcome: verdict.GetOutcome()}, err))
+	sealed, err := t.Commit(d.ctx, r)
+	return d.tidy(r.Try, respond(response{repair: sealed.GetRepair(), outcome: sealed.GetOutcome()}, err))
 }
 
 func (d *desk) abort(r *api.AbortRequest) response {
