@@ -233,3 +233,9 @@ Both were found by the third audit, and neither changed a commit, an effect or a
 - **Cause.** The breaker was open, and the service took one job at a time. Each job waited longer than its key's lifetime of 1.5 s,
   took the probe's turn, and gave up without sending. The next job came too soon after that for a turn of its own, and did the same.
 - **Fix.** A turn that is not used is handed back.
+
+## A gateway that could not join exited as if all were well
+
+- **Symptom.** Found by reading. With settings too large for one command, `sluice serve` would exit with 0 and say nothing. That takes 32 MB of tools.
+- **Cause.** Any error from joining was taken to mean that the gateway had been told to stop.
+- **Fix.** It returns the error unless it was. `node.TestAGatewayThatCannotJoinSaysWhy`.

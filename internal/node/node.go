@@ -78,8 +78,10 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	}
 	identity := &wire.Identity{Cluster: "sluice-" + rand.Text()[:12], Secret: random(32)}
 	g, err := gateway.Join(ctx, gateway.Config{ID: id, Catalog: config.Catalog, Drivers: open, Uplink: link, Identity: identity})
-	if err != nil || !startServing() {
+	if !startServing() {
 		return nil // stop ended while it waited for a leader
+	} else if err != nil {
+		return fmt.Errorf("sending the configuration to the leader: %w", err)
 	}
 	slow.Stop()
 	watch := front.Watch{Recorder: activity.New(config.Catalog), Replicas: link.Replicas}
@@ -125,7 +127,7 @@ func checkDuties(ctx context.Context, link *uplink.Link, config GatewayConfig) e
 	if config.Strand {
 		return nil
 	}
-	// It fails only if ctx ends, which Join then notices.
+	// It fails only if ctx ends or the settings are too large, and then so does Join.
 	reply, _ := link.Ask(ctx, &wire.Query{Body: &wire.Query_Stranded{Stranded: config.Catalog.Settings()}})
 	var needed []string
 	for _, duty := range reply.GetStranded() {

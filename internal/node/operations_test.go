@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -16,6 +17,8 @@ import (
 	"sluice/internal/node"
 	"sluice/internal/replica"
 	"sluice/internal/replica/core"
+	"sluice/internal/replica/link"
+	"sluice/internal/uplink"
 )
 
 // startDraining tells the first gateway to stop, and returns once it says so. wait returns when it has.
@@ -83,6 +86,15 @@ func TestADrainDoesNotMoveAWorkerInTheMiddleOfACallThatCannotBeResent(t *testing
 	must(t, <-done)
 	c.delivered("sit 1")
 	c.status().has("parked", "0", "aborted", "0")
+}
+
+func TestAGatewayThatCannotJoinSaysWhy(t *testing.T) {
+	c := prepare(t)
+	c.config.Catalog.Tools["mail"].Name = strings.Repeat("x", link.MaxCommands)
+	c.config.Listener, c.config.Replicas = c.listen(), map[uint64]string{1: "127.0.0.1:1"}
+	if err := node.RunGateway(t.Context(), c.config); !errors.Is(err, uplink.ErrTooLarge) {
+		t.Errorf("got %v, want %v", err, uplink.ErrTooLarge)
+	}
 }
 
 func TestACatalogThatWouldStrandAnEffectIsRefused(t *testing.T) {
