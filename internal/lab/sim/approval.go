@@ -52,15 +52,25 @@ func (w *world) review() {
 		ctx := context.Background()
 		reply, err := f.Ask(ctx, &wire.Query{Body: &wire.Query_Approvals{Approvals: &api.ListApprovalsRequest{}}})
 		must(err)
-		_ = w.sleep(ctx, w.upTo(w.plan.Approval.Ponder))
+		// Every workflow must finish, and no system can see to that if its person is always too late.
 		for _, a := range reply.Approvals.Pending {
-			if v := w.judge(a); v != nil {
-				answer, err := f.Do(ctx, &wire.Command{Body: &wire.Command_Verdict{Verdict: v}})
-				must(err)
-				w.count("person: " + v.Kind.String() + ", answered with " + answer.Error.GetCode().String())
+			if w.tries[a.Try-1].flow.lapses >= wayward {
+				w.answer(f, a)
 			}
 		}
+		_ = w.sleep(ctx, w.upTo(w.plan.Approval.Ponder))
+		for _, a := range reply.Approvals.Pending {
+			w.answer(f, a)
+		}
 	})
+}
+
+func (w *world) answer(f *front, a *api.Approval) {
+	if v := w.judge(a); v != nil {
+		reply, err := f.Do(context.Background(), &wire.Command{Body: &wire.Command_Verdict{Verdict: v}})
+		must(err)
+		w.count("person: " + v.Kind.String() + ", answered with " + reply.Error.GetCode().String())
+	}
 }
 
 // judge returns nil for a ghost, for as long as any other workflow is unfinished. So one that blocks others fails the run.

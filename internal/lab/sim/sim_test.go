@@ -13,7 +13,7 @@ import (
 // the simulator can send a seed another way, so the fresh ones matter more.
 var foundBugs = []uint64{
 	12, 15, 60, 72, 82, 165, 406, 497, 610, 823, 853, 12484, 16241, 16638, 16783, 20178, 20723, 21978,
-	126209, 131854, 1001235, 1085103, 3002628, 474139833733,
+	126209, 131854, 1001235, 1085103, 3002628, 474139833733, 966222063058, 966222070234,
 }
 
 func failure(t *testing.T) func(Result) {

@@ -29,6 +29,7 @@ type workflow struct {
 
 	judged, unwanted, ghost bool // a person has seen it, and says no, or leaves it waiting
 	denied                  bool // a worker has been told of that no
+	lapses                  int  // its tries that asked and then ran out of time
 
 	tries     int
 	committed *run
