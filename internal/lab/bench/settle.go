@@ -52,7 +52,7 @@ func Settle(ctx context.Context, s Settlement) error {
 	}
 	defer admin.Close()
 	manifest := newManifest(s.Setup, w, s.Claims, s.Start)
-	manifest.ClockError = s.ClockError
+	manifest.ClockError, manifest.FaultsUnknown = s.ClockError, true
 	manifest.Notes = append(manifest.Notes, "the parts were started by hand, so CPU, memory, held effects and faults were not recorded")
 	if err := settle(ctx, admin, s.Stubs, s.Dir, &manifest); err != nil {
 		return err

@@ -54,6 +54,7 @@ type checker struct {
 	unsent      map[string]int32 // by subject, the first commit whose mail is parked and was never applied
 	leftovers   map[string]int64 // by account, the entries whose reversal is parked
 	holders     map[claim][]holder
+	mailsDue    map[string]history.Time // by memo, as far as its own workflow goes
 
 	w history.Workflow // the one being looked at
 }
@@ -94,10 +95,11 @@ func Unordered(h *history.History, file *workload.Workload) *Verdict {
 func newChecker(h *history.History, file *workload.Workload) *checker {
 	c := &checker{
 		Verdict: &Verdict{
-			Workflows:  h.Len(),
-			Counts:     map[Kind]int{},
-			InDoubt:    len(h.Manifest.Parked),
-			Deliveries: make([]Delivery, h.Len()),
+			Workflows:    h.Len(),
+			Counts:       map[Kind]int{},
+			InDoubt:      len(h.Manifest.Parked),
+			OverdueLimit: overdueLimit(file),
+			Deliveries:   make([]Delivery, h.Len()),
 		},
 		history:   h,
 		workload:  file,
@@ -107,6 +109,7 @@ func newChecker(h *history.History, file *workload.Workload) *checker {
 		keys:      map[string]*key{},
 		unsent:    map[string]int32{},
 		leftovers: map[string]int64{},
+		mailsDue:  map[string]history.Time{},
 		holders:   map[claim][]holder{},
 	}
 	for _, shape := range file.Shapes {
@@ -127,8 +130,9 @@ func (c *checker) readWorkflows() {
 		}
 		decided, committed := c.decision(number)
 		var winner *history.Run
+		acked := never
 		if committed {
-			winner = &c.w.Runs[decided.run]
+			winner, acked = &c.w.Runs[decided.run], decided.acked
 			c.checkFencing(winner)
 			decided.released = c.firstRelease()
 			c.commits = append(c.commits, decided)
@@ -136,6 +140,7 @@ func (c *checker) readWorkflows() {
 			c.noteHolders()
 		}
 		c.checkEffects(number, winner)
+		c.checkPromptness(acked)
 		if len(c.w.Runs) > 1 || len(c.w.Runs) == 1 && !committed {
 			c.uncommitted = append(c.uncommitted, int32(number))
 		}

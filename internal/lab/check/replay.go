@@ -11,6 +11,7 @@ import (
 
 // key is a record or an account as the replay sees it.
 type key struct {
+	written history.Time // when the last of its applied writes took effect
 	initial int64
 	writes  []write // each write of each commit, in order
 	// youngest is, by mode, the commit so far whose try began last.

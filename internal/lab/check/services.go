@@ -11,7 +11,7 @@ import (
 
 // checkMailOrder sees that the mails about each subject were applied in epoch order.
 func (c *checker) checkMailOrder() {
-	latest := map[string]int32{}
+	latest, applied := map[string]int32{}, map[string]history.Time{}
 	for e := range c.history.Effects(workload.Email) {
 		number, known := c.history.Number(e.Memo)
 		if !known || c.places[number] < 0 {
@@ -19,6 +19,10 @@ func (c *checker) checkMailOrder() {
 		}
 		place := c.places[number]
 		this := c.commits[place]
+		if due, matters := c.mailsDue[e.Memo]; matters {
+			c.checkPrompt(this.id, &e, max(due, applied[e.Key]))
+		}
+		applied[e.Key] = e.Applied
 		if later := latest[e.Key]; later > place {
 			c.report(EffectOrder, "%v: its mail about %s came at %s, after that of %v", this, e.Key, c.since(e.Applied), c.commits[later])
 			continue
@@ -55,6 +59,8 @@ func (c *checker) checkWrite(k *key, e history.Effect) bool {
 	k.applied++
 	this := &c.commits[k.writes[n].place]
 	c.Deliveries[this.number].Last = max(c.Deliveries[this.number].Last, e.Applied)
+	c.checkPrompt(this.id, &e, max(this.latest, k.written))
+	k.written = e.Applied
 	if c.before(e.Reached, this.earliest) {
 		c.report(EarlyEffect, "%v: its write to %s reached the inventory at %s, but cannot have been decided before %s",
 			this, e.Key, c.since(e.Reached), c.since(this.earliest))

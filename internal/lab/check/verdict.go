@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"sluice/internal/lab/history"
 )
@@ -50,6 +51,9 @@ const (
 	// EarlyEffect: an effect reached its stub before its own commit was requested, or
 	// before that of a workflow with a lower epoch.
 	EarlyEffect Kind = "early effect"
+	// LateEffect: a write, booking, mail or compensation reached its stub later than the
+	// stubs' settings, the faults and what it had to follow can explain.
+	LateEffect Kind = "late effect"
 	// EffectOrder: a workflow's irreversible effects, or the mails about one subject,
 	// were applied out of order.
 	EffectOrder Kind = "effect order"
@@ -84,6 +88,8 @@ type Verdict struct {
 	Counts    map[Kind]int // of all violations
 	Examples  []Violation  // the first few of each kind
 	InDoubt   int          // parked effects, and those behind them
+	// Overdue is the longest that an effect was due and not at its stub, faults aside.
+	Overdue, OverdueLimit time.Duration
 
 	// The rest is what the replay learns on the way, for the figures.
 

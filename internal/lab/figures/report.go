@@ -40,6 +40,9 @@ type Report struct {
 	SlowestLeaseExpiry Millis  `json:"slowest_lease_expiry_ms"`
 	SlowestRecovery    Millis  `json:"slowest_recovery_ms"`
 	DrainSeconds       float64 `json:"drain_s"`
+	// Overdue is the longest that an effect was due and not at its stub, faults aside. Beyond the limit it is a violation.
+	Overdue      Millis `json:"most_overdue_effect_ms"`
+	OverdueLimit Millis `json:"overdue_limit_ms"`
 
 	// RepeatedModelSteps counts the model steps paid again because of a fault.
 	RepeatedModelSteps int            `json:"repeated_model_steps"`

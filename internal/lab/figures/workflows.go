@@ -34,6 +34,7 @@ func Compute(h *history.History, file *workload.Workload, verdict *check.Verdict
 		Report: &Report{
 			Workload: m.Workload, Seed: m.Seed, Scale: m.Scale, Cores: m.Cores, Claims: m.Claims,
 			InDoubt: verdict.InDoubt, Verdict: verdict, manifest: m,
+			Overdue: millis(verdict.Overdue), OverdueLimit: millis(verdict.OverdueLimit),
 			Shapes: map[string]*Group{}, Failures: map[string]int{},
 		},
 		warm: m.Start.Add(file.Warmup), loadEnd: m.Start.Add(file.Duration()),

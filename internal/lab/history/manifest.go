@@ -28,6 +28,9 @@ type Manifest struct {
 	// ClockError is the most by which the clocks of any two workers or stubs differ.
 	ClockError time.Duration `json:"clock_error_ns"`
 
+	// FaultsUnknown says that others may have broken things, so that no effect can be called late.
+	FaultsUnknown bool `json:"faults_unknown"`
+
 	Faults  []Fault  `json:"faults"`
 	Samples []Sample `json:"samples"`
 	Parked  []Parked `json:"parked"` // at the end, once the outbox has drained
