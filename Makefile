@@ -9,7 +9,7 @@ build:
 # Tests with the tag `integration` need what `make prerequisites` installs. Plain `go test ./...` leaves them out.
 test: lint prerequisites
 	go test -race -tags integration -timeout 30m ./...
-	go -C peers test -mod=mod ./...
+	go -C peers test ./...
 
 prerequisites: postgres chromium examples/memory/node_modules
 
@@ -60,7 +60,7 @@ bin/buf:
 # make peers ARGS="--scale 0.33 --for 50s --repeats 3"
 peers: build
 	peers/install.sh
-	go -C peers build -mod=mod -o ../bin/peers .
+	go -C peers build -o ../bin/peers .
 	bin/peers $(ARGS)
 
 include sdk/python/python.mk
