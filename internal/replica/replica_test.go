@@ -174,6 +174,31 @@ func TestWipedReplicaCatchesUpAndFoundsNothing(t *testing.T) {
 	f.audit(1)
 }
 
+// Writes never pause, and many times the log's tail is written while the snapshot is on its way.
+func TestASnapshotIsPacedAndTheLogWaitsForIt(t *testing.T) {
+	const rate = 256 << 10
+	f := prepare(t, 3)
+	for _, cfg := range f.Configs {
+		cfg.CopyRate = rate
+	}
+	f.start().write(1500)
+	id, least := f.follower(), 2000*time.Duration(len(name(0)))*time.Second/rate // the last names may be in no checkpoint
+	f.Stop(id)
+	f.must(os.RemoveAll(f.Configs[id].Dir))
+	start := time.Now()
+	f.Start(id)
+	for status := (replica.Status{}); !status.CaughtUp; time.Sleep(50 * time.Millisecond) {
+		if f.write(100); time.Since(start) > replicatest.Patience {
+			t.Fatal("it never caught up: it waits", status.Waiting)
+		}
+		status, _ = replica.Ask(t.Context(), f.Addrs[id], nil)
+	}
+	if took := time.Since(start); took < least {
+		t.Errorf("it caught up in %v, though its snapshot takes %v", took, least)
+	}
+	f.audit(id)
+}
+
 // The leader's last writes are on one follower only, whose disk then goes back in time.
 func TestRolledBackReplicaWaitsForWhatItForgot(t *testing.T) {
 	f := prepare(t, 3).start()
