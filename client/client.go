@@ -65,13 +65,14 @@ func (c Config) withDefaults() (Config, error) {
 // Client is one worker: one stream to a gateway and one lease, shared by any number
 // of workflows. It is safe for concurrent use.
 type Client struct {
-	config  Config
-	tools   map[string]*api.Tool // fixed once Dial returns
-	ctx     context.Context      // ends when the client does
-	cancel  context.CancelCauseFunc
-	stopped chan struct{} // closed when stayConnected has returned
-	link    atomic.Pointer[link]
-	clockUs int64 // the newest Lease.clock_us; only stayConnected's goroutine uses it
+	config   Config
+	tools    map[string]*api.Tool // fixed once Dial returns
+	ctx      context.Context      // ends when the client does
+	cancel   context.CancelCauseFunc
+	stopped  chan struct{} // closed when stayConnected has returned
+	link     atomic.Pointer[link]
+	clockUs  int64   // the newest Lease.clock_us; only stayConnected's goroutine uses it
+	retiring *stream // the last one that it left open for its tries; likewise
 
 	mu        sync.Mutex
 	tries     map[*try]struct{} // those that the cluster may still hold open
@@ -193,10 +194,13 @@ func (c *Client) forget(t *try) {
 
 // advanceTries lets every open try react to a new link, or to the client's end.
 func (c *Client) advanceTries() {
-	c.mu.Lock()
-	tries := slices.Collect(maps.Keys(c.tries))
-	c.mu.Unlock()
-	for _, t := range tries {
+	for _, t := range c.openTries() {
 		t.advance()
 	}
+}
+
+func (c *Client) openTries() []*try {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Collect(maps.Keys(c.tries))
 }

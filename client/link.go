@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -21,9 +22,14 @@ const (
 	// Patience grows to this while every gateway fails, or a cluster that is merely
 	// slow could never be rejoined.
 	maxSilentBeats = 8
+	// A client that is away from its first gateway tries that again within this many beats.
+	returnBeats = 80
 )
 
-var errSilent = errors.New("no heartbeat was confirmed: the gateway is stalled or has no leader")
+var (
+	errSilent    = errors.New("no heartbeat was confirmed: the gateway is stalled or has no leader")
+	errReturning = errors.New("it is time to try the first gateway again")
+)
 
 // A link is what tries need to make requests. It is replaced, never changed.
 type link struct {
@@ -46,7 +52,8 @@ func (c *Client) relink(s *stream, lease uint64) {
 }
 
 // stayConnected goes round the gateways for as long as the client lives. Each
-// client has its own order, so those that leave a gateway spread over the rest.
+// client has its own order, so those that leave a gateway spread over the rest,
+// and it returns to the first, so that they spread out again after a restart.
 func (c *Client) stayConnected() {
 	defer close(c.stopped)
 	defer c.advanceTries()
@@ -55,7 +62,11 @@ func (c *Client) stayConnected() {
 	failures := 0 // gateways in a row that did not serve for long
 	for i := 0; c.ctx.Err() == nil; i++ {
 		address, start := gateways[i%len(gateways)], time.Now()
-		err := c.visit(address, min(silentBeats+failures/len(gateways), maxSilentBeats))
+		err := c.visit(address, min(silentBeats+failures/len(gateways), maxSilentBeats), i%len(gateways) != 0)
+		if err == errReturning {
+			i, failures = -1, 0
+			continue
+		}
 		served := c.link.Load().stream != nil && time.Since(start) > heartbeatInterval
 		c.leave(address, err)
 		if served {
@@ -67,6 +78,9 @@ func (c *Client) stayConnected() {
 }
 
 func (c *Client) leave(address string, reason error) {
+	if c.link.Load().stream.alive() {
+		return // the gateway that it is trying to return from still serves
+	}
 	c.relink(nil, c.Lease())
 	if c.ctx.Err() != nil {
 		return
@@ -83,13 +97,18 @@ func (c *Client) leave(address string, reason error) {
 }
 
 // visit keeps the lease alive through one gateway until that fails, and says why it did.
-func (c *Client) visit(address string, patience int) error {
+// If the client is away from its first gateway, the visit ends after a while with the stream left open.
+func (c *Client) visit(address string, patience int, away bool) (err error) {
 	s := openStream(c.ctx, address, c.config)
-	defer s.fail(nil)
+	defer func() {
+		if err != errReturning {
+			s.fail(nil)
+		}
+	}()
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
 	c.heartbeat(s)
-	for silent := 0; ; {
+	for silent, stay := 0, returnBeats/2+rand.N(returnBeats/2); ; {
 		select {
 		case <-s.ctx.Done():
 			return context.Cause(s.ctx)
@@ -101,11 +120,50 @@ func (c *Client) visit(address string, patience int) error {
 			if silent++; silent >= patience && len(s.beats) == 0 {
 				return errSilent
 			}
+			if stay--; away && stay <= 0 && !c.retiring.alive() {
+				c.retiring = s
+				go c.retire(s, c.clockUs)
+				return errReturning
+			}
 			if c.Lease() != 0 { // otherwise one is being taken, and this would take another
 				c.heartbeat(s)
 			}
 		}
 	}
+}
+
+// retire keeps a stream, and the lease, alive until another has taken over and the tries that
+// began on this one have ended. Moving them would repeat the calls that they are waiting for.
+func (c *Client) retire(s *stream, clockUs int64) {
+	defer c.advanceTries()
+	defer s.fail(nil)
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	for silent := 0; silent < silentBeats || len(s.beats) > 0; {
+		select {
+		case <-s.ctx.Done():
+			return
+		case beat := <-s.beats:
+			if lease := beat.resp.GetLease(); lease != nil {
+				silent, clockUs = 0, max(clockUs, lease.ClockUs)
+			}
+		case <-ticker.C:
+			lease := c.Lease()
+			if lease == 0 || !c.uses(s) {
+				return
+			}
+			silent++
+			s.sendHeartbeat(&api.Heartbeat{Lease: lease, ClockUs: clockUs})
+		}
+	}
+}
+
+func (c *Client) uses(s *stream) bool {
+	return c.link.Load().stream == s || slices.ContainsFunc(c.openTries(), func(t *try) bool {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		return t.stream == s
+	})
 }
 
 // A beat is the answer to a heartbeat that renewed lease.

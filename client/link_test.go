@@ -57,6 +57,48 @@ func TestATryResumesOnAnotherGateway(t *testing.T) {
 	}
 }
 
+func TestAClientReturnsToItsFirstGatewayAndLeavesOpenTriesWhereTheyAre(t *testing.T) {
+	for _, thenSilent := range []bool{false, true} {
+		play(t, func(s *script) {
+			r := s.start(get)
+			first := s.expect(firstGet)
+			close(first.stream.broken)
+			away := s.expect(`begin{lease:1 hop:1}`).opens()
+			call := s.expect(firstGet)
+			time.Sleep(time.Minute)
+			r.wantStillRunning()
+
+			next := s.run(client.Workflow{}, func(context.Context, *client.Tx) (int, error) { return 1, nil })
+			if begin := s.expect(`begin{lease:1}`).opens(); begin.stream.gateway != first.stream.gateway {
+				s.Errorf("a new try began on %s, and not on %s", begin.stream.gateway, first.stream.gateway)
+			}
+			s.expect(commitOne).commits()
+			next.wantValue(1)
+
+			if thenSilent {
+				s.locked(func() { away.stream.silent = true })
+				away = s.expect(`begin{lease:1 hop:2}`).opens()
+				call = s.expect(firstGet)
+			}
+			call.reply(`call{answer{kind:OK value_json:"1"}}`)
+			commit := s.expect(`commit{run:1 calls:1 result_json:"1"}`)
+			if commit.commits(); commit.stream != away.stream {
+				s.Error("the open try moved")
+			}
+			r.wantValue(1)
+
+			time.Sleep(time.Second)
+			s.locked(func() { s.heartbeats = nil })
+			time.Sleep(time.Second)
+			s.locked(func() {
+				if len(s.heartbeats) > 5 {
+					s.Errorf("%d heartbeats in a second: the old stream is still open", len(s.heartbeats))
+				}
+			})
+		})
+	}
+}
+
 func TestAThinkingTryResumesAtItsNextRequestWithTheTimeItHasLeft(t *testing.T) {
 	play(t, func(s *script) {
 		r := s.run(client.Workflow{Timeout: 10 * time.Second}, func(context.Context, *client.Tx) (int, error) {

@@ -71,6 +71,8 @@ func openStream(ctx context.Context, address string, config Config) *stream {
 	return s
 }
 
+func (s *stream) alive() bool { return s != nil && s.ctx.Err() == nil }
+
 func (s *stream) connect(address string, config Config) error {
 	conn, err := config.Dialer(s.ctx, address)
 	if err != nil {

@@ -86,6 +86,9 @@ func (t *try) advanceLocked() {
 	if t.hops > 0 && t.lease != l.lease {
 		t.cancel(api.Errorf(api.Error_LEASE_LOST, "the worker's lease expired"))
 	}
+	if t.stream != l.stream && t.stream.alive() { // it stays with a gateway that still serves
+		l = &link{stream: t.stream, lease: l.lease}
+	}
 	doomed := t.phase == aborting || t.ctx.Err() != nil && t.commit == nil
 	switch {
 	case t.client.ctx.Err() != nil:

@@ -51,6 +51,10 @@ func testRunner(t *testing.T, command ...string) {
 		}
 	}
 	t.Run("approval", func(t *testing.T) { testApproval(t, binary, command) })
+	t.Run("return-to-a-gateway", func(t *testing.T) {
+		rig, shop := StartShop(t, binary, time.Minute)
+		returnToAGateway(stage{startRunner(t, command, rig.GatewayList()), rig, shop, "return"})
+	})
 	t.Run("lease-loss", func(t *testing.T) {
 		rig, shop := StartShop(t, binary, 3*time.Second)
 		leaseLoss(stage{startRunner(t, command, rig.GatewayList()), rig, shop, "lease-loss"})

@@ -12,6 +12,9 @@ export const heartbeatMs = 250;
 const silentBeats = 4;
 // Patience grows to this while every gateway fails, or a cluster that is merely slow could never be rejoined.
 const maxSilentBeats = 8;
+// A client that is away from its first gateway tries that again within this time.
+const returnMs = 20_000;
+const returning = Symbol("it is time to try the first gateway again");
 
 /** How to reach a cluster. */
 export interface Config extends Security {
@@ -29,13 +32,14 @@ export interface Config extends Security {
 export class Link {
   readonly life = new Context();
   /** Told when the stream or the lease changes, and when life ends. */
-  readonly followers = new Set<{ advance(): void }>();
+  readonly followers = new Set<{ advance(): void; isOn?(stream: Stream): boolean }>();
   /**
    * Unset until a heartbeat has been confirmed on it. So the lease is safe before any
    * try resumes, and none spends a hop on a gateway that has no leader.
    */
   stream?: Stream;
   lease = 0n; // 0 while there is none
+  #retiring?: Stream; // the one that was left open for its tries
   #clockUs = 0n;
   #lastError = "";
   #silent = 0;
@@ -99,14 +103,19 @@ export class Link {
     this.#notify();
   }
 
-  // Each client has its own order, so those that leave a gateway spread over the rest.
+  // Each client has its own order, so those that leave a gateway spread over the rest,
+  // and it returns to the first, so that they spread out again after a restart.
   async #stayConnected(): Promise<void> {
     const gateways = shuffled(this.config.gateways);
     for (let i = 0, failures = 0; !this.life.over; i++) {
       const address = gateways[i % gateways.length];
       const start = performance.now();
       this.#patience = Math.min(silentBeats + Math.floor(failures / gateways.length), maxSilentBeats);
-      const reason = await this.#visit(address);
+      const reason = await this.#visit(address, i % gateways.length === 0 ? Infinity : start + jitter(returnMs));
+      if (reason === returning) {
+        [i, failures] = [-1, 0];
+        continue;
+      }
       const stayedMs = performance.now() - start;
       const served = this.stream && stayedMs > heartbeatMs;
       this.#leave(address, reason);
@@ -115,24 +124,52 @@ export class Link {
     }
   }
 
-  /** Keeps the lease alive through one gateway until that fails, and says why it did. */
-  async #visit(address: string): Promise<unknown> {
+  /** Keeps the lease alive through one gateway until that fails, and says why it did, or until it is time to return. */
+  async #visit(address: string, returnAt: number): Promise<unknown> {
+    const visit = this.life.child();
     const stream = new Stream(this.life, address, this.config);
     this.#silent = 0;
     this.#heartbeat(stream);
     const ticker = setInterval(() => {
       if (++this.#silent >= this.#patience) {
         stream.life.cancel(new Error("no heartbeat was confirmed: the gateway is stalled or has no leader"));
+      } else if (performance.now() >= returnAt && !this.#retiring) {
+        void this.#retire(stream);
+        visit.cancel(returning);
       } else if (this.lease !== 0n) {
         this.#heartbeat(stream); // otherwise one is being taken, and this would take another
       }
     }, heartbeatMs);
+    await Promise.race([stream.life.done, visit.done]);
+    clearInterval(ticker);
+    visit.cancel(stream.life.cause);
+    return visit.cause;
+  }
+
+  /**
+   * Keeps a stream, and the lease, alive until another has taken over and the tries that
+   * began on this one have ended. Moving them would repeat the calls that they are waiting for.
+   */
+  async #retire(stream: Stream): Promise<void> {
+    this.#retiring = stream;
+    let silent = 0;
+    const ticker = setInterval(() => {
+      const used = this.stream === stream || [...this.followers].some((follower) => follower.isOn?.(stream));
+      if (++silent >= silentBeats || this.lease === 0n || !used) return stream.life.cancel(new Error("the worker has moved on"));
+      stream.sendHeartbeat({ lease: this.lease, clockUs: this.#clockUs }, (answer) => {
+        if (answer.case !== "lease") return;
+        silent = 0;
+        if (answer.value.clockUs > this.#clockUs) this.#clockUs = answer.value.clockUs;
+      });
+    }, heartbeatMs);
     await stream.life.done;
     clearInterval(ticker);
-    return stream.life.cause;
+    this.#retiring = undefined;
+    this.#notify();
   }
 
   #leave(address: string, reason: unknown): void {
+    if (this.stream && !this.stream.life.over) return; // the gateway that it is trying to return from still serves
     this.#relink(undefined, this.lease);
     if (this.life.over) return;
     this.#lastError = `gateway ${address}: ${describe(reason)}`;
@@ -148,7 +185,7 @@ export class Link {
     const worker = lease === 0n ? (this.config.name ?? `${hostname()}/${process.pid}`) : "";
     stream.sendHeartbeat({ lease, worker, clockUs: this.#clockUs }, (answer) => {
       const lost = answer.case === "error" && answer.value.code === pb.Error_Code.LEASE_LOST;
-      if (answer.case !== "lease" && !lost) return;
+      if ((answer.case !== "lease" && !lost) || stream === this.#retiring) return;
       this.#silent = 0;
       this.#patience = silentBeats;
       if (lease !== this.lease) return; // about a lease that is already given up

@@ -62,7 +62,8 @@ export class OpenTry {
 
   advance(): void {
     if (this.ended.isSet) return;
-    const { life, stream, lease } = this.job.link;
+    const { life, lease } = this.job.link;
+    const stream = this.#stream && !this.#stream.life.over ? this.#stream : this.job.link.stream; // it stays with a gateway that still serves
     if (life.over) this.life.cancel(life.cause);
     if (this.#hops > 0 && this.#lease !== lease) this.life.cancel(new SluiceError("LEASE_LOST", "the worker's lease expired", true));
     const doomed = this.#phase === "aborting" || (this.life.over && !this.commit);
@@ -77,6 +78,10 @@ export class OpenTry {
     } else {
       this.#sendRun(stream);
     }
+  }
+
+  isOn(stream: Stream): boolean {
+    return this.#stream === stream;
   }
 
   aborted(): AbortedError {

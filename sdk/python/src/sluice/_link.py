@@ -4,8 +4,8 @@ It runs on threads of its own, so heartbeats go on while the application blocks 
 """
 
 import atexit
-import itertools
 import logging
+import math
 import random
 import threading
 import time
@@ -25,6 +25,8 @@ HEARTBEAT_SECONDS = 0.25
 SILENT_BEATS = 4
 # Patience grows to this while every gateway fails, or a slow cluster could never be rejoined.
 MAX_SILENT_BEATS = 8
+# A worker that is away from its first gateway tries that again within this many seconds.
+RETURN_SECONDS = 20.0
 
 log = logging.getLogger("sluice")
 log.addHandler(logging.NullHandler())
@@ -36,6 +38,9 @@ class Follower(Protocol):
 
     def tick(self) -> None:
         """Reacts to the passing of about one heartbeat."""
+
+    def is_on(self, stream: Stream) -> bool:
+        """Whether its requests go there."""
 
 
 class Link:
@@ -52,9 +57,11 @@ class Link:
         self.last_error = "no gateway has answered yet"
         self._name, self._tls, self._token = name, tls, token
         self._visiting: Stream | None = None
+        self._retiring: threading.Thread | None = None  # tends the last stream that was left open for its tries
         self._clock_us = 0
         self._beats_left = 0
-        # Each worker has its own order, so those that leave a gateway spread over the rest.
+        # Each worker has its own order, so those that leave a gateway spread over the rest,
+        # and it returns to the first, so that they spread out again after a restart.
         order = random.sample(gateways, len(gateways))
         self._thread = threading.Thread(target=self._stay_connected, args=[order], name="sluice-link", daemon=True)
         self._thread.start()
@@ -64,6 +71,8 @@ class Link:
         atexit.unregister(self.close)
         self._end(ClosedError("the client is closed"))
         self._thread.join()
+        if self._retiring:
+            self._retiring.join()
 
     def _end(self, cause: SluiceError) -> None:
         with self.lock:
@@ -84,18 +93,22 @@ class Link:
 
     def _stay_connected(self, gateways: list[str]) -> None:
         failures = 0  # gateways in a row that did not serve for long
-        for address in itertools.cycle(gateways):
-            if self.closed:
-                return
+        i = 0
+        while not self.closed:
             start = time.monotonic()
-            confirmed = self._visit(address, min(SILENT_BEATS + failures // len(gateways), MAX_SILENT_BEATS))
+            patience = min(SILENT_BEATS + failures // len(gateways), MAX_SILENT_BEATS)
+            confirmed = self._visit(gateways[i], patience, start + jitter(RETURN_SECONDS) if i else math.inf)
+            i = 0 if confirmed is None else (i + 1) % len(gateways)
             spent = time.monotonic() - start
-            failures = 0 if confirmed and spent > HEARTBEAT_SECONDS else failures + 1
+            failures = 0 if confirmed is not False and spent > HEARTBEAT_SECONDS else failures + 1
             if failures and failures % len(gateways) == 0:
                 time.sleep(max(jitter(HEARTBEAT_SECONDS) - spent, 0))
 
-    def _visit(self, address: str, patience: int) -> bool:
-        """Keeps the lease alive through one gateway until that fails, and says whether it ever served."""
+    def _visit(self, address: str, patience: int, return_at: float) -> bool | None:
+        """Keeps the lease alive through one gateway until that fails, and says whether it ever served.
+
+        None means that the stream was left open, because it is time to try the first gateway again.
+        """
         with self.lock:
             stream = self._visiting = Stream(address, self._tls, self._token, self.lock)
             self._beats_left = patience
@@ -103,11 +116,40 @@ class Link:
         while not stream.failed.wait(HEARTBEAT_SECONDS):
             with self.lock:
                 self._beat(stream)
+            if time.monotonic() >= return_at and not (self._retiring and self._retiring.is_alive()):
+                self._retiring = threading.Thread(target=self._retire, args=[stream], name="sluice-link", daemon=True)
+                self._retiring.start()
+                return None
         with self.lock:
             confirmed = self.stream is stream
             self._leave(address, stream.reason)
         stream.close()
         return confirmed
+
+    def _retire(self, stream: Stream) -> None:
+        """Keeps a stream, and the lease, alive until another has taken over and the tries on this one have ended.
+
+        Moving them would repeat the calls that they are waiting for.
+        """
+        silent = 0
+
+        def confirm(response: pb.Response) -> None:
+            nonlocal silent
+            if response.HasField("lease"):
+                silent, self._clock_us = 0, max(self._clock_us, response.lease.clock_us)
+
+        while not stream.failed.wait(HEARTBEAT_SECONDS):
+            with self.lock:
+                silent += 1
+                used = self.stream is stream or any(try_.is_on(stream) for try_ in self.tries)
+                if silent >= SILENT_BEATS or not self.lease or not used:
+                    stream.fail(SluiceError("the worker has moved on"))
+                else:
+                    stream.send_heartbeat(pb.Heartbeat(lease=self.lease, clock_us=self._clock_us), confirm)
+        with self.lock:
+            for try_ in list(self.tries):
+                try_.advance()
+        stream.close()
 
     def _beat(self, stream: Stream) -> None:
         self._beats_left -= 1
@@ -118,6 +160,8 @@ class Link:
         self._tick()
 
     def _leave(self, address: str, reason: Exception | None) -> None:
+        if self.stream and not self.stream.failed.is_set():
+            return self._tick()  # the gateway that it is trying to return from still serves
         self._relink(None, self.lease)
         if self.closed:
             return
@@ -139,8 +183,8 @@ class Link:
         if not lost and not response.HasField("lease"):
             return
         self._beats_left = SILENT_BEATS
-        if renewed != self.lease:
-            return  # about a lease that is already given up
+        if renewed != self.lease or stream is not self._visiting:
+            return  # about a lease that is already given up, or a stream that is retiring
         if lost:
             log.warning("the lease of worker %s expired", self._name)
             self._relink(stream, 0)

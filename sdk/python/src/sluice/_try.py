@@ -95,20 +95,28 @@ class TryState:
             return self._end(None)
         if self._hops and self._lease != self.link.lease:
             self._doom(SluiceError("the worker's lease expired", Code.LEASE_LOST, retryable=True))
+        stream = self._way()
         doomed = self._phase == "aborting" or (self.cause is not None and self.commit is None)
         if doomed and not self._hops:
             self._end(None)
-        elif self.link.stream is None:
+        elif stream is None:
             pass  # wait for a gateway
         elif doomed:
-            if self._stream is not self.link.stream or self._phase != "aborting":
+            if self._stream is not stream or self._phase != "aborting":
                 self._send_abort()
-        elif self._stream is not self.link.stream:
+        elif self._stream is not stream:
             # A try that is thinking resumes at its next request, which spreads out a failed gateway's work.
             if self._has_request() and (self._hops or self.link.lease):
                 self._send_begin()
         else:
             self._send_run()
+
+    def is_on(self, stream: Stream) -> bool:
+        return self._stream is stream
+
+    def _way(self) -> Stream | None:
+        """It stays with a gateway that still serves."""
+        return self._stream if self._stream and not self._stream.failed.is_set() else self.link.stream
 
     def _has_request(self) -> bool:
         return not self.acknowledged or self.commit is not None or any(not e.answer for e in self.run.calls)
@@ -227,7 +235,7 @@ class TryState:
 
     def _send_abort(self) -> None:
         reason = f"{type(self.cause).__name__}: {self.cause}".encode(errors="replace")[:MAX_REASON_BYTES]
-        self._stream, self._phase = self.link.stream, "aborting"
+        self._stream, self._phase = self._way(), "aborting"
         abort = pb.AbortRequest(**self._name, reason=reason.decode(errors="ignore"))
         self._send(pb.Request(abort=abort), self._handle_abort)
 
