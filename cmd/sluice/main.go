@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -15,6 +17,14 @@ import (
 	"sluice/internal/heap"
 	"sluice/internal/threads"
 )
+
+// init runs on the process's first thread, and before any signal is caught.
+func init() {
+	isID := func(arg string) bool { return arg == "--id" || strings.HasPrefix(arg, "--id=") }
+	if len(os.Args) > 1 && os.Args[1] == "serve" && slices.ContainsFunc(os.Args, isID) {
+		threads.CalmMonitor()
+	}
+}
 
 func main() {
 	// A command stops when its context ends. A second signal ends the process at once.

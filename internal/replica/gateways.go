@@ -166,14 +166,13 @@ func (s *server) entryIsFull() bool {
 	return s.gatheredBytes >= s.cfg.Limits.Message || len(s.gathered) >= maxGathered
 }
 
-// propose logs what has gathered. Every entry costs each replica a packet and
-// a sync, so while one is uncommitted the next waits for it, unless that takes
-// long. Events drive this, since a timer fires late during garbage collection.
+// propose logs what has gathered, unless it is better to gather more.
 func (s *server) propose(now core.Time) {
 	for s.gather(); len(s.gathered) > 0; s.gather() {
-		if s.node.Replicating() && now.Mono-s.proposedAt < pipelineAfter && !s.entryIsFull() {
+		if !s.entryIsFull() && s.spacer.holds(now.Mono, s.node.Replicating()) {
 			return
 		}
+		s.spacer.spend(now.Mono)
 		s.proposeEntry(now)
 	}
 }
@@ -187,7 +186,7 @@ func (s *server) proposeEntry(now core.Time) {
 		}
 	}
 	clear(s.gathered)
-	s.gathered, s.gatheredBytes, s.proposedAt = s.gathered[:0], 0, now.Mono
+	s.gathered, s.gatheredBytes = s.gathered[:0], 0
 	if len(batches) > 0 && s.node.Propose(now, batches) != nil {
 		s.gateways.dropAll()
 	}

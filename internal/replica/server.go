@@ -19,8 +19,6 @@ const (
 	handoverWait = time.Second
 	explainEvery = 5 * time.Second
 	maxGathered  = 256 // batches in an entry, or messages or queries that are taken together
-	// pipelineAfter is how long an entry may wait for the one before it to commit.
-	pipelineAfter = time.Millisecond
 )
 
 var errStopped = errors.New("stopped")
@@ -53,7 +51,7 @@ type server struct {
 
 	gathered      []proposal // for the next entry
 	gatheredBytes uint64
-	proposedAt    time.Duration
+	spacer        spacer
 }
 
 // serve returns nil after ctx ends, and otherwise the first failure.
@@ -106,6 +104,7 @@ func newServer(cfg Config, d disk) (*server, error) {
 		importing: make(chan struct{}, 1),
 		installed: make(chan struct{}, 1),
 		gateways:  gateways{sessions: map[sessionKey]*session{}},
+		spacer:    newSpacer(),
 		watchers:  map[*link.Conn]bool{},
 	}
 	for id := range cfg.Peers {
@@ -176,6 +175,8 @@ func (s *server) keepTime(stop <-chan struct{}) error {
 			if succeeded := s.tick(); succeeded && giveUp != nil {
 				return errStopped
 			}
+		case <-s.spacer.alarm.C:
+			s.post(func() {})
 		case <-explain.C:
 			s.post(s.explain)
 		case <-stop:

@@ -58,3 +58,33 @@ func FuzzReadFrame(f *testing.F) {
 		}
 	})
 }
+
+func TestSendNeverWaitsAndKeepsTheOrder(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	near, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	spool := socket.NewSpool(near)
+	c := start(t.Context(), spool, spool)
+	c.open()
+	const frames = 250 // far more than the kernel holds
+	for i := range frames {
+		c.Put(Reply, Bytes(bytes.Repeat([]byte{byte(i)}, 100_000)))
+		c.Send()
+	}
+	far, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	reader := start(t.Context(), socket.NewSpool(far), far)
+	for i := range frames {
+		if _, payload, err := reader.Read(); err != nil || payload[0] != byte(i) {
+			t.Fatalf("frame %d starts with %.1x, error %v", i, payload, err)
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package replica_test
+
+import (
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"sluice/internal/replica"
+	"sluice/internal/replica/core"
+	"sluice/internal/replica/replicatest"
+	"sluice/internal/wire"
+)
+
+// stall holds up one replica's disk or machine.
+type stall struct {
+	id      atomic.Uint64
+	reached chan struct{}
+	over    chan struct{}
+	reach   func()
+}
+
+// newStall must come after prepare, so that it is over before the replicas are stopped.
+func newStall(t *testing.T) *stall {
+	s := &stall{reached: make(chan struct{}), over: make(chan struct{})}
+	s.reach = sync.OnceFunc(func() { close(s.reached) })
+	t.Cleanup(func() { close(s.over) })
+	return s
+}
+
+func (s *stall) pass(id uint64) {
+	if s.id.Load() == id {
+		s.reach()
+		<-s.over
+	}
+}
+
+type stallingMachine struct {
+	core.Machine
+	pass func()
+}
+
+func (m stallingMachine) Apply(e *wire.Entry, reply func(uint64, *wire.Reply)) {
+	m.pass()
+	m.Machine.Apply(e, reply)
+}
+
+// A follower's log is written by the goroutine that reads from the leader.
+func TestFollowerWithAStuckDiskStillHearsItsLeader(t *testing.T) {
+	f := prepare(t, 3)
+	stuck := newStall(t)
+	for id, cfg := range f.Configs {
+		cfg.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") {
+				stuck.pass(id)
+			}
+			return nil
+		}))
+	}
+	follower := f.start().follower()
+	stuck.id.Store(follower)
+	<-stuck.reached
+	f.write(100)
+	reached := f.Await(func(s replica.Status) bool { return s.Leading }, 1, 2, 3).Applied
+	f.Await(func(s replica.Status) bool { return s.Applied > reached+5 }, follower)
+}
+
+// A leader's entries are applied by the goroutine that reads from a follower, here the only one.
+func TestLeaderWithAStuckMachineStillHearsItsFollower(t *testing.T) {
+	f := prepare(t, 3)
+	stuck := newStall(t)
+	for id, cfg := range f.Configs {
+		cfg.Load = func(store core.Store) core.Machine {
+			return stallingMachine{replicatest.Load(store), func() { stuck.pass(id) }}
+		}
+	}
+	f.start().Stop(f.follower())
+	f.write(100)
+	stuck.id.Store(f.Leader(1, 2, 3))
+	<-stuck.reached
+	f.write(100)
+}
