@@ -59,6 +59,8 @@ func (f *flow) step(verb string, a arguments) {
 		f.do(&wire.Command{Body: &wire.Command_Begin{Begin: &wire.Begin{Scope: scope}}}, f.begun)
 	case "get", "put", "delete", "add", "take", "check":
 		f.access(verb, a)
+	case "read-early":
+		f.adopt(&wire.Base{Resource: a.words[0], State: wire.Base_ASK_SERVICE, Position: f.machine.cluster.Position})
 	case "entry":
 		f.entry(a.words[0], f.number(a.words[1]))
 	case "balance":

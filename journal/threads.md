@@ -1,0 +1,37 @@
+# As many threads as the load needs
+
+## The problem
+
+At 450 workflows a second a gateway switched context 63 times a workflow, for about 30 messages. While Go has
+an idle processor, each packet and each new goroutine wakes a second thread, which finds nothing and sleeps again.
+The first system call after an idle spell also wakes the runtime's monitor, which then polls every 20 µs.
+A Go profile does not show the monitor; `perf` gave it 10% of a gateway on one thread.
+
+## A fixed number
+
+`tidewater.toml --scale 0.15 --gateways 1 --for 32s`, the three runs side by side, with every process on that many threads:
+
+| `GOMAXPROCS` | the gateway's switches a second | its CPU, s | the stubs', s | added wait p50, p99, ms |
+| --- | --- | --- | --- | --- |
+| 10 | 28,649 | 55.2 | 34.9 | 11.7, 20.9 |
+| 2 | 14,794 | 38.1 | 28.9 | 11.6, 24.1 |
+| 1 | 6,341 | 28.0 | 22.4 | 30.4, 274 |
+
+The first and last were under `perf` for 10 s. So few threads are cheap, but no fixed number will do: [latency.md](latency.md)
+has a p99 of 192 ms on three at the full rate, where every collection was long.
+
+## The choice
+
+Package `threads` looks twenty times a second, and sets `GOMAXPROCS` between 1 and what the process started with.
+
+- Over 85% busy at one look, it adds half as many again. It takes threads away after a second in which fewer would have been under 70% busy.
+- **A collection gets every thread.** Go cannot change the number during one, so it is raised when the heap is 92% of the way to its goal.
+- A change stops the world, as a collection does twice.
+
+Gateways and stubs use it. A process that is a replica does not, and the SDK leaves its user's process alone.
+
+**What failed.** The first version (b772502) judged by CPU and by Go's run queues. At a load average of 60 a gateway
+stayed on one thread that got 62% of a core, with its backlog out of sight in the sockets, and the median wait was 37 ms beside
+20 for the old code. Now a busy thread whose looks come late gets another. After that, at a load average of 39, the medians were 9.6 and 9.9 ms.
+
+The figures, with the other changes of the time, are in [gateway-cost.md](gateway-cost.md).
