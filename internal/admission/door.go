@@ -20,9 +20,11 @@ const (
 	burst      = 200 * time.Millisecond
 	leastBurst = 20
 
-	// A workflow's hint doubles with each refusal. A short overload then costs it
-	// little, and a long one costs the gateway few refusals.
-	firstHint    = 250 * time.Millisecond
+	// A workflow's first hint grows with the age of the overload, and doubles with each refusal.
+	// A short overload then costs it little, and a long one costs the gateway few refusals.
+	leastHint    = 250 * time.Millisecond
+	maxFirstHint = 2 * time.Second
+	maxHint      = 8 * time.Second
 	maxDoublings = 5
 
 	slots = 1 << 20
@@ -38,7 +40,8 @@ type Door struct {
 	// While there is a limit:
 	permits float64
 	filled  time.Duration
-	needed  time.Duration // when it was set, or last refused anybody
+	since   time.Duration // it was set
+	needed  time.Duration // when it last refused anybody
 	refused demand        // since the last probe
 	known   []slot        // by the hash of a workflow's id; a collision forgets the older
 }
@@ -51,7 +54,7 @@ var hashTable = crc64.MakeTable(crc64.ECMA)
 // and the number of open tries. Probes go one at a time, many a second.
 func (d *Door) Observe(now, delay time.Duration, open int) {
 	if d.limit.tries == 0 {
-		d.needed = now
+		d.since, d.needed = now, now
 	}
 	d.flow.observe(now-d.probed, open)
 	d.limit.observe(probe{now, min(now-d.probed, maxStep), delay, float64(open), d.flow.lifetime(), d.refused})
@@ -94,7 +97,8 @@ func (d *Door) ration(now time.Duration, workflow string, open float64) (retryAf
 	}
 	s.refusals = min(s.refusals, maxDoublings) + 1
 	d.needed, d.refused = now, max(d.refused, who)
-	return firstHint << (s.refusals - 1)
+	first := min(max((now-d.since)/4, leastHint), maxFirstHint)
+	return min(first<<(s.refusals-1), maxHint)
 }
 
 func (d *Door) slotOf(workflow string) (s *slot, check uint16) {
