@@ -1169,11 +1169,14 @@ func (x *Heartbeat) GetClockUs() int64 {
 }
 
 type Lease struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	ClockUs       int64                  `protobuf:"varint,2,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"` // the cluster's clock, which stops while there is no leader
-	Worker        string                 `protobuf:"bytes,3,opt,name=worker,proto3" json:"worker,omitempty"`
-	Backlogged    bool                   `protobuf:"varint,4,opt,name=backlogged,proto3" json:"backlogged,omitempty"` // some service refuses new effects, so take no Shortcut
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	ClockUs    int64                  `protobuf:"varint,2,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"` // the cluster's clock, which stops while there is no leader
+	Worker     string                 `protobuf:"bytes,3,opt,name=worker,proto3" json:"worker,omitempty"`
+	Backlogged bool                   `protobuf:"varint,4,opt,name=backlogged,proto3" json:"backlogged,omitempty"` // some service refuses new effects, so take no Shortcut
+	// The gateway is overloaded, so give it twice as long to answer a heartbeat.
+	// Workers that left it would resume their tries, which is more work still.
+	Busy          bool `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1232,6 +1235,13 @@ func (x *Lease) GetWorker() string {
 func (x *Lease) GetBacklogged() bool {
 	if x != nil {
 		return x.Backlogged
+	}
+	return false
+}
+
+func (x *Lease) GetBusy() bool {
+	if x != nil {
+		return x.Busy
 	}
 	return false
 }
@@ -4761,14 +4771,15 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\tHeartbeat\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x19\n" +
-	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\"j\n" +
+	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\"~\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12\x16\n" +
 	"\x06worker\x18\x03 \x01(\tR\x06worker\x12\x1e\n" +
 	"\n" +
 	"backlogged\x18\x04 \x01(\bR\n" +
-	"backlogged\"\xf6\x01\n" +
+	"backlogged\x12\x12\n" +
+	"\x04busy\x18\x05 \x01(\bR\x04busy\"\xf6\x01\n" +
 	"\fBeginRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\rR\x03try\x12\x1d\n" +

@@ -20,7 +20,7 @@ const (
 	// its ticks, so it does not blame the gateway when it wakes.
 	silentBeats = 4
 	// Patience grows to this while every gateway fails, or a cluster that is merely
-	// slow could never be rejoined.
+	// slow could never be rejoined. A gateway that says it is busy gets it too.
 	maxSilentBeats = 8
 	// A client that is away from its first gateway tries that again within this many beats.
 	returnBeats = 80
@@ -114,7 +114,9 @@ func (c *Client) visit(address string, patience int, away bool) (err error) {
 			return context.Cause(s.ctx)
 		case beat := <-s.beats:
 			if c.confirm(s, beat) {
-				silent, patience = 0, silentBeats
+				if silent, patience = 0, silentBeats; beat.resp.GetLease().GetBusy() {
+					patience = maxSilentBeats
+				}
 			}
 		case <-ticker.C:
 			if silent++; silent >= patience && len(s.beats) == 0 {

@@ -199,6 +199,20 @@ func TestHeartbeatsAreRegularAndDated(t *testing.T) {
 	})
 }
 
+func TestABusyGatewayIsLeftLater(t *testing.T) {
+	play(t, func(s *script) {
+		s.locked(func() { s.busy = true })
+		time.Sleep(time.Second + time.Millisecond)
+		s.locked(func() { s.streams[0].silent = true })
+		time.Sleep(1900 * time.Millisecond)
+		early := s.countStreams()
+		time.Sleep(200 * time.Millisecond)
+		if late := s.countStreams(); early != 1 || late != 2 {
+			s.Errorf("%d streams after 1.9 s of silence, and %d after 2.1 s", early, late)
+		}
+	})
+}
+
 func TestWithNoLeaderTheClientCyclesGentlyAndSpendsNoHops(t *testing.T) {
 	play(t, func(s *script) {
 		r := s.start(one)

@@ -34,6 +34,7 @@ type script struct {
 	heartbeats []*api.Heartbeat
 	leaderless bool
 	backlogged bool
+	busy       bool
 }
 
 type gatewayStream struct {
@@ -136,7 +137,7 @@ func (s *script) receive(r *request) {
 		s.leases++
 		fallthrough
 	case heartbeat.Lease == s.leases:
-		r.send(&api.Response{Body: &api.Response_Lease{Lease: &api.Lease{Id: s.leases, ClockUs: time.Now().UnixMicro(), Backlogged: s.backlogged}}})
+		r.send(&api.Response{Body: &api.Response_Lease{Lease: &api.Lease{Id: s.leases, ClockUs: time.Now().UnixMicro(), Backlogged: s.backlogged, Busy: s.busy}}})
 	default:
 		r.send(&api.Response{Body: &api.Response_Error{Error: api.Errorf(api.Error_LEASE_LOST, "expired")}})
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// liftAfter is how long a limit outlasts its last refusal.
+	// liftAfter is how long a limit outlasts the need for it.
 	liftAfter = 5 * time.Second
 	// burst is for how long an unused rate is saved up. A workflow that was refused before
 	// may only use the upper half, or those would crowd out newcomers long after the overload.
@@ -41,7 +41,7 @@ type Door struct {
 	permits float64
 	filled  time.Duration
 	since   time.Duration // it was set
-	needed  time.Duration // when it last refused anybody
+	needed  time.Duration // when it last refused anybody, or the queue was over the target
 	refused demand        // since the last probe
 	known   []slot        // by the hash of a workflow's id; a collision forgets the older
 }
@@ -58,7 +58,9 @@ func (d *Door) Observe(now, delay time.Duration, open int) {
 	}
 	d.flow.observe(now-d.probed, open)
 	d.limit.observe(probe{now, min(now-d.probed, maxStep), delay, float64(open), d.flow.lifetime(), d.refused})
-	d.probed, d.refused = now, nobody
+	if d.probed, d.refused = now, nobody; d.limit.load > 1 {
+		d.needed = now
+	}
 	if d.limit.tries == 0 || now-d.needed > liftAfter {
 		d.limit.tries, d.known = 0, nil
 	}
@@ -66,6 +68,9 @@ func (d *Door) Observe(now, delay time.Duration, open int) {
 
 // Limit is how many open tries the door aims for, or 0 while it lets everyone in.
 func (d *Door) Limit() int { return int(d.limit.tries) }
+
+// Busy reports whether there is a limit, or will soon be one if the queue stays.
+func (d *Door) Busy() bool { return d.limit.tries != 0 || d.limit.pressure > standFor.Seconds()/4 }
 
 // Admit says whether a workflow may begin a try while others are open and, if not, when to ask again.
 func (d *Door) Admit(now time.Duration, workflow string, open int) (retryAfter time.Duration, ok bool) {

@@ -8,7 +8,7 @@ import (
 const (
 	// leastTarget is the queueing that a limit aims for, unless a round trip takes longer at rest.
 	leastTarget = 30 * time.Millisecond
-	// standFor is how long the queue must be twice the target before there is a limit. A longer one needs half of it.
+	// standFor is how long the queue must be twice the target before there is a limit. A longer one needs less.
 	standFor = time.Second
 	// maxStep is the most time that one probe speaks for, so no single pause counts for much.
 	maxStep = 250 * time.Millisecond
@@ -58,8 +58,8 @@ type limit struct {
 
 // spell is an unbroken run of probes that were over the target.
 type spell struct {
-	least, most time.Duration
-	open        float64 // at its start
+	since, least, most time.Duration
+	open               float64 // at its start
 }
 
 // probe is one measurement, and what goes with it.
@@ -77,17 +77,17 @@ func (l *limit) observe(p probe) {
 	case load <= 1 || p.at < l.excused:
 		*s = spell{}
 	case s.least == 0:
-		*s = spell{delay, delay, p.open}
+		*s = spell{p.at, delay, delay, p.open}
 	default:
-		*s = spell{min(s.least, delay), max(s.most, delay), s.open}
+		*s = spell{s.since, min(s.least, delay), max(s.most, delay), s.open}
 	}
 	l.load = load
 	switch {
 	case l.tries == 0:
 		l.watch(p)
-	case p.open < s.open/2 && s.most < s.least*3/2:
+	case p.open < s.open/2 && s.most < min(s.least*3/2, maxStep) && p.at-s.since > standFor*2:
 		// Half the work has not changed the delay. It is a slow disk or a long way, and refusing does no good.
-		l.tries, l.rest, *s = 0, min(s.least, maxStep), spell{}
+		l.tries, l.rest, *s = 0, s.least, spell{}
 	default:
 		growth := l.growth(load, p.open, p.refused) / min(max(p.lifetime, leastPace), maxMemory)
 		l.tries = max(leastLimit, l.tries*(1+growth*p.step.Seconds()))
@@ -96,7 +96,7 @@ func (l *limit) observe(p probe) {
 
 // watch sets a limit once a queue has stood for a while.
 func (l *limit) watch(p probe) {
-	l.pressure = max(0, l.pressure+min(l.load-1, 2)*p.step.Seconds())
+	l.pressure = max(0, l.pressure+min(l.load-1, maxError)*p.step.Seconds())
 	switch {
 	case l.pressure == 0 || p.at < l.excused || p.open < leastLimit:
 		l.pressure, l.calm = 0, p.open

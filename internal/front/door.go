@@ -40,6 +40,12 @@ func (d *door) limit() int {
 	return d.rules.Limit()
 }
 
+func (d *door) busy() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.rules.Busy()
+}
+
 func (d *door) observe(delay time.Duration, open int64) {
 	was := d.limit()
 	d.mu.Lock()

@@ -53,8 +53,8 @@ func Serve(stop context.Context, g *gateway.Gateway, listener net.Listener, conf
 	ctx, drained := context.WithCancel(context.WithoutCancel(stop))
 	defer drained()
 	group, ctx := errgroup.WithContext(ctx)
-	s := &server{Config: config, Watch: watch, gateway: g, life: ctx, pulse: &pulse{gateway: g}}
-	s.door = &door{started: time.Now()}
+	door := &door{started: time.Now()}
+	s := &server{Config: config, Watch: watch, gateway: g, life: ctx, door: door, pulse: &pulse{gateway: g, door: door}}
 	s.addCallers()
 	defer context.AfterFunc(stop, func() {
 		if s.Drain > 0 {

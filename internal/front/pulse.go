@@ -18,6 +18,7 @@ const (
 // pulse gathers the workers' heartbeats into one command.
 type pulse struct {
 	gateway *gateway.Gateway
+	door    *door
 
 	mu         sync.Mutex
 	heartbeats []*api.Heartbeat
@@ -59,7 +60,12 @@ func (p *pulse) send(ctx context.Context, heartbeats []*api.Heartbeat, owners []
 	ctx, cancel := context.WithTimeout(ctx, pulsePatience)
 	defer cancel()
 	verdict := p.gateway.Pulse(ctx, heartbeats, owners...)
+	busy := p.door.busy()
 	for i, answer := range answers {
-		answer(verdict(i))
+		lease, err := verdict(i)
+		if err == nil {
+			lease.Busy = busy
+		}
+		answer(lease, err)
 	}
 }

@@ -187,7 +187,7 @@ export class Link {
       const lost = answer.case === "error" && answer.value.code === pb.Error_Code.LEASE_LOST;
       if ((answer.case !== "lease" && !lost) || stream === this.#retiring) return;
       this.#silent = 0;
-      this.#patience = silentBeats;
+      this.#patience = answer.case === "lease" && answer.value.busy ? maxSilentBeats : silentBeats;
       if (lease !== this.lease) return; // about a lease that is already given up
       if (answer.case === "lease") this.#renew(stream, answer.value);
       else this.#replaceLease(stream);

@@ -182,7 +182,7 @@ class Link:
         lost = response.error.code == pb.Error.LEASE_LOST
         if not lost and not response.HasField("lease"):
             return
-        self._beats_left = SILENT_BEATS
+        self._beats_left = MAX_SILENT_BEATS if response.lease.busy else SILENT_BEATS
         if renewed != self.lease or stream is not self._visiting:
             return  # about a lease that is already given up, or a stream that is retiring
         if lost:

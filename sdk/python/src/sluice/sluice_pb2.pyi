@@ -114,16 +114,18 @@ class Heartbeat(_message.Message):
     def __init__(self, lease: _Optional[int] = ..., worker: _Optional[str] = ..., clock_us: _Optional[int] = ...) -> None: ...
 
 class Lease(_message.Message):
-    __slots__ = ("id", "clock_us", "worker", "backlogged")
+    __slots__ = ("id", "clock_us", "worker", "backlogged", "busy")
     ID_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
     WORKER_FIELD_NUMBER: _ClassVar[int]
     BACKLOGGED_FIELD_NUMBER: _ClassVar[int]
+    BUSY_FIELD_NUMBER: _ClassVar[int]
     id: int
     clock_us: int
     worker: str
     backlogged: bool
-    def __init__(self, id: _Optional[int] = ..., clock_us: _Optional[int] = ..., worker: _Optional[str] = ..., backlogged: bool = ...) -> None: ...
+    busy: bool
+    def __init__(self, id: _Optional[int] = ..., clock_us: _Optional[int] = ..., worker: _Optional[str] = ..., backlogged: bool = ..., busy: bool = ...) -> None: ...
 
 class BeginRequest(_message.Message):
     __slots__ = ("workflow", "input_json", "scope", "timeout_ms", "lease", "hop", "receipts", "traceparent")
