@@ -17,6 +17,7 @@ measurement or a counter-example overturned it, the entry says so.
 | --- | --- |
 | [one-log](one-log.md) | one log or shards |
 | [storage](storage.md), [transport](transport.md) | the log and checkpoints; the links between nodes |
+| [age](age.md) | 50 million outcomes on disk |
 | [returning-replicas](returning-replicas.md) | old and empty disks |
 | [security](security.md), [watching](watching.md) | certificates and tokens; the console and metrics |
 

@@ -239,3 +239,14 @@ Both were found by the third audit, and neither changed a commit, an effect or a
 - **Symptom.** Found by reading. With settings too large for one command, `sluice serve` would exit with 0 and say nothing. That takes 32 MB of tools.
 - **Cause.** Any error from joining was taken to mean that the gateway had been told to stop.
 - **Fix.** It returns the error unless it was. `node.TestAGatewayThatCannotJoinSaysWhy`.
+
+## Found by reading, and by an old store
+
+- **A stuck leader handed over to a follower that was as stuck.** It chose by the log, which a follower with a stuck machine
+  still saves. Followers now say how far they have applied and whether they are stuck, and the leader stays if neither would do better.
+- **A replica could not move without a risk.** The other two had to restart to learn its address, on `--trust-disk`. `--replicas @FILE` is read at each dial.
+- **After a rolling restart the last gateway stayed idle.** Workers now return to their first one. In `rolling.toml` at full rate, on a
+  machine too busy for its waits to mean anything, no workflow failed, and the three gateways went from 0.08, 2.04 and 1.06 cores to 0.81, 0.95 and 0.92 in 30 s.
+- **The checker passed an effect that was a minute late.** It now [has a limit](../docs/bench.md#late-effects), which is 28 s for Tidewater. The most overdue
+  effect was at 5.4 s or less in the runs at full rate, and at 7.9 s of 91 allowed in `disaster.toml` at a tenth.
+- **Every new id read a block from the disk, a catching-up follower held commits up, and the sweep forgot its place:** see [age](age.md).

@@ -47,11 +47,11 @@ The leader keeps 128 MB of log before its checkpoint, and up to 8 GB for a follo
 
 With three processes and a test machine, we wiped a follower of a cluster that held 790 MB, under about 10 MB/s of
 new commands. It had caught up 4.0 s later with a peak of 131 MB of memory. No election was held, and the
-slowest commit meanwhile took 21 ms. Tens of gigabytes have not been tried.
+slowest commit meanwhile took 21 ms. [Age](age.md) has a larger store.
 
 ## What is left
 
 - Pebble's checksums are checked when a block is read. Damage to a cold table is found when a read, a
   compaction, the sweep or a snapshot reaches it, and not at start.
 - Any damage sets the log and the checkpoint aside together, though one of them may be sound.
-- A follower that is far behind is fed from disk on the goroutine that runs Raft, 8 MB at a time at most.
+- A follower that is far behind is fed from disk on the goroutine that runs Raft, 2 MB at a time at most.

@@ -15,6 +15,10 @@ import (
 // maxHeld bounds the answers that wait for the disk.
 const maxHeld = 1 << 14
 
+// messagesInFlight is how many full appends a follower may have unacknowledged. For one that is
+// catching up they are read from the disk in one go, while commits wait: see journal/age.md.
+const messagesInFlight = 4
+
 // Config describes a Node.
 type Config struct {
 	ID        uint64
@@ -102,7 +106,7 @@ func (n *Node) startRaft() {
 		MaxSizePerMsg:             n.cfg.Limits.Message,
 		MaxCommittedSizePerReady:  2 * n.cfg.Limits.Message,
 		MaxInflightMsgs:           4096,
-		MaxInflightBytes:          16 * n.cfg.Limits.Message,
+		MaxInflightBytes:          messagesInFlight * n.cfg.Limits.Message,
 		CheckQuorum:               true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
