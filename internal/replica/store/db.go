@@ -31,7 +31,8 @@ const (
 // cannot write its manifest.
 type database struct {
 	*pebble.DB
-	logger *slog.Logger
+	logger  *slog.Logger
+	filters filters
 
 	calls  sync.WaitGroup
 	once   sync.Once

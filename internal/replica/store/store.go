@@ -149,6 +149,9 @@ func scan(r pebble.Reader, prefix, from []byte, visit func(key, value []byte) bo
 
 // Get implements core.Store. It panics with a core.ReadFailure rather than call a row absent.
 func (s *Store) Get(key []byte) []byte {
+	if s.db.filters.current.Load().lacks(key) {
+		return nil
+	}
 	value, err := get(s.db, rowKey(make([]byte, 0, 1+len(key)), key))
 	if err != nil {
 		panic(core.ReadFailure{Err: err})
@@ -169,11 +172,17 @@ func (s *Store) Scan(prefix []byte, visit func(key, value []byte)) {
 
 // Save makes a checkpoint durable, all or nothing, and then sweeps a slice of the rows.
 func (s *Store) Save(c *core.Checkpoint) error {
+	if err := s.db.filters.add(c.Rows); err != nil {
+		return err
+	}
 	if err := errors.Join(s.db.write(c.Rows, &c.At), s.db.flush()); err != nil {
 		return err
 	}
 	if c.Expired == nil {
 		return nil
+	}
+	if err := s.db.filters.renew(s.db, c.SweepPrefix, fillRows); err != nil {
+		return err
 	}
 	return s.sweep(c.SweepPrefix, c.Expired)
 }

@@ -1,0 +1,123 @@
+package store
+
+import (
+	"bytes"
+	"hash/maphash"
+	"math/bits"
+	"sync/atomic"
+
+	"sluice/internal/replica/core"
+)
+
+const (
+	keysPerWord = 5 // when a filter is full, and about 1% of absent keys pass it
+	bitsPerKey  = 5
+	minKeys     = 1 << 20
+	maxWords    = 32 << 20 // 256 MB; a larger store makes more absent keys pass
+	// leastRowBytes is a guess, by which the size of the files gives room for a first filter.
+	leastRowBytes = 32
+	// fillRows is how many rows are read into the next filter after each checkpoint.
+	fillRows = 500_000
+)
+
+// filter is a Bloom filter of the keys under a prefix, which keeps a key's bits in one word.
+type filter struct {
+	prefix []byte
+	seed   maphash.Seed
+	words  []atomic.Uint64
+	room   int // for further keys
+}
+
+func newFilter(prefix []byte, keys int) *filter {
+	words := make([]atomic.Uint64, min(keys/keysPerWord, maxWords))
+	return &filter{prefix: prefix, seed: maphash.MakeSeed(), words: words, room: keys}
+}
+
+func (f *filter) covers(key []byte) bool { return f != nil && bytes.HasPrefix(key, f.prefix) }
+
+func (f *filter) locate(key []byte) (word *atomic.Uint64, mask uint64) {
+	hash := maphash.Bytes(f.seed, key)
+	index, _ := bits.Mul64(hash, uint64(len(f.words)))
+	for i := range bitsPerKey {
+		mask |= 1 << (hash >> (6 * i) & 63)
+	}
+	return &f.words[index], mask
+}
+
+func (f *filter) add(key []byte) {
+	if f.covers(key) {
+		word, mask := f.locate(key)
+		word.Or(mask)
+		f.room--
+	}
+}
+
+func (f *filter) lacks(key []byte) bool {
+	if !f.covers(key) {
+		return false
+	}
+	word, mask := f.locate(key)
+	return word.Load()&mask != mask
+}
+
+// filters know which of the swept rows are absent, in one trip to memory. The machine asks
+// for the outcome of every new id, and Pebble's own filters take it some dozens of trips.
+//
+// A filter cannot forget or grow, so when the current one is full the next is filled from
+// the rows, a slice at a time. So is the first, and until then every key is looked for.
+type filters struct {
+	current atomic.Pointer[filter]
+
+	// Only Save uses these.
+	next  *filter
+	from  []byte // next has the keys before this one, and all that were saved since it was made
+	found int    // by filling next, or else current
+}
+
+// add must come before the rows are written.
+func (f *filters) add(rows core.Rows) error {
+	current := f.current.Load()
+	for _, chunk := range rows {
+		err := chunk.Each(func(key, value []byte) error {
+			if value != nil {
+				current.add(key)
+				f.next.add(key)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// renew reads up to that many rows into the next filter, if one is needed.
+func (f *filters) renew(db *database, prefix []byte, rows int) error {
+	if f.next == nil {
+		if current := f.current.Load(); current != nil && current.room > 0 {
+			return nil
+		}
+		stored, err := db.EstimateDiskUsage(rowKey(nil, prefix), append(rowKey(nil, prefix), 0xff))
+		if err != nil {
+			return classify(err)
+		}
+		f.next = newFilter(prefix, max(minKeys, int(stored/leastRowBytes), 2*f.found))
+		f.from, f.found = prefix, 0
+	}
+	whole := true
+	err := scan(db, f.next.prefix, f.from, func(key, _ []byte) bool {
+		if rows--; rows < 0 {
+			f.from, whole = bytes.Clone(key), false
+			return false
+		}
+		f.next.add(key)
+		f.found++
+		return true
+	})
+	if err == nil && whole {
+		f.current.Store(f.next)
+		f.next = nil
+	}
+	return err
+}
