@@ -5,6 +5,9 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
+	"time"
+	"unsafe"
 )
 
 const (
@@ -12,6 +15,10 @@ const (
 	hugeBytes    = 1 << 30
 	// Go clears, and so touches, the whole of a block if any page of it was used before.
 	blockBytes = 16 << 20
+
+	pageBytes  = 2 << 20
+	aheadBytes = 32 << 20
+	lookEvery  = 100 * time.Millisecond
 
 	// Together these leave as much room for garbage as the defaults do on an ordinary day.
 	replicaBallastBytes = 1536 << 20
@@ -42,11 +49,33 @@ func PrepareReplica() (ballast [][]byte) {
 
 func prepare(bytes int) (ballast [][]byte) {
 	ballast = allocate(bytes)
+	var pages []uintptr
 	for _, block := range allocate(hugeBytes) {
 		adviseHugePages(block)
+		for offset := 0; offset < len(block); offset += pageBytes {
+			pages = append(pages, uintptr(unsafe.Pointer(&block[offset])))
+		}
 	}
 	runtime.GC()
+	go touchAhead(pages, bytes)
 	return ballast
+}
+
+// touchAhead has the kernel provide huge pages a little before the heap grows into them,
+// which it does from the lowest up. The first touch of one takes milliseconds in a virtual
+// machine, and would otherwise fall to whoever was serving a request.
+func touchAhead(pages []uintptr, ballast int) {
+	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}}
+	for touched := 0; touched < len(pages); time.Sleep(lookEvery) {
+		metrics.Read(samples)
+		used := int(samples[0].Value.Uint64()+samples[1].Value.Uint64()) - ballast
+		wanted := used + min(used, aheadBytes) + used/8 // and the gaps between spans
+		for ; touched < min(wanted/pageBytes, len(pages)); touched++ {
+			if !populate(pages[touched]) {
+				return
+			}
+		}
+	}
 }
 
 func allocate(bytes int) (blocks [][]byte) {

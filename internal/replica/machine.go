@@ -93,6 +93,8 @@ func (r *runner) releaseAndSend() {
 
 func (r *runner) load(at core.Position) {
 	r.applier = core.NewApplier(r.cfg.Load(r.disk.store), at, r.cfg.Limits)
+	replicas := uint64(len(r.peers) + 1)
+	r.applier.Stagger(float64((r.cfg.ID-1)%replicas) / float64(replicas))
 }
 
 func (r *runner) run(task *core.Task) error {

@@ -64,6 +64,13 @@ func NewApplier(machine Machine, at Position, limits Limits) *Applier {
 	return &Applier{machine: machine, at: at, limits: limits}
 }
 
+// Stagger brings the first checkpoint forward by a share of the time between two. Checkpoints
+// go by the log, so without it all replicas would be slowed by theirs at the same moment.
+func (a *Applier) Stagger(share float64) {
+	a.bytes = uint64(share * float64(a.limits.CheckpointBytes))
+	a.elapsed = time.Duration(share * float64(a.limits.CheckpointTime))
+}
+
 // Apply applies a task's entries, and returns the position it has reached.
 func (a *Applier) Apply(task *Task, reply func(gateway uint64, r *wire.Reply)) Position {
 	if !task.Leading {
