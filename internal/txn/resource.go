@@ -84,7 +84,7 @@ func (m *Machine) committed(name string, r *resource) shelved {
 	if r == nil {
 		return m.shelf.get(name)
 	}
-	return shelved{r.Known, r.Value, r.Version}
+	return shelved{known: r.Known, value: r.Value, version: r.Version}
 }
 
 func foreign(r *resource) *api.Error {
@@ -172,7 +172,10 @@ func (m *Machine) forgetResources() {
 func (m *Machine) forget(r *resource) {
 	m.cluster.Horizon = max(m.cluster.Horizon, r.Changed)
 	m.resources.Delete(r.Name)
-	if r.gone = true; m.shelf.get(r.Name).known {
+	r.gone = true
+	if was := m.shelf.get(r.Name); was.known {
+		// The row may have changed nothing, and then only the page knows when the value did.
+		m.cluster.Horizon = max(m.cluster.Horizon, was.changed)
 		m.shelf.put(&wire.ResourceRow{Name: r.Name, QuietUs: r.QuietUs}) // or an older value would come back
 	}
 	if !m.watched(r.Name) {

@@ -44,6 +44,7 @@ type shelved struct {
 	known   bool
 	value   []byte
 	version uint64
+	changed uint64 // the last change to any record of its page
 }
 
 func loadShelf(set *table.Set, prefix byte) *shelf {
@@ -107,6 +108,7 @@ func (s *shelf) get(name string) shelved {
 		if it := s.item(n); it.hash == hash {
 			page := s.pages[it.page-uint32(s.pages[0].Number)]
 			if found, r, _ := unshelve(page.Records[it.offset:]); string(found) == name {
+				r.changed = page.Changed
 				return r
 			}
 		}

@@ -86,6 +86,9 @@ var mutants = []mutant{
 	{name: "delivery-is-no-change", file: "internal/txn/resource.go", edits: []edit{
 		{"m.change(r) // a read that was sent after the commit", "// a read that was sent after the commit"},
 	}},
+	{name: "hidden-page-keeps-the-horizon", file: "internal/txn/resource.go", edits: []edit{
+		{"m.cluster.Horizon = max(m.cluster.Horizon, was.changed)", ""},
+	}},
 	{name: "refusal-from-a-stale-value", file: "internal/gateway/answer.go", edits: []edit{
 		{"case isRefused && !b.firm:", "case false:"},
 	}},
