@@ -219,3 +219,34 @@ func TestCommandLeftForTheNextWriteGoesWithoutOne(t *testing.T) {
 		}
 	}
 }
+
+// Sends crowd round the moments at which the held ones depart, and no awaited command ever takes them along.
+func TestEverySendIsWrittenWithoutLaterTraffic(t *testing.T) {
+	l, conns := playLeader(t)
+	conn := receive(t, conns[link.Ordered])
+	for round := range 250 {
+		var unread atomic.Int64
+		var senders sync.WaitGroup
+		for range 4 {
+			senders.Go(func() {
+				for start := time.Now(); time.Since(start) < 12*time.Millisecond; unread.Add(1) {
+					l.Send(replicatest.Number(""))
+				}
+			})
+		}
+		senders.Wait()
+		stuck := time.AfterFunc(replicatest.Patience, conn.Close)
+		for unread.Load() > 0 {
+			var batch wire.Batch
+			_, payload, err := conn.Read()
+			if err = errors.Join(err, batch.UnmarshalVT(payload)); err != nil {
+				t.Fatalf("in round %d, %d commands were never written: %v", round, unread.Load(), err)
+			}
+			unread.Add(-int64(len(batch.Commands)))
+			for _, c := range batch.Commands {
+				conn.Put(link.Reply, link.Proto(&wire.Reply{Id: c.Id}))
+			}
+		}
+		stuck.Stop()
+	}
+}
