@@ -34,7 +34,8 @@ workflows in 5 s, with what the checker found. The control has no break, and mus
 | no-validation-of-looks | `duplicate_look_is_still_waiting_at_the_seal` |  |  | `TestARefusedReadIsRepairedLikeAnyOther` | seed 2 |  |
 | no-review |  |  |  | `TestAReadIsCheckedAgainstTheValueThatALaterRefusalBrings` | seed 2 | 44 violations |
 | slow-read-believed | `slow_read_past_a_forgotten_write` |  |  | `TestALongWorkflowOutlivesTheRecordMemory` | seed 2 |  |
-| delivery-is-no-change | `early_read_past_a_late_delivery` |  |  | - | - |  |
+| delivery-is-no-change | `early_read_past_a_late_delivery` |  |  | - | seed 131 |  |
+| hidden-page-keeps-the-horizon | `forgotten_row_hides_its_page` | - | - | - | - |  |
 | refusal-from-a-stale-value |  |  |  | `TestARefusalNeverRestsOnAValueThatTheGatewayKept` | seed 143 |  |
 | gate-skipped | `branches` |  |  | `TestAnOperatorSeesWhoHoldsTheFrontier` | seed 2 | 34 violations |
 | yes-covers-other-effects | `approval_is_validated_afterwards` |  |  | - | seed 7 |  |

@@ -32,8 +32,9 @@ The first idea was that any position from before the read would do as things sto
 
 Until now step 2 could not happen, as the leader had said at 150 that nothing was owed. So a delivery now
 counts as a change, and the horizon moves to that. Safety rests on the position alone, and neither on the
-guess nor on when the leader answers. The script is `early_read_past_a_late_delivery`. **The simulator does not find
-this**: with the rule taken out, 3,000 seeds passed, though over a third of seeds take the new path.
+guess nor on when the leader answers. The script is `early_read_past_a_late_delivery`. At first the simulator did not find
+this: with the rule taken out, 3,000 seeds passed, though over a third of seeds take the new path. So 8% of seeds now hold up writes,
+and queries that were put aside, for longer than the record memory (`drawLag`). Without the rule, 31 of the first 2,000 seeds fail.
 
 ## How good the guess is
 

@@ -1,14 +1,19 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/wire"
 )
+
+// clockLag is how far the log's clock may have been behind when a question was put.
+const clockLag = 10 * ms
 
 // approvalPlan is empty in most seeds.
 type approvalPlan struct {
@@ -38,8 +43,10 @@ func (a approvalPlan) configure(c *catalog.Catalog) {
 
 // consent is what the person knows of one try.
 type consent struct {
-	asked    bool       // the log has had a question of it
-	approved [][]string // the effects that they were shown, each time that they said yes
+	asked    bool                     // the log has had a question of it
+	approved [][]string               // the effects that they were shown, each time that they said yes
+	since    time.Duration            // no later than when its wait last began anew: at its first commit, or at a yes
+	yeses    map[string]time.Duration // when one was first sent, by digest
 }
 
 // review has a person look at what waits, through any gateway, and answer when it may be out of date.
@@ -52,7 +59,7 @@ func (w *world) review() {
 		ctx := context.Background()
 		reply, err := f.Ask(ctx, &wire.Query{Body: &wire.Query_Approvals{Approvals: &api.ListApprovalsRequest{}}})
 		must(err)
-		// Every workflow must finish, and no system can see to that if its person is always too late.
+		// Every workflow must finish in time, and no system can see to that if its person may be late any number of times.
 		for _, a := range reply.Approvals.Pending {
 			if w.tries[a.Try-1].flow.lapses >= wayward {
 				w.answer(f, a)
@@ -67,8 +74,15 @@ func (w *world) review() {
 
 func (w *world) answer(f *front, a *api.Approval) {
 	if v := w.judge(a); v != nil {
+		c := &w.tries[a.Try-1].consent
+		if c.yeses == nil {
+			c.yeses = map[string]time.Duration{}
+		}
+		c.yeses[a.Digest] = cmp.Or(c.yeses[a.Digest], w.now)
 		reply, err := f.Do(context.Background(), &wire.Command{Body: &wire.Command_Verdict{Verdict: v}})
-		must(err)
+		if must(err); reply.Error == nil {
+			c.since = max(c.since, c.yeses[a.Digest])
+		}
 		w.count("person: " + v.Kind.String() + ", answered with " + reply.Error.GetCode().String())
 	}
 }
@@ -103,6 +117,19 @@ func (a *audit) checkQuestions() {
 		if a.world.tries[open.Try-1].consent.asked = true; open.Sealed && len(open.Claims) > 0 {
 			a.world.fail("%s.%d claims %v while it waits for a person", open.Workflow, open.Try, open.Claims)
 		}
+	}
+}
+
+// checkLapse counts a request that expired, which only the person may be to blame for.
+// Otherwise their answering at once would hide one that expires early, or a yes that is lost.
+func (p *promises) checkLapse(t *try, reason *api.Error) {
+	if !strings.HasSuffix(reason.GetMessage(), "was not approved in time") {
+		return
+	}
+	w := p.world
+	t.flow.lapses++
+	if waited := w.now - t.consent.since; t.deadline == 0 && waited < w.plan.Approval.Wait-clockLag {
+		w.fail("%s.%d is told that it was not approved in time, after %v", t.flow.id, t.number, waited)
 	}
 }
 

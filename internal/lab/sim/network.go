@@ -1,6 +1,9 @@
 package sim
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // dawn is the time of day at which every run starts.
 var dawn = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -39,6 +42,13 @@ func (w *world) latency() time.Duration {
 		return w.upTo(600 * time.Millisecond)
 	}
 	return w.upTo(w.plan.Latency)
+}
+
+// lag holds the current task up, in the storm of a seed that is lagging.
+func (w *world) lag(ctx context.Context, limit time.Duration) {
+	if w.plan.Lagging && w.stormy() {
+		_ = w.sleep(ctx, w.upTo(limit))
+	}
 }
 
 // datagram may be lost, repeated or overtaken.

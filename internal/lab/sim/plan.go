@@ -28,6 +28,7 @@ type plan struct {
 	Workflows, Steps, Keys, Rivals int
 	Tools                          []string
 	Think                          time.Duration
+	Hasty                          bool // workers take shortcuts, and run ahead of Begin
 	// The share of workflows with each trait.
 	Scoped, Branched, Fickle, Sloppy, Hanging, Impatient, Quitting float64
 
@@ -38,6 +39,17 @@ type plan struct {
 	Latency, Disk            time.Duration
 	Stragglers, Loss, Flakes float64 // shares of packets and of requests
 	WildClocks               bool    // clocks differ by more than the services allow
+	Lagging                  bool    // writes to records, and queries that were put aside, are held up for longer than the record memory
+}
+
+// drawLag sets the scene for a read that overtakes a delivery (journal/reads.md). It takes few
+// writes, since any later one that is forgotten moves the horizon past the read.
+func (p *plan) drawLag(d dice) {
+	if p.Lagging = d.chance(0.08); p.Lagging {
+		p.RecordMemory, p.Storm, p.Workflows, p.Steps, p.Keys, p.Rivals = 100*ms, 16000*ms, 36, 2, 1, 0
+		p.FaultGap *= 4
+		p.Tools, p.Approval = []string{"get", "get", pick(d, "restock", "reserve", "put")}, approvalPlan{}
+	}
 }
 
 // relentless says that the rivals change the one record far more often than a model

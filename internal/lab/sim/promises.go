@@ -229,9 +229,7 @@ func (p *promises) told(t *try, outcome *api.Outcome) {
 			w.fail("%s.%d is told of a no, which nobody gave or which came after a commit", t.flow.id, t.number)
 		}
 	}
-	if outcome.Error.GetCode() == api.Error_DEADLINE && t.consent.asked {
-		t.flow.lapses++
-	}
+	p.checkLapse(t, outcome.Error)
 	if t.aborted = true; winner != nil && winner.try == t {
 		w.fail("%v is told that it aborted, but it committed", winner)
 	}

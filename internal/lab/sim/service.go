@@ -15,6 +15,9 @@ import (
 // maxLateness is how long a request can wander before it lands.
 const maxLateness = 2 * time.Second
 
+// writeLag is over twice the timeout, so a lagging write takes a few attempts.
+const writeLag = 700 * ms
+
 // service is an outside service that gives exactly the help that its configuration claims.
 type service struct {
 	*host
@@ -119,6 +122,7 @@ func (r record) answer(kind driver.Kind, key string) driver.Answer {
 
 // Store implements driver.Driver.
 func (c caller) Store(ctx context.Context, deadline time.Time, _ *catalog.Records, writes []driver.Write) driver.Answer {
+	c.world.lag(ctx, writeLag)
 	// Once for all copies of the request: a refusal says that it had no effect.
 	refused := c.flake("service: refused what was owed")
 	if writes[0].Key != writes[len(writes)-1].Key {
@@ -150,6 +154,7 @@ func (s *service) store(writes []driver.Write) driver.Answer {
 
 // Apply implements driver.Atomic.
 func (c caller) Apply(ctx context.Context, deadline time.Time, job *driver.Job) driver.Answer {
+	c.world.lag(ctx, writeLag)
 	return c.request(ctx, deadline, true, func() driver.Answer {
 		if job.Effects[len(job.Effects)-1].ID <= c.applied {
 			c.world.count("service: an atomic job came again")

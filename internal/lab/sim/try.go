@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -31,6 +32,8 @@ type try struct {
 	receipts [][]byte
 	run      *run
 	slowest  time.Duration
+
+	thinksUntil time.Duration // set while its first step runs ahead
 
 	// What the promises go by.
 	sentAt, begunAt time.Duration // when its Begin was first sent, and first answered
@@ -87,7 +90,7 @@ func (k *worker) newTry(flow *workflow) *try {
 // play sees the try to its end, and reports whether the workflow needs no other.
 func (t *try) play() (final bool) {
 	t.run = &run{try: t, number: 1}
-	r := t.exchange(nil)
+	r := t.open()
 	for r.outcome == nil && r.err == nil {
 		if r, final = t.runOnce(); r.repair != nil {
 			t.startRepair(r.repair)
@@ -118,8 +121,7 @@ func (t *try) runOnce() (r response, final bool) {
 			return response{err: errHung}, false
 		}
 		if s.think > 0 && (t.run.number == 1 || s.derived) { // other model steps are remembered
-			t.sleep(s.think)
-			t.slowest = max(t.slowest, s.think)
+			t.think(s)
 		}
 		m := t.next(s)
 		if r = t.call(m); m.answer == nil {
@@ -170,7 +172,7 @@ func (t *try) call(m *made) (r response) {
 	index := len(t.run.calls)
 	if m.answer = t.run.last.answer(m, index, t.world.catalog.Tools[m.tool.name]); m.answer != nil {
 		t.world.count("worker: answered a call from its transcript")
-	} else {
+	} else if !t.takeShortcut(m) {
 		r = t.exchange(func(unseen []*api.MadeCall) func(*desk) response {
 			request := &api.CallRequest{
 				Workflow: t.flow.id, Try: t.number, Run: t.run.number, Index: uint32(index), Made: unseen,
@@ -201,6 +203,7 @@ func (t *try) commit() response {
 	w := t.world
 	return t.exchange(func(unseen []*api.MadeCall) func(*desk) response {
 		w.sealed = append(w.sealed, commitRequest{t.run, t.hop})
+		t.consent.since = cmp.Or(t.consent.since, w.now)
 		result := strconv.Itoa(len(w.sealed) - 1)
 		w.trace(t.host, "%s.%d commits run %d as %s", t.flow.id, t.number, t.run.number, result)
 		request := &api.CommitRequest{

@@ -193,13 +193,17 @@ func (u *uplink) query(ctx context.Context, q *wire.Query) *request {
 	return &request{ctx: ctx, id: q.Id, query: true, payload: payload}
 }
 
-// AskAside implements gateway.Uplink. Half of these queries are held for as long as they may be.
+// AskAside implements gateway.Uplink. Half of these queries are held for as long as they may be,
+// and in a seed that is lagging all of them, and longer.
 func (u *uplink) AskAside(ctx context.Context, q *wire.Query, heard func(*wire.Reply)) func() (*wire.Reply, error) {
 	u.world.count("gateway: read a service before the leader had answered")
 	r := u.query(ctx, q)
 	r.waiter, r.heard = u.world.current, heard
-	if u.world.rand.IntN(2) == 0 {
-		return func() (*wire.Reply, error) { return u.await(&u.ordered, r) }
+	if u.world.plan.Lagging || u.world.rand.IntN(2) == 0 {
+		return func() (*wire.Reply, error) {
+			u.world.lag(ctx, maxLateness)
+			return u.await(&u.ordered, r)
+		}
 	}
 	u.ordered.submit(r)
 	return func() (*wire.Reply, error) { return u.awaitReply(&u.ordered, r) }

@@ -25,7 +25,9 @@ type worker struct {
 
 type stream struct {
 	connection
-	desk *desk
+	desk       *desk
+	notes      []*api.Note // that wait for the next message
+	backlogged bool        // as the last heartbeat was told
 }
 
 // startWorker also takes up whatever the host's last process left unfinished, as its callers would.
@@ -60,7 +62,7 @@ func (k *worker) move() {
 	for i := range w.fronts {
 		if f := w.fronts[(first+i)%len(w.fronts)]; f.gateway != nil && k.talks(f.process) {
 			w.trace(k.host, "moves to %s", f.name)
-			k.stream = &stream{w.connect(k.process, f.process), f.newDesk()}
+			k.stream = &stream{connection: w.connect(k.process, f.process), desk: f.newDesk()}
 			k.heartbeat()
 			return
 		}
@@ -70,6 +72,7 @@ func (k *worker) move() {
 func (k *worker) heartbeat() {
 	s, h := k.stream, &api.Heartbeat{Lease: k.lease, Worker: k.name, ClockUs: k.clockUs}
 	k.world.audit.heartbeat(k.lease)
+	defer s.sendNotes()
 	s.up.send(func() {
 		s.desk.heartbeat(heartbeat{h, func(lease *api.Lease, err error) {
 			s.down.send(func() { k.confirm(h, lease, respond(response{}, err).err) })
@@ -82,6 +85,7 @@ func (k *worker) confirm(h *api.Heartbeat, lease *api.Lease, err *api.Error) {
 	case h.Lease != k.lease:
 	case err == nil:
 		k.lease, k.clockUs, k.silent = lease.Id, max(k.clockUs, lease.ClockUs), 0
+		k.stream.backlogged = lease.Backlogged
 		if !k.confirmed {
 			k.confirmed = true
 			k.heartbeat() // the one just answered was dated before the outage
@@ -102,6 +106,7 @@ func (k *worker) awaitStream() *stream {
 // ask has a request served at the other end of s. It gives up when the worker leaves s, or when ctx ends.
 func (k *worker) ask(ctx context.Context, s *stream, serve func(*desk) response) (r *response) {
 	w, waiter := k.world, k.world.current
+	s.sendNotes()
 	s.up.send(func() {
 		w.spawn(s.desk.process, func() {
 			served := serve(s.desk)

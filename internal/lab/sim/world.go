@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sluice/internal/catalog"
+	"sluice/internal/flat"
 )
 
 const (
@@ -36,10 +37,11 @@ func (r Result) Command() string { return fmt.Sprintf("sluice sim --seed %d --tr
 type world struct {
 	loop
 	dice
-	result  Result
-	tracer  io.Writer
-	plan    *plan
-	catalog *catalog.Catalog
+	result    Result
+	tracer    io.Writer
+	plan      *plan
+	catalog   *catalog.Catalog
+	shortcuts map[string]*flat.Shortcut
 
 	hosts, gatewayHosts, workerHosts []*host
 	stalled                          []*pipe // once for each message that met a cut
@@ -104,11 +106,14 @@ func (w *world) build() {
 	aside := diceOf(^w.result.Seed) // so that these move nothing in the seeds that lack them
 	w.plan.drawApproval(aside)
 	w.plan.Cramped = aside.chance(0.3)
+	w.plan.Hasty = aside.chance(0.5)
+	w.plan.drawLag(aside)
 	w.trace(nil, "%+v", *w.plan)
 	if w.plan.Files {
 		w.count("replica: ran on the real log and Pebble")
 	}
 	w.catalog, w.awaited = w.plan.catalog(), w.plan.Workflows
+	w.shortcuts = shortcutsOf(w.catalog)
 	w.buildServices()
 	w.audit, w.promises = newAudit(w), newPromises(w)
 	for i := range w.plan.Replicas {

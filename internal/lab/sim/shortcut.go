@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"sluice/api"
+	"sluice/internal/catalog"
+	"sluice/internal/flat"
+)
+
+// shortcutsOf returns what a gateway's welcome offers.
+func shortcutsOf(c *catalog.Catalog) map[string]*flat.Shortcut {
+	welcome := &api.Welcome{Tools: c.List(), Shortcuts: map[string]*api.Shortcut{}}
+	for name, tool := range c.Tools {
+		welcome.Shortcuts[name] = tool.Shortcut()
+	}
+	return flat.Shortcuts(welcome)
+}
+
+// takeShortcut answers a call of the first run by the rules of api.Shortcut, if they allow it, and leaves a note.
+func (t *try) takeShortcut(m *made) bool {
+	s, shortcut := t.on, t.world.shortcuts[m.tool.name]
+	if !t.world.plan.Hasty || t.run.number > 1 || s != t.stream || s.backlogged || !shortcut.Accepts(m.arguments, t.quotable) {
+		return false
+	}
+	switch {
+	case shortcut.Tool.Held:
+		m.answer = &api.Answer{Kind: api.Answer_HELD, ValueJson: fmt.Sprintf(`"{{sluice:%d}}"`, len(t.run.calls))}
+	case t.loaded(shortcut.Record(m.arguments)):
+		m.answer = &api.Answer{Kind: api.Answer_OK, ValueJson: "null"}
+	default:
+		return false
+	}
+	t.world.count("worker: took a shortcut to " + m.answer.Kind.String())
+	own := &api.MadeCall{Index: uint32(len(t.run.calls)), Tool: m.tool.name, ArgumentsJson: m.arguments}
+	m.seenOn, s.notes = s, append(s.notes, &api.Note{Workflow: t.flow.id, Try: t.number, Run: 1, Made: append(t.unseenBy(s), own)})
+	return true
+}
+
+func (t *try) quotable(index int) bool {
+	return t.run.calls[index].answer.Kind == api.Answer_HELD && t.world.shortcuts[t.run.calls[index].tool.name].Tool.Tier == "irreversible"
+}
+
+func (t *try) loaded(record string) bool {
+	return slices.ContainsFunc(t.run.calls, func(m *made) bool {
+		kind := m.answer.Kind
+		return (kind == api.Answer_OK || kind == api.Answer_REFUSED) && t.world.shortcuts[m.tool.name].Record(m.arguments) == record
+	})
+}
+
+// sendNotes goes with any other message on the stream.
+func (s *stream) sendNotes() {
+	for _, note := range s.notes {
+		s.up.send(func() {
+			s.desk.world.spawn(s.desk.process, func() {
+				if t := s.desk.tries[note.Try]; t != nil {
+					t.Note(note)
+				}
+			})
+		})
+	}
+	s.notes = nil
+}
+
+// open begins the try. A fresh one thinks about its first step meanwhile, so its
+// first call may follow at once on the answer.
+func (t *try) open() response {
+	w, flow := t.world, t.flow
+	if w.plan.Hasty && flow.tries <= flow.branches && len(flow.scope) == 0 && w.plan.Claims != "begin" && flow.steps[0].think > 0 {
+		w.count("worker: ran ahead of its Begin")
+		t.thinksUntil = w.now + flow.steps[0].think
+	}
+	return t.exchange(nil)
+}
+
+// think takes a model step, of which the first may have begun already.
+func (t *try) think(s step) {
+	left := s.think
+	if t.thinksUntil != 0 {
+		left, t.thinksUntil = t.thinksUntil-t.world.now, 0
+	}
+	if left > 0 {
+		t.sleep(left)
+	}
+	t.slowest = max(t.slowest, s.think)
+}
