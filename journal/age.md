@@ -34,7 +34,7 @@ Looking up a new id, on the state machine's own thread, 500,000 times:
 The store had 1,858 tables and Pebble keeps 1,000 open by default. And we had believed that our Bloom filters answered these
 lookups, but Pebble's `Get` skips them in the last level, so each read a block. In the first full run lookups were 44% of
 the leader's state machine. An iterator can be told to use the filters. These take 1.25 bytes an outcome, so
-`--cache-mib` is now 256, though at 50 million 128 did as well. Tables stay at 4 MB, so that a filter which is not cached is a short read.
+`--cache-mib` was 256 for these runs, though at 50 million 128 did as well. It is now 96 ([outage.md](outage.md)), as a filter in memory has since taken over these lookups. Tables stay at 4 MB, so that a filter which is not cached is a short read.
 Under load, with cold processor caches, the profiles show 20 µs a workflow on a follower and 37 µs on a leader that is sending a snapshot.
 
 ## Restart, and a blank replica

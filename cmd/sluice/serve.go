@@ -46,7 +46,7 @@ func serveCommand() *cobra.Command {
 	flags.StringVar(&f.replica.Listen, "peer-listen", "", "where the replica listens (default: its entry in --replicas)")
 	flags.BoolVar(&f.replica.Found, "found", false, "start a new cluster if all the replicas are empty")
 	flags.BoolVar(&f.replica.TrustDisk, "trust-disk", false, "start while another replica is dead, on your word that this disk is not an old copy")
-	flags.Uint32Var(&f.cacheMiB, "cache-mib", replica.DefaultCacheBytes>>20, "memory for reading the replica's data: 128, and 2 for each million outcomes")
+	flags.Uint32Var(&f.cacheMiB, "cache-mib", replica.DefaultCacheBytes>>20, "memory for reading the replica's data")
 	flags.Uint32Var(&f.copyMiB, "copy-mib", replica.DefaultCopyRate>>20, "how much a second the replica may send to a blank one, or to a backup")
 	flags.StringVar(&f.config, "config", "", "be a gateway for the tools in this file")
 	flags.StringVar(&f.listen, "listen", defaultGateway, "where the gateway serves gRPC and HTTP/JSON")

@@ -36,7 +36,7 @@ type (
 
 // The defaults of Config.
 const (
-	DefaultCacheBytes = 256 << 20
+	DefaultCacheBytes = 96 << 20
 	DefaultCopyRate   = 100 << 20
 )
 

@@ -49,7 +49,7 @@ func openDatabase(cfg Config, path string) (*database, error) {
 		DisableWAL:                 true,
 		CacheSize:                  cfg.CacheBytes,
 		MaxOpenFiles:               maxOpenTables,
-		MemTableSize:               32 << 20,
+		MemTableSize:               16 << 20,
 		L0CompactionThreshold:      4,
 		L0StopWritesThreshold:      64,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },

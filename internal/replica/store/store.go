@@ -189,7 +189,11 @@ func (s *Store) Save(c *core.Checkpoint) error {
 
 // write commits rows, and a position if there is one, as one batch.
 func (db *database) write(rows core.Rows, at *core.Position) error {
-	batch := db.NewBatch()
+	size := 0
+	for _, chunk := range rows {
+		size += len(chunk)
+	}
+	batch := db.NewBatchWithSize(size + size/8 + 1<<10) // growing would double it, and leave as much again for the collector
 	var buffer []byte
 	for _, chunk := range rows {
 		err := chunk.Each(func(key, value []byte) error {
