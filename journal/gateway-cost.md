@@ -60,7 +60,7 @@ cost: the entry is, with a sync on every replica. So a report is now always held
 a command that somebody waits for. Side by side, on a machine with a load of about 100, the runtime then
 used 5.39, 3.31 and 3.33 ms a commit against 5.86, 3.76 and 3.70, and the median release lag rose by 2 ms.
 
-## Not done
+## Not done in the first round
 
 - The read in `connection.alive` is 1.0% of CPU. Without it a stale connection turns "not sent" into "no
   answer", after which a refusal may be in doubt.
@@ -68,3 +68,40 @@ used 5.39, 3.31 and 3.33 ms a commit against 5.86, 3.76 and 3.70, and the median
 
 The wrong guess was that allocation is where the CPU goes. System calls (24%) and the scheduler (21%)
 outweigh the allocator (14%), and they follow the number of messages, which none of this changes.
+
+## Second round: fewer wake-ups for the same messages
+
+| change | what it spares |
+| --- | --- |
+| `GOMAXPROCS` follows the load. [threads.md](threads.md) | a second thread woken for each packet |
+| sockets to the services, and the stubs' own, go through `socket.Quiet` | waking the runtime's monitor |
+| a caller writes its own command to the leader (`uplink/pen.go`) | a goroutine for each write |
+| the timer that holds reports is made anew, and never reset | a pass over all of a thread's timers, 2.2% of CPU |
+| most reads do not wait for the leader. [reads.md](reads.md) | a write and a wait for two reads in three |
+
+Commit ee64b70, beside itself with those five taken out. `tidewater.toml --scale 0.15 --gateways 1 --for 32s --seed 1`,
+14,108 commits, one run each, side by side at a load average of 39:
+
+| | the gateway's CPU, s | its switches a second | the stubs' CPU, s | added wait p50, p99, ms | end to end p50, ms |
+| --- | --- | --- | --- | --- | --- |
+| without | 36.2 | 19,853 | 27.4 | 9.9, 27.0 | 7,580 |
+| with | 18.1 | 2,649 | 9.9 | 9.6, 31.6 | 7,582 |
+
+At the full rate, with 94,411 commits and later code, only the first change was taken out. The machine was shared, at a load average of 9 to 21:
+
+| | gateways, ms a commit | stubs, ms a commit | `ship`'s added wait p50, p99, ms |
+| --- | --- | --- | --- |
+| ten threads | 1.70 | 0.69 | 10.8, 25.1 |
+| threads follow the load | 1.18 and 1.22 | 0.36 and 0.38 | 9.8, 16.7 and 11.7, 20.9 |
+
+These runs are too few, and the machine too busy, to show a gain or a loss in latency.
+
+**What is left is flat.** A quarter is in the kernel's wake-ups and thread switches, and no Go function has 2%. So these were left:
+
+- **Allocation.** All of the allocator is 13%, over dozens of sites of which the largest has 6% of the bytes. `review` is 1.5% of CPU.
+- **Taking deliveries' answers in batches.** A gateway now sleeps about six times a workflow, for some 25 messages, so they come in batches as it is.
+
+**Open files.** One gateway at 3,840 workflows a second over HTTP/1.1 held 14,580, with 0 violations, and used 0.99 ms a commit.
+That makes 15,200 at 4,000. Nothing reserves files for its other connections if a slow service takes the rest. A stub could not be spread
+over processes, and now has doors ([../docs/bench.md](../docs/bench.md)). Through them, at 900 workflows a second, a checked run
+passed, and the doors used as much CPU again as the stubs. They have not been tried at the rates that need them.
