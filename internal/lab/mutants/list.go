@@ -102,6 +102,9 @@ var mutants = []mutant{
 	{name: "yes-covers-other-effects", file: "internal/txn/approval.go", edits: []edit{
 		{"t.Yes != nil && t.Yes.Digest == seal.Ask.Digest", "t.Yes != nil"},
 	}},
+	{name: "request-expires-early", file: "internal/txn/approval.go", edits: []edit{
+		{"expiresUs := m.now() + ask.WaitUs - t.UnansweredUs", "expiresUs := m.now() + ask.WaitUs/2 - t.UnansweredUs"},
+	}},
 	{name: "approval-keeps-its-postings", file: "internal/txn/approval.go", edits: []edit{
 		{"m.undo(t, func(*wire.Posting) bool { return true })", ""},
 	}},
