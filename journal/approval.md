@@ -50,3 +50,4 @@ Of 15,000 more, two did not settle (966222063058 and 966222070234). Both gave th
 to 3 s, and the simulated caller retries an expiry for ever, which no SDK does. That demand cannot be met, so the check was
 changed: every workflow must still finish, but one whose request has expired twice is answered without the pause.
 Both then settle, though slowly (in 79 s and 99 s, where about 120 are allowed), and 30,000 fresh seeds passed.
+A second reader found that [too lax, and says why they are slow](bugs.md#a-person-who-answers-at-once).

@@ -250,3 +250,42 @@ Both were found by the third audit, and neither changed a commit, an effect or a
 - **The checker passed an effect that was a minute late.** It now [has a limit](../docs/bench.md#late-effects), which is 28 s for Tidewater. The most overdue
   effect was at 5.4 s or less in the runs at full rate, and at 7.9 s of 91 allowed in `disaster.toml` at a tenth.
 - **Every new id read a block from the disk, a catching-up follower held commits up, and the sweep forgot its place:** see [age](age.md).
+
+## Reports that were never sent
+
+- **Symptom.** After a mail outage of 270 s at 3,000 workflows a second, the load ended and a drain stuck for good with 58,914 effects
+  owed. The check failed with 52,771 violations, all of them mails that were not delivered yet, or the stuck drain.
+- **Cause.** A lost wake-up in e99badf's uplink. When the ride timer fired, the writer boarded the held commands, and then took the lock
+  again for `next`. A report that came between the two found the timer marked as running, and so did not start it. Neither did any
+  later one. Under load an awaited command soon took them along, which hid it.
+- **Fix.** By accident: bea22cb rewrote that code, and `depart` now boards and clears the timer under one lock.
+  `uplink.TestEverySendIsWrittenWithoutLaterTraffic` fails on e99badf in 10 runs of 10. The simulator has its own uplink, and could not have found it.
+
+## A stale balance committed, past a page of the shelf
+
+- **Symptom.** Found by reading, and then shown by the script `forgotten_row_hides_its_page`: a run that had read a balance of 5 committed
+  after another had made it 2. No run under load has shown it, and the first 200 seeds do not.
+- **Cause.** A row that is made from the shelf does not know when its value last changed. If it changes nothing, as when its entry
+  is refused, and then stays a row, forgetting it hid the shelved value and left the horizon where it was. The page would have moved that,
+  but can last 100 ms longer. In that time a read from before the change, and so older than `record_memory`, was believed.
+- **Fix.** Hiding a value moves the horizon past its page. The mutant is `hidden-page-keeps-the-horizon`.
+
+## A person who answers at once
+
+322f07e changed the simulator after seeds 966222063058 and 966222070234 did not settle. This is the verdict of a reader who had not made the change.
+
+- **The test was wrong.** The person missed any one request by chance, and the caller tried again for ever, so no system could promise an end in 120 s.
+- **The replacement was too lax.** Any `DEADLINE` of a try that had asked was put down to the person, so their haste could cover for the system.
+  With every request expiring in half its time, 400 seeds passed. Now only an expired request counts, and it must have had its whole
+  time since the try's first commit or its last accepted yes (`checkLapse`). That break, `request-expires-early`, fails 17 of the same 400.
+- **They are slow for want of capacity.** In both, 24 workflows share one key, on a service that takes one job at a time and 100 ms
+  on average for each. A run that asks must undo its reversible calls for whoever is next, and make them again after the yes or the expiry.
+  In the second seed the ledger got 977 calls in 99 s, 328 of them compensations. In the first the store got 289 in 67 s, and a call queued for as
+  long as 18 s. This is the price of "it blocks nobody", and was left as it is.
+
+The other tests and checks that changed between b8d1485 and d65ca62 were read as differences, and none was loosened: they follow a
+rename, a new field or the framed stream, or ask for more. The new check for late effects is off where the faults are unknown (`FaultsUnknown`).
+
+Half of all seeds now have workers that take shortcuts and run ahead of `Begin`, and 8% have [lagging reads](reads.md#the-trap). That sends those
+seeds another way, some old failures among them: the two above now take 78 s and 69 s. After these changes 20,000 fresh seeds
+passed, from 449900161305.

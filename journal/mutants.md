@@ -1,6 +1,6 @@
 # Can the tests fail?
 
-A test that passes proves little until it has been seen to fail. `make mutants` breaks the system in 27 ways, one
+A test that passes proves little until it has been seen to fail. `make mutants` breaks the system in 29 ways, one
 at a time, and runs each suite against each break. It fails if a break survives, and takes about four minutes on six cores.
 
 A break is a search-and-replace in `internal/lab/mutants/list.go`, applied with the go command's `-overlay`. So no
@@ -35,10 +35,11 @@ workflows in 5 s, with what the checker found. The control has no break, and mus
 | no-review |  |  |  | `TestAReadIsCheckedAgainstTheValueThatALaterRefusalBrings` | seed 2 | 44 violations |
 | slow-read-believed | `slow_read_past_a_forgotten_write` |  |  | `TestALongWorkflowOutlivesTheRecordMemory` | seed 2 |  |
 | delivery-is-no-change | `early_read_past_a_late_delivery` |  |  | - | seed 131 |  |
-| hidden-page-keeps-the-horizon | `forgotten_row_hides_its_page` | - | - | - | - |  |
+| hidden-page-keeps-the-horizon | `forgotten_row_hides_its_page` |  |  | - | - |  |
 | refusal-from-a-stale-value |  |  |  | `TestARefusalNeverRestsOnAValueThatTheGatewayKept` | seed 143 |  |
 | gate-skipped | `branches` |  |  | `TestAnOperatorSeesWhoHoldsTheFrontier` | seed 2 | 34 violations |
 | yes-covers-other-effects | `approval_is_validated_afterwards` |  |  | - | seed 7 |  |
+| request-expires-early | `approval_time_and_bound` |  |  | - | seed 23 |  |
 | approval-keeps-its-postings | `approval_yields_its_postings` |  |  | `TestAWorkflowThatWaitsForApprovalBlocksNobody` | seed 18 |  |
 | leases-never-expire | `lease_expiry_and_fencing` |  |  | - | seed 14 |  |
 | no-fencing-of-leases | `lease_expiry_and_fencing` |  |  | - | seed 27 |  |
