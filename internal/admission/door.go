@@ -57,7 +57,7 @@ func (d *Door) Observe(now, delay time.Duration, open int) {
 		d.since, d.needed = now, now
 	}
 	d.flow.observe(now-d.probed, open)
-	d.limit.observe(probe{now, min(now-d.probed, maxStep), delay, float64(open), d.flow.lifetime(), d.refused})
+	d.limit.observe(probe{now, min(now-d.probed, maxStep), delay, float64(open), d.flow.lifetime(), d.flow.surging(), d.refused})
 	if d.probed, d.refused = now, nobody; d.limit.load > 1 {
 		d.needed = now
 	}

@@ -72,8 +72,19 @@ func TestNothingIsRefusedWithoutAnOverload(t *testing.T) {
 		"an election":       func(m *model) { m.stalled = between(20*second, 21500*ms) },
 		"all replicas down": func(m *model) { m.stalled = between(20*second, 28*second) },
 		"collections":       func(m *model) { m.stalled = func(now time.Duration) bool { return now%(2*second) > 1800*ms } },
-		"a slow service":    func(m *model) { m.offered, m.held = steady(0.2), between(20*second, 30*second) },
-		"a long way":        func(m *model) { m.extra = func(time.Duration) time.Duration { return 150 * ms } },
+		"a long collection": func(m *model) { // in which the server has a tenth of its time
+			m.stalled = func(now time.Duration) bool { return between(20*second, 20600*ms)(now) && now%(10*ms) != 0 }
+		},
+		"a busy host": func(m *model) {
+			m.extra = func(now time.Duration) time.Duration {
+				if now > 20*second && now%(10*second) > 9*second { // sooner, the start of the load is itself a surge
+					return 200 * ms
+				}
+				return 2 * ms
+			}
+		},
+		"a slow service": func(m *model) { m.offered, m.held = steady(0.2), between(20*second, 30*second) },
+		"a long way":     func(m *model) { m.extra = func(time.Duration) time.Duration { return 150 * ms } },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -8,7 +8,8 @@ import (
 const (
 	// leastTarget is the queueing that a limit aims for, unless a round trip takes longer at rest.
 	leastTarget = 30 * time.Millisecond
-	// standFor is how long the queue must be twice the target before there is a limit. A longer one needs less.
+	// standFor is how long a surge must keep the queue at twice the target before there is a limit.
+	// A longer queue needs less time, and one without a surge twice as much.
 	standFor = time.Second
 	// maxStep is the most time that one probe speaks for, so no single pause counts for much.
 	maxStep = 250 * time.Millisecond
@@ -66,6 +67,7 @@ type spell struct {
 type probe struct {
 	at, step, delay time.Duration // step is the time that it speaks for
 	open, lifetime  float64
+	surging         bool
 	refused         demand
 }
 
@@ -96,7 +98,11 @@ func (l *limit) observe(p probe) {
 
 // watch sets a limit once a queue has stood for a while.
 func (l *limit) watch(p probe) {
-	l.pressure = max(0, l.pressure+min(l.load-1, maxError)*p.step.Seconds())
+	haste := 0.5 // with no more work than usual, this may be a garbage collection or a busy host
+	if p.surging {
+		haste = maxError
+	}
+	l.pressure = max(0, l.pressure+min(l.load-1, haste)*p.step.Seconds())
 	switch {
 	case l.pressure == 0 || p.at < l.excused || p.open < leastLimit:
 		l.pressure, l.calm = 0, p.open
@@ -135,10 +141,10 @@ func (l *limit) growth(load, open float64, refused demand) float64 {
 	switch {
 	case load > 1 && l.tries > open*(1-slack):
 		return -gain * min(load-1, maxError)
+	case load < 0.3 && l.tries < open*(1+3*slack):
+		return idleGain
 	case load > 1 || l.tries > open*(1+slack):
 		return 0
-	case load < 0.3:
-		return idleGain
 	}
 	return gain * (1 - load)
 }
