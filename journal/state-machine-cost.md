@@ -64,8 +64,28 @@ Decoding is 13% of the apply thread, and moving it looked like the surest gain. 
 process used 21 to 29 µs more: probably the commands then have to come from another core's cache, and each
 entry costs a wake-up. The others are worth 3 to 5% each, which does not pay for what they would do to the code.
 
-## What is left
+## Second round: half the heap, and no quicker
 
-The profile is still flat. The live heap has a third fewer objects but is hardly smaller: the largest part is
-resources that are idle and waiting to be forgotten. Not tried: keeping those in a form without pointers,
-and one row in place of an effect, its job and its lane, which would change what a checkpoint holds.
+The aim was 33 µs a workflow, which 30,000 a second need of one thread ([scaling.md](scaling.md)). **It is missed**, and this round shows why tuning will not reach it.
+
+| | live MB | live objects | allocations | apply thread, µs | whole process, µs |
+| --- | --- | --- | --- | --- | --- |
+| before (b8d1485) | 189 | 1.44 M | 250 | 81.5 | 134 |
+| quiet records on a shelf (01e0daf) | 132 | 0.80 M | 250 | 88.1, beside 84.2 | 132, beside 141 |
+| **and a deleted row freed at once** (420927d) | **102** | **0.63 M** | 254 | 77.2 | 117 |
+| and looking ahead through each entry (34bfb59; dropped) | 102 | 0.63 M | 255 | 73.6 | 114 |
+| before, with a state a hundredth the size | 10 | 0.11 M | 242 | 42.0 | 54 |
+
+The times are single runs, side by side but for the second and last rows. Six later rounds, at load averages of 47 to 69, had the kept code
+anywhere from 21% quicker than before to 60% slower. So **only the memory is a result**. It shortens every collection, and it is part of what bounds a backlog ([outage.md](outage.md)).
+
+- **The shelf** (`txn/shelf.go`). Nine in ten remembered records have nothing owed on them. They were rows, each marked by every collection, written to
+  Pebble and deleted again. Now they are bytes in pages of 64 kB, which are written once and dropped whole. It brought one bug, in [bugs.md](bugs.md).
+- **A deleted row** that the store once had stayed in memory, with all that it pointed to, for two checkpoints. Now only its key does.
+- **Looking ahead.** If the cost is trips to memory, they should overlap. So before each entry, six short loops touched all that its commands
+  would: slots, rows, lanes, followers, tries, postings, resources. Reports fell from 24% of the thread to 12%, the loops took 9%, and 5% is not worth code that must mirror every access.
+- **The wrong guess** was that a smaller state would be a quicker one. Only a processor's own 2 MB cache is quick here, and the open workflows alone are far larger.
+  The last row is the floor: with everything in that cache a workflow still takes 42 µs, a quarter of it decoding.
+
+**What would reach it.** By the profile's shares, decoding (16%), lookups of outcomes (9%, since removed by a filter) and the outbox (33%) could each leave the
+thread. That leaves about 32 µs before the cost of handing work between cores, so a thread that is always busy, and no p99 of 50 ms. The order itself has to be partitioned, and that is not built.
