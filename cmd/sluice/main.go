@@ -67,9 +67,9 @@ func prepareHeap(cmd *cobra.Command) (ballast [][]byte) {
 	return heap.Prepare()
 }
 
-// fitThreads is for the processes that wait only for the network.
+// fitThreads is for the servers that wait only for the network.
 func fitThreads(cmd *cobra.Command) {
-	if cmd.Name() == "stub" || cmd.Name() == "stub-door" || cmd.Name() == "worker" || cmd.Name() == "serve" && !cmd.Flags().Changed("id") {
+	if cmd.Name() == "stub" || cmd.Name() == "stub-door" || cmd.Name() == "serve" && !cmd.Flags().Changed("id") {
 		go threads.Fit(cmd.Context(), 1)
 	}
 }

@@ -115,7 +115,7 @@ func makeDirectory(dir string) (string, error) {
 	return dir, os.MkdirAll(dir, 0o755)
 }
 
-// processesFor is how many gateways a workload's rate calls for.
+// processesFor is how many gateways, or worker processes, a workload's rate calls for.
 func processesFor(w *workload.Workload) int {
 	const ratePerProcess = 1000
 	var peak float64

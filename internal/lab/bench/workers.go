@@ -18,7 +18,7 @@ import (
 func (r *run) startWorkers() error {
 	exposed := r.schedule.Exposed()
 	shared := slices.DeleteFunc(load.AllWorkers(r.workload), func(worker int) bool { return slices.Contains(exposed, worker) })
-	parts := min(2*processesFor(r.workload), len(shared)) // so that one thread serves each, with room to spare
+	parts := min(processesFor(r.workload), len(shared))
 	timeToConnect := 1500*time.Millisecond + time.Duration(parts+len(exposed))*25*time.Millisecond + time.Duration(r.workload.Workers)*time.Millisecond
 	r.start = time.Now().Add(timeToConnect).Truncate(time.Millisecond)
 

@@ -172,15 +172,14 @@ func stubTime(waits []Wait) (total time.Duration) {
 	return total
 }
 
-// after is replaced by tests that run on a simulated clock.
-var after = punctually
-
 func sleep(ctx context.Context, d time.Duration) error {
 	if d <= 0 {
 		return context.Cause(ctx)
 	}
+	timer := time.NewTimer(d)
+	defer timer.Stop()
 	select {
-	case <-after(d):
+	case <-timer.C:
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
