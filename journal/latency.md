@@ -59,6 +59,8 @@ subtracts. The baseline commit has the old rule. The workers' late timers still 
 
 ## Not built
 
+All three were built later, in some form: [stream.md](stream.md).
+
 - **A plain framed stream for the Go SDK.** gRPC's own goroutines are about a quarter of a worker's
   profile. It would save perhaps 1 ms and 12% of the CPU, and be a second protocol to secure and test.
 - **Answering held calls in the SDK on a first run.** Two round trips of eleven, but a bad argument
