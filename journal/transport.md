@@ -22,7 +22,8 @@ every 10 s, so we would have needed pings of our own anyway. The price is about 
 
 ## What the links do
 
-- Nothing waits for a timer. What arrives during one write, sync or apply becomes the next batch.
+- What arrives during one write, sync or apply becomes the next batch. Entries have since been spaced out, and
+  one follower is sent them in batches: [replica-cost.md](replica-cost.md).
 - A gateway encodes each command once, in its caller's goroutine. The leader splices the bytes into an entry.
 - Both ends ping every 100 ms and hang up after a second of silence.
 - A full log stops the leader reading, and TCP holds the gateway up. A reader that is 64 MB behind is cut

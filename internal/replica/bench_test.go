@@ -45,6 +45,7 @@ func dialBare(b *testing.B, fs vfs.FS) *uplink.Link {
 }
 
 // BenchmarkCommit times 200-byte commands from a gateway through three replicas and back.
+// One caller is held to the pace of entryEvery.
 func BenchmarkCommit(b *testing.B) {
 	b.Run("memory/callers=1", func(b *testing.B) { commit(b, dialBare(b, vfs.NewMem()), 1) })
 	b.Run("disk/callers=1", func(b *testing.B) { commit(b, dialBare(b, vfs.Default), 1) })
