@@ -7,9 +7,9 @@ import (
 
 const (
 	// leastTarget is the queueing that a limit aims for, unless a round trip takes longer at rest.
-	leastTarget = 30 * time.Millisecond
-	// standFor is how long a surge must keep the queue at twice the target before there is a limit.
-	// A longer queue needs less time, and one without a surge twice as much.
+	leastTarget = 50 * time.Millisecond
+	// standFor is how long a surge must keep the queue at the target before there is a limit. A longer
+	// queue needs less time. Without a surge, one of over twice the target must stand for twice as long.
 	standFor = time.Second
 	// maxStep is the most time that one probe speaks for, so no single pause counts for much.
 	maxStep = 250 * time.Millisecond
@@ -32,7 +32,7 @@ const (
 	// To let one in for each that ends would repeat the first surge as a wave, for ever.
 	stiffness = 1.5
 	// brakeFrom is the multiple of the target above which the rate also falls with the delay.
-	brakeFrom = 2
+	brakeFrom = 1.5
 )
 
 // demand says who was refused between two probes.
@@ -87,8 +87,8 @@ func (l *limit) observe(p probe) {
 	switch {
 	case l.tries == 0:
 		l.watch(p)
-	case p.open < s.open/2 && s.most < min(s.least*3/2, maxStep) && p.at-s.since > standFor*2:
-		// Half the work has not changed the delay. It is a slow disk or a long way, and refusing does no good.
+	case p.open < s.open*0.6 && s.most < min(s.least*3/2, maxStep) && p.at-s.since > standFor*2:
+		// Two fifths less work has not changed the delay. It is a slow disk or a long way, and refusing does no good.
 		l.tries, l.rest, *s = 0, s.least, spell{}
 	default:
 		growth := l.growth(load, p.open, p.refused) / min(max(p.lifetime, leastPace), maxMemory)
@@ -98,11 +98,11 @@ func (l *limit) observe(p probe) {
 
 // watch sets a limit once a queue has stood for a while.
 func (l *limit) watch(p probe) {
-	haste := 0.5 // with no more work than usual, this may be a garbage collection or a busy host
+	excess := min(l.load-2, 0.5) // with no more work than usual, this may be a garbage collection or a busy host
 	if p.surging {
-		haste = maxError
+		excess = min(2*l.load-1, maxError)
 	}
-	l.pressure = max(0, l.pressure+min(l.load-1, haste)*p.step.Seconds())
+	l.pressure = max(0, l.pressure+excess*p.step.Seconds())
 	switch {
 	case l.pressure == 0 || p.at < l.excused || p.open < leastLimit:
 		l.pressure, l.calm = 0, p.open
@@ -136,7 +136,7 @@ func (l *limit) standing(p probe) time.Duration {
 // growth is the share by which the limit should rise in a lifetime. load is 1 at the target.
 func (l *limit) growth(load, open float64, refused demand) float64 {
 	if refused != newcomers {
-		load *= 3 // working off old refusals is not worth making everyone wait
+		load *= 2 // working off old refusals is not worth making everyone wait
 	}
 	switch {
 	case load > 1 && l.tries > open*(1-slack):
