@@ -9,6 +9,7 @@ measurement or a counter-example overturned it, the entry says so.
 | [frontiers-and-sealing](frontiers-and-sealing.md) | the sources, and what is taken from each |
 | [race](race.md) | six rules for ordering, raced on the real cluster |
 | [repair](repair.md) | one round trip for a stale workflow, and what the gateway trusts |
+| [hand-over](hand-over.md) | why the hot record fell off a cliff, and its ceiling |
 | [accounts](accounts.md) | exact balances while entries are always pending |
 | [exactly-once](exactly-once.md) | keys, versions, lookups, and services with none |
 | [leases](leases.md) | a clock that stops without a leader |
@@ -27,6 +28,7 @@ measurement or a counter-example overturned it, the entry says so.
 | [latency](latency.md) | where the added wait goes |
 | [state-machine-cost](state-machine-cost.md), [replica-cost](replica-cost.md), [gateway-cost](gateway-cost.md), [stream](stream.md), [http-client](http-client.md) | CPU |
 | [threads](threads.md), [reads](reads.md) | as many threads as the load needs; a read that does not wait for the leader |
+| [overload](overload.md) | refusing by a measured delay |
 | [scaling](scaling.md), [peers](peers.md) | more machines; DBOS and Restate |
 
 | evidence | |

@@ -289,3 +289,10 @@ rename, a new field or the framed stream, or ask for more. The new check for lat
 Half of all seeds now have workers that take shortcuts and run ahead of `Begin`, and 8% have [lagging reads](reads.md#the-trap). That sends those
 seeds another way, some old failures among them: the two above now take 78 s and 69 s. After these changes 20,000 fresh seeds
 passed, from 449900161305.
+
+## Two overloads that fed themselves
+
+- **A hot record never worked off its queue.** Each hand-over ran every waiter, so it slowed as the queue grew.
+  See [hand-over.md](hand-over.md), and `txn.TestAHandOverLeavesTheRestOfTheQueueAlone`.
+- **Workers left a gateway that was only slow**, and resuming their tries made the next one slower, until their leases ran out.
+  See [overload.md](overload.md), and `client.TestABusyGatewayIsLeftLater`.

@@ -68,4 +68,4 @@ refuses work because the gateways are slow, only because a count is reached.
 
 **Set `max_open`** to a gateway's rate times a workflow's length: here 3,300/s times 6.7 s. The excess is then refused at Begin, and 97% of the rate that holds still commits.
 The 20 s miss the aim of 5 s. About half of that is the workers, which try a refused workflow again for their 10 s of patience. A bound that
-follows the measured delay would need no setting, and is not built.
+follows the measured delay needs no setting, and has been built since: [overload.md](overload.md).
