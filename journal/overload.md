@@ -5,7 +5,7 @@ Only a count refused work, and its default was far too high ([scaling.md](scalin
 and nothing refused, 600 to 1,050 workflows/s became **70 to 220 commits/s**: heartbeats were late, workers changed gateway 4,598 times, resuming their
 tries was more work still, and 34,888 workflows failed with their leases.
 
-**The result.** The collapse is gone, and commits stay near capacity. Refusals of newcomers end within about 5 s, but **waits take 5 to 15 s to
+**The result.** The collapse is gone, and on a quiet machine 89 to 98% of the most that the gateways can do still committed. Refusals of newcomers end within about 5 s, but **waits take 5 to 15 s to
 return to normal, a miss**. It has been run on one machine only.
 
 ## The design (`internal/admission`)
@@ -61,9 +61,14 @@ We also gave the pinned processes a `nice` of -10. The waits are the median, in 
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | gateways | 1,600/s | 434–673 | 19–53 | 29–1,474 | 11 | 14 | 48 | under 1% | under 1% |
 | gateways | 3,000/s, for 35 s | 994–1,409 | 12 | 168–613 | 39 | 14 | 10 | under 1% | under 1% |
+| gateways | 1,600/s | 1,379–1,683 | 10 | 41–509 | 20 | 10 | 9 | under 1% | under 1% |
+| gateways | 3,200/s | 984–1,235 | 37–221 | 268–651 | 72 | 29 | 14 | 2% | under 1% |
 | replicas | 3,200/s | 1,885–2,903 | 11–20 | 54–2,386 | 147 | 91 | 33 | under 1% | under 1% |
 
-In the first, workers changed gateway 51 times. The waits outlast the surge because what was let in lives for 7 s, and retries use the spare capacity for 10.
+The last two rows are the file as it is; the others had 100 workers, and 280 to 400/s before and after. In the first, workers changed gateway 51 times.
+**The fourth commits only about three quarters of what the third does**, two minutes apart. Its 6,000 refusals a second would take nearly a fifth of the core, and
+its core was slower: it had refusals at 800/s, before the surge. So 90% is not shown for the final rule.
+The waits outlast the surge because what was let in lives for 7 s, and retries use the spare capacity for 10.
 
 **No overload**, with the final rule: the first 82 s of `failover.toml` at full rate had no refusal, 0 failed and a p99 of 473 ms. `disaster.toml` at 0.3 had no refusal and 0 failed.
 
