@@ -67,9 +67,10 @@ func prepareHeap(cmd *cobra.Command) (ballast [][]byte) {
 	return heap.Prepare()
 }
 
-// fitThreads is for the servers that wait only for the network.
+// fitThreads is for a gateway, which waits only for the network. A stub keeps its
+// threads: its cost is not Sluice's, but its queueing would count as added wait.
 func fitThreads(cmd *cobra.Command) {
-	if cmd.Name() == "stub" || cmd.Name() == "stub-door" || cmd.Name() == "serve" && !cmd.Flags().Changed("id") {
+	if cmd.Name() == "serve" && !cmd.Flags().Changed("id") {
 		go threads.Fit(cmd.Context(), 1)
 	}
 }

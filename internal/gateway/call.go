@@ -224,6 +224,9 @@ func (t *Try) make(ctx context.Context, c *Call) (*api.Answer, error) {
 		if t.Overdue() {
 			t.expire(ctx)
 		}
+		if c.reversible != nil && t.posting(c).GetResult() != nil {
+			t.peek(ctx) // an earlier run made it, so nothing will be logged, and an abort may have undone it since
+		}
 		if err := t.makeGood(ctx, c); err != nil {
 			return nil, err
 		}

@@ -20,7 +20,7 @@ const (
 	// calmLooks is how many looks in a row must find a thread too many.
 	calmLooks = 20
 	// Threads are added when they are busier than crowded, and taken away if the rest would be within roomy.
-	crowded, roomy = 0.85, 0.7
+	crowded, roomy = 0.55, 0.4
 	// A thread that shares its core never looks busy, but is late: lateLooks of calmLooks, by over lateAfter.
 	// Another thread helps if the present ones are busier than starved. It then stays for waryLooks.
 	lateAfter, lateLooks, starved, waryLooks = 2 * time.Millisecond, 4, 0.3, 200

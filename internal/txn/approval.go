@@ -107,7 +107,7 @@ func (m *Machine) judge(v *api.Verdict) *wire.Reply {
 	branches := slices.Clone(m.byWorkflow[v.Workflow])
 	i := slices.IndexFunc(branches, func(t *try) bool { return t.Question != nil && t.Question.Ask.Digest == v.Digest })
 	if i < 0 {
-		return m.unasked(v)
+		return m.unasked(v, slices.ContainsFunc(branches, func(t *try) bool { return t.Question != nil }))
 	}
 	v.WallMs = m.wallMs
 	m.cluster.Verdicts = append(m.cluster.Verdicts[max(0, len(m.cluster.Verdicts)+1-keptVerdicts):], v)
@@ -124,9 +124,10 @@ func (m *Machine) judge(v *api.Verdict) *wire.Reply {
 	return &wire.Reply{}
 }
 
-// unasked answers a verdict that fits no question, which is fine if it is a resend.
-func (m *Machine) unasked(v *api.Verdict) *wire.Reply {
-	if slices.ContainsFunc(m.cluster.Verdicts, func(old *api.Verdict) bool {
+// unasked answers a verdict that fits no question, which is fine if it is a resend. But
+// while the workflow waits with another preview, a success would be taken for a yes to that.
+func (m *Machine) unasked(v *api.Verdict, asksAnother bool) *wire.Reply {
+	if !asksAnother && slices.ContainsFunc(m.cluster.Verdicts, func(old *api.Verdict) bool {
 		return old.Digest == v.Digest && old.Workflow == v.Workflow && old.Kind == v.Kind && old.By == v.By
 	}) {
 		return &wire.Reply{}
