@@ -8,12 +8,13 @@ from collections import Counter, defaultdict, deque
 from pathlib import Path
 
 import record
-from record import CELLS, FIRST_BALANCE, FIRST_STOCK, MOST_STOCK, STOCKS
+from record import CELLS, FIRST_BALANCE, FIRST_STOCK, GUARDED, MOST_STOCK, STOCKS
 
 REVERSIBLE = {"debit", "credit", "swap", "bump", "hold"}
 IRREVERSIBLE = {"book", "mail", "fax"}
 HELD = IRREVERSIBLE | {"note", "flag"}
-LEASE_S = 5
+CHANGES = REVERSIBLE | HELD | {"put", "delete", "take", "give"}
+LEASE_S, MOST_GATHERED, VERDICTS_KEPT = 5, 128, 1000
 
 
 def content(tool, args):
@@ -27,6 +28,19 @@ def owner(memo):
 
 def name(event):
     return event["wf"], event["try"]
+
+
+def changes(seal):
+    """What a run's preview must show."""
+    return [(c["tool"], c["args"]) for c in seal["calls"] if c["tool"] in CHANGES and c["kind"] in ("OK", "HELD")]
+
+
+def shown(question):
+    return [(e["tool"], e["arguments"]) for e in question["effects"]]
+
+
+def code(event):
+    return (event["outcome"].get("error") or {}).get("code")
 
 
 class Model:
@@ -83,6 +97,11 @@ class Check:
         self.runs = Counter()
         for event in self.of["call"] + self.of["seal"] + self.of["repair"]:
             self.runs[name(event)] = max(self.runs[name(event)], event["run"])
+        self.plan = self.of["run"][0]["plan"] if self.of["run"] else None
+        self.guarded = defaultdict(list)  # each try's seals that need approval
+        for seal in self.of["seal"] if self.plan in ("approvals", "verdicts") else ():
+            if any(tool in GUARDED for tool, _ in changes(seal)):
+                self.guarded[name(seal)].append(seal)
         self.undone = defaultdict(list)
         for event in self.of["undo"]:
             self.undone[event["id"]].append(event["t"])
@@ -90,7 +109,7 @@ class Check:
         self.winner = {name(seal): seal for seal in self.committed}
         for part in (self.harness, self.outcomes, self.real_time, self.replay, self.effects, self.compensations,
                      self.cut_short_repairs, self.delivery_order, self.release, self.claims, self.minorities, self.leases,
-                     self.drains):
+                     self.drains, self.approvals, self.denials, self.batches, self.admission):
             if self.of["state"] or part == self.harness:
                 part()
 
@@ -114,6 +133,8 @@ class Check:
             self.expect("commits resume", e["recovered"], e)
         for e in self.of["caught_up"]:
             self.expect("replica catches up", e["ok"], e)
+        for e in self.of["moved"]:
+            self.expect("replica is found at its new address", e["ready"] and e["address"] in e["shown"], e)
         for e in self.of["stopped"]:
             self.expect("stops cleanly on SIGTERM", e["code"] == 0, e)
         for e in self.of["drained"]:
@@ -245,7 +266,7 @@ class Check:
                 users[cell].append((self.begin[name(seal)]["t"], seal["epoch"], writes, name(seal)))
         for attempt, begun in self.begun.items():
             first, scope = self.seals.get((*attempt, 1)), self.begin[attempt]["scope"]
-            if not first or attempt not in self.winner:
+            if not first or attempt not in self.winner or attempt in self.guarded:  # guarantee 4 excuses those
                 continue
             for cell, writes in set(cells(first["calls"])):
                 if f"item/{cell}" in scope or (everything and not scope):
@@ -287,6 +308,101 @@ class Check:
             if self.begin[name(e)]["lease"]:
                 self.expect("a drain aborts no leased try", e["outcome"].get("error", {}).get("code") not in ("DEADLINE", "LEASE_LOST"), e)
 
+    def verdicts(self, kind):
+        """Every verdict of a kind that was sent, with its answer and when that came."""
+        answers = {e["by"]: {"answer": e["answer"], "answered": e["t"]} for e in self.of["judged"]}
+        return [e | answers.get(e["by"], {"answer": "UNANSWERED", "answered": math.inf})
+                for e in self.of["judge"] if e["kind"] == kind]
+
+    def approvals(self):
+        if not self.of["verdicts"]:
+            return
+        # With no tokens, the name that goes before the colon in `by` is empty.
+        questions, asked = {e["digest"]: e for e in self.of["question"]}, defaultdict(list)
+        for e in self.of["question"]:
+            asked[name(e)].append(e)
+            self.expect("a preview is all of a sealed run", shown(e) == shown(questions[e["digest"]]) and
+                        any(shown(e) == changes(s) and s["t"] < e["t"] for s in self.guarded.get(name(e), ())), e)
+        yeses, allowed = defaultdict(list), {}
+        for e in self.verdicts("APPROVE"):
+            yeses[e["wf"]].append(e)
+        for seal in self.committed:
+            by = self.final[seal["wf"]].get("approved_by")
+            if not any(tool in GUARDED for tool, _ in changes(seal)):
+                continue
+            fitting = [e for e in yeses[seal["wf"]] if (q := questions.get(e["digest"])) and name(q) == name(seal)
+                       and shown(q) == changes(seal) and e["t"] < self.acked.get(seal["wf"], math.inf)]
+            self.expect("nothing commits without its yes", fitting, name(seal), changes(seal), yeses[seal["wf"]])
+            self.expect("the outcome names the approver", by in [":" + e["by"] for e in fitting], name(seal), by)
+            allowed[name(seal)] = min((e["t"] for e in fitting), default=math.inf)
+        released = [(e, e["memo"]) for e in self.of["request"] if e["op"] in HELD]
+        released += [(e, e["value"]["memo"]) for e in self.of["write"] if isinstance(e["value"], dict)]
+        for e, memo in released:
+            if not memo.startswith("mark") and owner(memo) in allowed:
+                self.expect("nothing is released before the yes", e["t"] > allowed[owner(memo)], e)
+        kept, taken = Counter(v["by"].removeprefix(":") for v in self.of["verdicts"][0]["kept"]), defaultdict(list)
+        everything = self.verdicts("APPROVE") + self.verdicts("DENY")
+        for e in everything:
+            if e["digest"] not in questions or questions[e["digest"]]["wf"] != e["wf"]:
+                self.expect("a wrong digest is refused", e["answer"] != "OK" and not kept[e["by"]], e)
+            elif e["answer"] == "NOT_FOUND":
+                self.expect("a refused verdict has no effect", not kept[e["by"]], e)
+            elif e["answer"] == "OK":
+                taken[e["digest"]].append(e)
+                if len(self.of["verdicts"][0]["kept"]) < VERDICTS_KEPT:
+                    self.expect("a confirmed verdict is kept", kept[e["by"]] == 1, e)
+            for window in self.of["minority"]:
+                if window["start"] < e["t"] < window["t"] and e["gateway"] in window["gateways"]:
+                    self.expect("minority takes no verdict", e["answer"] != "OK" or e["answered"] > window["t"], e, window)
+        for digest, given in taken.items():
+            question = questions[digest]
+            if all(changes(seal) == shown(question) for seal in self.guarded[name(question)]):
+                self.expect("a question takes one answer", len(given) == 1, given)
+                again = [e for e in asked[name(question)] if e["asked"] > given[0]["answered"]]
+                self.expect("an answer stands while the effects do", not again, given, again)
+
+    def denials(self):
+        noes, tries = defaultdict(list), defaultdict(list)
+        for e in self.verdicts("DENY"):
+            noes[e["wf"]].append(e)
+        for attempt, begin in self.begin.items():
+            tries[begin["wf"]].append(attempt)
+        for workflow, sent in noes.items():
+            if (since := min((e["answered"] for e in sent if e["answer"] == "OK"), default=None)) is not None:
+                self.expect("a no ends the id", self.final[workflow]["state"] == "ABORTED", sent, self.final[workflow])
+                for attempt in tries[workflow]:
+                    if self.begin[attempt]["t"] > since:
+                        self.expect("no try begins after a no", attempt not in self.begun, attempt, self.heard.get(attempt))
+        for e in self.of["outcome"]:
+            if code(e) == "DENIED":
+                self.expect("denied only by a no", any(no["t"] < e["t"] for no in noes[e["wf"]]), e)
+
+    def batches(self):
+        for e in self.of["store"]:
+            self.expect("a request has at most 128 records", len(set(e["keys"])) <= MOST_GATHERED, e)
+            if self.plan == "moves":
+                self.expect("gather 0s shares no request", len(set(e["keys"])) == 1, e)
+        if self.plan == "memory":
+            self.expect("coverage: requests were shared", any(len(set(e["keys"])) > 1 for e in self.of["store"]))
+            self.expect("coverage: slow reads were overtaken", any(e["overtaken"] for e in self.of["slow_read"]))
+
+    def overloads(self):
+        """Each try that was told OVERLOADED, by an error or by its outcome, and that error."""
+        errors = {name(e): e["outcome"]["error"] for e in self.of["outcome"] if code(e) == "OVERLOADED"}
+        return errors | {name(e): e["detail"][0] for e in self.of["abort"]
+                         if e["why"] == "Rejected" and e["detail"][0]["code"] == "OVERLOADED"}
+
+    def admission(self):
+        refused = self.overloads()
+        if self.plan == "overload":
+            self.expect("coverage: Begins were refused", refused.keys() - self.begun.keys())
+        for attempt, error in refused.items():
+            if attempt not in self.begun:
+                self.expect("a refused Begin has a retry hint", error.get("retryable") and error.get("retry_after_ms"), attempt, error)
+        for attempt in self.begun:
+            if attempt[0].startswith("f2-"):
+                self.expect("a try that has begun is not refused", attempt not in refused, attempt, refused.get(attempt))
+
     def figures(self):
         loads = [e["load"] for e in self.of["fault"]]
         aborts = Counter(e["outcome"]["error"]["code"] for e in self.of["outcome"] if e["outcome"]["state"] == "ABORTED")
@@ -297,6 +413,10 @@ class Check:
                 "mishaps": sum(bool(e["mishap"]) for e in self.of["request"]), "faults": len(self.of["fault"]),
                 "slowest_recovery_s": round(max((e["t"] - e["healed"] for e in self.of["fault"]), default=0), 2),
                 "lease_gone_s": [round(e["t"] - e["start"], 2) for e in self.of["stall"]],
+                "begins_refused": len(self.overloads().keys() - self.begun.keys()),
+                "verdicts": dict(Counter(e["answer"] for e in self.of["judged"])),
+                "reads_overtaken": sum(e["overtaken"] for e in self.of["slow_read"]),
+                "shared_requests": sum(len(set(e["keys"])) > 1 for e in self.of["store"]),
                 "load_average": round(max(loads, default=0), 1)}
 
     def report(self):

@@ -85,7 +85,8 @@ def outcome_of(message):
 
 
 def error_of(message):
-    return {"code": pb.Error.Code.Name(message.code), "message": message.message}
+    return {"code": pb.Error.Code.Name(message.code), "message": message.message,
+            "retryable": message.retryable, "retry_after_ms": message.retry_after_ms}
 
 
 class Stream:

@@ -40,7 +40,7 @@ class Network:
     """A cut direction goes silent, and delivers what it holds when it heals, however late that is."""
 
     def __init__(self):
-        self.cut, self.bytes, self.servers = set(), Counter(), []
+        self.cut, self.bytes, self.servers, self.rates = set(), Counter(), [], {}
 
     def sever(self, sources, targets, both=True):
         pairs = {(a, b) for a in sources for b in targets if a != b}
@@ -49,11 +49,13 @@ class Network:
     async def pump(self, link, reader, writer):
         try:
             while True:
-                data = await reader.read(65536)
+                data = await reader.read(2048 if link in self.rates else 65536)
                 while link in self.cut:
                     await asyncio.sleep(0.02)
                 if not data:
                     break
+                if link in self.rates:
+                    await asyncio.sleep(len(data) / self.rates[link])
                 self.bytes[link] += len(data)
                 writer.write(data)
                 await writer.drain()
@@ -82,7 +84,7 @@ class Cluster:
         self.gateways = [f"127.0.0.1:{self.ports[g]}" for g in GATEWAYS]
         self.http = Http(self.gateways)
 
-    async def boot(self, files, edits=(), replica_flags=(), gateway_flags=(), joined=False):
+    async def boot(self, files, edits=(), replica_flags=(), gateway_flags=(), joined=False, listed=False):
         config = self.folder / "sluice.toml"
         config.write_text("\n".join((HERE / file).read_text() for file in files))
         self.edit(('"CLAIMS"', f'"{self.claims}"'), *edits)
@@ -96,7 +98,8 @@ class Cluster:
                 role = ["--config", config, "--listen", own, *gateway_flags]
                 env = {"AUDIT_URL": "http://" + await self.net.proxy(name, "services", self.ports["services"]),
                        "AUDIT_SECRET": SECRET}
-            self.commands[name] = [self.binary, "serve", "--replicas", ",".join(peers), *role], env
+            (file := self.folder / f"{name}.replicas").write_text(",".join(peers) + "\n")
+            self.commands[name] = [self.binary, "serve", "--replicas", f"@{file}" if listed else ",".join(peers), *role], env
         for replica, gateway in zip(REPLICAS, GATEWAYS) if joined else ():
             command, env = self.commands.pop(gateway)
             self.commands[replica] = self.commands[replica][0] + command[command.index("--config"):], env
@@ -105,6 +108,20 @@ class Cluster:
             self.start(name, *(["--found"] if name in REPLICAS else []))
         await asyncio.wait_for(self.http.insist("GetStatus"), 30)
         await self.services()
+
+    async def relocate(self, replica):
+        """Gives a dead replica a new address, and changes every node's file. Returns the address for the first gateway."""
+        command, old = self.commands[replica][0], f"127.0.0.1:{self.ports[replica]}"
+        self.ports[replica] = free_port()
+        command[command.index(old)] = f"127.0.0.1:{self.ports[replica]}"
+        addresses = {name: await self.net.proxy(name, replica, self.ports[replica]) for name in self.nodes}
+        for name, address in addresses.items():
+            file = self.folder / f"{name}.replicas"
+            peers = dict(peer.split("=") for peer in file.read_text().strip().split(",")) | {replica[1]: address}
+            file.write_text("1=127.0")  # caught half written
+            await asyncio.sleep(0.1)
+            file.write_text(",".join(map("=".join, peers.items())) + "\n")
+        return addresses["g1"]
 
     def edit(self, *edits):
         config = self.folder / "sluice.toml"

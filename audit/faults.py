@@ -194,7 +194,8 @@ class Trial:
             await self.commits(4)
             go = await self.arm([0, 1])
             self.c.kill(leader, witness)
-            damage(witness)
+            if asyncio.iscoroutine(done := damage(witness)):
+                await done
             self.c.start(witness, "--found")
             self.net.cut = {(leader, laggard)}
             await self.minority(go, [0, 1], 3)
@@ -307,6 +308,64 @@ class Trial:
         """The same as chaos, while reversible calls stand in line for full services."""
         await self.chaos()
 
+    async def approvals(self):
+        """The same as replicas, while an approver answers."""
+        await self.replicas()
+
+    async def verdicts(self):
+        """The same as chaos, while an approver answers."""
+        await self.chaos()
+
+    async def memory(self):
+        """Chaos, while records are forgotten sooner than a read is answered, and writes are late."""
+        await self.c.services(lag=0.3)
+        await self.chaos()
+        await self.c.services(lag=0)
+
+    async def replace(self, name):
+        self.wipe(name)
+        self.address = await self.c.relocate(name)
+
+    async def moves(self):
+        """Replaces every replica at a new address, as docs/operations.md says. Nothing else restarts until the last fault."""
+        for i, name in enumerate(sorted(REPLICAS, key=(await self.c.leader()).__ne__)):
+            async with self.fault(f"replace {name}", single=i != 1):
+                self.c.kill(name)
+                await self.replace(name)
+                self.c.start(name)
+                if i == 1:  # the newcomer dies early, and then its source is paused
+                    await sleep(0.3)
+                    await self.restart([name], 0)
+                    await self.pause(await self.c.leader(), 1.5)
+                ready = await self.ready(name)
+                shown = [r["address"] for r in (await self.http.ask(0, "GetStatus", members=True))["replicas"]]
+                self.log("moved", name=name, ready=ready, address=self.address, shown=shown)
+                await self.caught_up(name)
+        await self.amnesia(self.replace)
+
+    async def stutter(self, names, seconds):
+        """Starves processes of CPU."""
+        end = now() + seconds
+        while now() < end:
+            await asyncio.gather(*(self.pause(name, 0.2) for name in names))
+            await sleep(0.005)
+
+    async def overload(self):
+        """A flood of small workflows, while the cluster's capacity is taken away in three ways."""
+        self.hire("f2", "flood")
+        await sleep(2)
+        async with self.fault("starve the gateways, and kill one", single=False):
+            await self.stutter(GATEWAYS, 6)
+            await asyncio.gather(self.restart(["g1"], 2), self.stutter(["g2"], 4))
+        async with self.fault("starve the replicas, and kill a gateway", single=False):
+            await self.stutter(REPLICAS, 6)
+            await asyncio.gather(self.restart(["g2"], 2), self.stutter(REPLICAS, 4))
+        async with self.fault("narrow the links to the replicas, and kill the leader", single=False) as leader:
+            self.net.rates = dict.fromkeys(itertools.product(GATEWAYS, REPLICAS), 15_000)
+            await sleep(6)
+            await self.restart([leader], 3)
+            self.net.rates = {}
+
     async def resolve_parked(self):
         """Plays the operator, who looks at the service first. Only the service with no dedupe may need one."""
         applied = {e["args"]["memo"] for e in (await self.c.services())["effects"] if e["tool"] == "fax"}
@@ -347,12 +406,16 @@ class Trial:
                 self.log("final", wf=workflow, outcome=await self.http.insist("GetOutcome", workflow=workflow))
 
         await asyncio.gather(*(ask() for _ in range(32)))
+        if "approver" in self.c.processes:
+            self.log("verdicts", kept=(await self.http.insist("ListApprovals", limit=1000))["verdicts"])
         state = await self.c.services()
         del state["effects"], state["reads"]
         self.log("state", **state)
 
     async def run(self, plan):
-        await self.c.services(noise=0.1 if plan in ("chaos", "queues") else 1)
+        await self.c.services(noise=0.1 if plan in ("chaos", "queues", "verdicts", "memory", "overload") else 1)
+        if plan in ("approvals", "verdicts"):
+            self.c.script("approver", "approver.py", self.c.seed, *self.c.gateways)
         for name, kind in (("w1", "stream"), ("w2", "stream"), ("w3", "http")):
             self.hire(name, kind)
         await sleep(4)

@@ -190,11 +190,12 @@ class Operations(Probes):
     async def probe_a_heartbeat_for_anothers_lease_is_not_confirmed(self):
         (ann, lease), (bob, _) = await self.leased("ann"), await self.leased("bob")
         try:
-            confirmed = (await bob.ask(heartbeat=pb.Heartbeat(lease=lease))).id == lease
+            confirmed = bool(await bob.ask(heartbeat=pb.Heartbeat(lease=lease)))
         except Rejected:
             confirmed = False
+        own = (await ann.ask(heartbeat=pb.Heartbeat(lease=lease))).id == lease
         await asyncio.gather(ann.close(), bob.close())
-        return not confirmed, {"confirmed": confirmed}
+        return own and not confirmed, {"confirmed": confirmed, "the owner's is": own}
 
     async def probe_a_token_causes_effects_only_through_its_tools(self):
         listed = sorted(tool["name"] for tool in (await self.by["bob"].insist("ListTools"))["tools"])

@@ -42,7 +42,7 @@ class Probes:
             await self.tidy()
 
     async def tidy(self):
-        await self.c.services(down=[], delay={}, refuse=[], mute=[])
+        await self.c.services(down=[], delay={}, refuse=[], mute=[], stale={})
         while self.tries:
             attempt = self.tries.pop()
             await getattr(attempt, "http", self.http).insist("Abort", **attempt.name)

@@ -6,6 +6,7 @@ from time import monotonic as now
 CELLS = [f"cell{i}" for i in range(12)]
 STOCKS = [f"stock{i}" for i in range(4)]
 ACCOUNTS = [f"acct{i}" for i in range(8)]
+GUARDED = {"fax", "delete", "swap"}  # these need approval in the plans that have an approver
 FIRST_STOCK, MOST_STOCK, FIRST_BALANCE = 20, 40, 30
 
 

@@ -17,8 +17,9 @@ import tamper
 from check import Check
 
 HERE = Path(__file__).resolve().parent
-PLANS, CLAIMS = ["edges", "probes", "replicas", "chaos", "disks", "operations", "rolling", "queues", "machines"], ["begin", "lazy"]
-CLUSTERS_AT_ONCE = 4
+PLANS = ["edges", "probes", "replicas", "approvals", "chaos", "disks", "operations", "rolling", "queues", "machines",
+         "verdicts", "memory", "overload", "moves", "consent", "shortcuts"]
+CLAIMS, CLUSTERS_AT_ONCE = ["begin", "lazy"], 6
 
 
 def options():
@@ -56,7 +57,7 @@ def main():
         folder.mkdir()
         with open(folder / "trial.log", "w") as log:
             subprocess.run([python, HERE / "trial.py", binary, folder, *job, str(args.seed)], stdout=log, stderr=log,
-                           env=os.environ | {"PYTHONPATH": str(out)})
+                           env=os.environ | {"PYTHONPATH": str(out), "GRPC_ENABLE_FORK_SUPPORT": "0"})  # its handlers can abort a child before exec
         check = Check(record.read(folder))
         print(f"== {folder.name}\n{check.report()}", flush=True)
         return folder.name, check
@@ -69,9 +70,10 @@ def main():
     for rule, count in counts.items():
         print(f"{count:8} {broken[rule]:5}  {rule}")
     missed = []
-    if "edges-begin" in checks and checks["edges-begin"].committed:
-        missed = tamper.missed(record.read(out / "edges-begin"))
-        print(f"forgeries caught: {len(tamper.FORGERIES) - len(missed)} of {len(tamper.FORGERIES)}", *missed, sep="\n")
+    for name, forgeries in tamper.FORGERIES.items():
+        if name in checks and checks[name].committed:
+            missed += (misses := tamper.missed(record.read(out / name), forgeries))
+            print(f"forgeries of {name} caught: {len(forgeries) - len(misses)} of {len(forgeries)}", *misses, sep="\n")
     (out / "summary.json").write_text(json.dumps(
         {"binary": digest, "seed": args.seed, "counts": counts, "forgeries_missed": missed,
          "runs": {name: check.figures() | {"violations": check.violations} for name, check in checks.items()}}, indent=1))

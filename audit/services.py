@@ -22,7 +22,7 @@ class Services:
         self.accounts = defaultdict(lambda: (FIRST_BALANCE, 0))
         self.tallies, self.notes, self.flags = defaultdict(int), defaultdict(list), {}
         self.answers, self.seen, self.effects, self.reads = {}, {}, [], defaultdict(int)
-        self.settings = {"noise": 0, "down": [], "delay": {}, "refuse": [], "mute": []}
+        self.settings = {"noise": 0, "down": [], "delay": {}, "refuse": [], "mute": [], "lag": 0, "stale": {}}
 
     async def control(self, request):
         self.settings.update(await request.json())
@@ -40,6 +40,11 @@ class Services:
         mishap = self.rng.choices(list(MISHAPS), MISHAPS.values())[0] if noisy else None
         if service in self.settings["down"]:
             mishap = self.rng.choice(["lost", "busy"])
+        lagging = self.settings["lag"] and self.rng.random() < self.settings["lag"]
+        if lagging and "writes" in body and self.rng.random() < 0.25:
+            mishap = self.rng.choice(["late", "slow", "unanswered"])
+        if "writes" in body:
+            self.log("store", keys=[write["key"] for write in body["writes"]])
         if body.get("memo") in self.settings["mute"]:
             mishap = "unanswered"
         if mishap or "memo" in body:
@@ -50,8 +55,14 @@ class Services:
             await asyncio.sleep(SILENCE_S)
             return web.json_response({}, status=504)
         low, high = {"late": (0.55, LATEST_S), "slow": (0.05, 0.5)}.get(mishap, (0.001, 0.012))
-        await asyncio.sleep(self.rng.uniform(low, high) + self.settings["delay"].get(body.get("memo"), 0))
+        names = [body.get("memo")] + [write["key"] for write in body.get("writes", ())]
+        await asyncio.sleep(self.rng.uniform(low, high) + max(self.settings["delay"].get(n, 0) for n in names))
         status, answer = self.answer(request, service, body, arrived)
+        key = request.match_info.get("key")
+        if key and request.match_info["op"] != "lookup" and (lagging or key in self.settings["stale"]):
+            # A slow read: the answer is fixed first, and is old by the time it arrives.
+            await asyncio.sleep(self.settings["stale"].get(key) or self.rng.uniform(0.1, 0.55))
+            self.log("slow_read", key=key, overtaken=(status, answer) != self.answer(request, service, body, arrived))
         await asyncio.sleep(SILENCE_S if mishap == "unanswered" else self.rng.uniform(0, 0.008))
         return web.json_response({}, status=500) if mishap == "broken" else web.json_response(answer, status=status)
 
@@ -93,6 +104,8 @@ class Services:
         return dict(zip(("balance", "version"), self.accounts[key]))
 
     def store(self, writes):
+        if any(write["key"] in self.settings["refuse"] for write in writes):
+            return 422, {"why": "no"}
         for write in writes:
             key, version = write["key"], write["version"]
             if self.items[key][1] != version:

@@ -1,7 +1,7 @@
 """Shows that the checker can fail: each forgery of a real record must break the rule that it names."""
 import json
 
-from check import Check, name, owner
+from check import Check, changes, name, owner
 from record import CELLS
 
 
@@ -90,7 +90,94 @@ def commit_after_a_stall(events, c):
     events.append({"ev": "stall", "worker": c.of["lease"][0]["worker"], "start": start, "t": start})
 
 
-FORGERIES = [
+def approved(c):
+    return first(c.committed, lambda seal: c.final[seal["wf"]].get("approved_by") and any(t == "fax" for t, _ in changes(seal)))
+
+
+def verdict(c, kind, answer="OK"):
+    by = first(c.verdicts(kind), lambda e: e["answer"] == answer)["by"]
+    return first(c.of["judge"], lambda e: e["by"] == by), first(c.of["judged"], lambda e: e["by"] == by)
+
+
+def commit_with_no_yes(events, c):
+    workflow = approved(c)["wf"]
+    events[:] = [e for e in events if (e["ev"], e.get("wf")) != ("judge", workflow)]
+
+
+def approve_other_arguments(events, c):
+    attempt = name(approved(c))
+    for e in c.of["question"]:
+        if name(e) == attempt:
+            e["effects"][-1]["arguments"]["n"] = -1
+
+
+def name_another_approver(events, c):
+    c.final[approved(c)["wf"]]["approved_by"] = "nobody"
+
+
+def release_before_the_yes(events, c):
+    seal = approved(c)
+    first(c.of["request"], lambda e: e["op"] == "fax" and owner(e["memo"]) == name(seal))["t"] = c.begin[name(seal)]["t"]
+
+
+def take_a_wrong_digest(events, c):
+    verdict(c, "APPROVE")[0]["digest"] = "0"
+
+
+def refuse_a_verdict_that_counted(events, c):
+    verdict(c, "APPROVE")[1]["answer"] = "NOT_FOUND"
+
+
+def lose_the_verdicts(events, c):
+    c.of["verdicts"][0]["kept"] = []
+
+
+def answer_twice(events, c):
+    events += [e | {"by": e["by"] + " again"} for e in c.of["judge"] + c.of["judged"]]
+
+
+def ask_again(events, c):
+    events += [e | {"asked": events[-1]["t"]} for e in c.of["question"]]
+
+
+def commit_after_a_no(events, c):
+    verdict(c, "DENY")[0]["wf"] = approved(c)["wf"]
+
+
+def begin_after_a_no(events, c):
+    late = {"wf": verdict(c, "DENY")[0]["wf"], "try": 0, "t": events[-1]["t"], "scope": [], "lease": None}
+    events += [late | {"ev": "begin"}, late | {"ev": "begun"}]
+
+
+def deny_with_no_no(events, c):
+    events[:] = [e for e in events if e.get("kind") != "DENY"]
+
+
+def gather_too_many(events, c):
+    c.of["store"][0]["keys"] = list(range(129))
+
+
+def miss_the_new_address(events, c):
+    c.of["moved"][0]["shown"] = []
+
+
+def refuse(events, c, attempt):
+    events.append({"ev": "abort", "wf": attempt[0], "try": attempt[1], "why": "Rejected", "detail": [{"code": "OVERLOADED"}]})
+
+
+def refuse_a_begun_try(events, c):
+    refuse(events, c, first(c.begun, lambda attempt: attempt[0].startswith("f2-")))
+
+
+def refuse_with_no_hint(events, c):
+    refuse(events, c, ("new", 1))
+
+
+def make_it_easy(events, c):
+    events[:] = [e for e in events if e["ev"] not in ("store", "slow_read", "abort")]
+
+
+GENERAL = [
     (duplicate_a_mail, "exactly once"), (drop_a_booking, "exactly once"), (drop_a_booking, "quotes are right"),
     (drop_a_compensation, "nothing stands without a commit"), (leak_an_aborted_mail, "nothing stands without a commit"),
     (compensate_twice, "compensated once"), (compensate_oldest_first, "newest first"),
@@ -103,12 +190,29 @@ FORGERIES = [
     (commit_in_a_minority, "minority commits nothing"), (keep_a_lease_too_long, "lease goes within 5 s"),
     (commit_after_a_stall, "stalled worker is fenced"),
 ]
+APPROVAL = [
+    (commit_with_no_yes, "nothing commits without its yes"), (approve_other_arguments, "nothing commits without its yes"),
+    (approve_other_arguments, "a preview is all of a sealed run"), (name_another_approver, "the outcome names the approver"),
+    (release_before_the_yes, "nothing is released before the yes"), (take_a_wrong_digest, "a wrong digest is refused"),
+    (refuse_a_verdict_that_counted, "a refused verdict has no effect"), (lose_the_verdicts, "a confirmed verdict is kept"),
+    (commit_in_a_minority, "minority takes no verdict"), (answer_twice, "a question takes one answer"),
+    (ask_again, "an answer stands while the effects do"), (commit_after_a_no, "a no ends the id"),
+    (begin_after_a_no, "no try begins after a no"), (deny_with_no_no, "denied only by a no"),
+]
+FORGERIES = {
+    "edges-begin": GENERAL, "approvals-lazy": APPROVAL,
+    "memory-lazy": [(read_a_stale_value, "answers match replay"), (gather_too_many, "a request has at most 128 records"),
+                    (make_it_easy, "coverage: requests were shared"), (make_it_easy, "coverage: slow reads were overtaken")],
+    "moves-lazy": [(gather_too_many, "gather 0s shares no request"), (miss_the_new_address, "replica is found at its new address")],
+    "overload-lazy": [(refuse_a_begun_try, "a try that has begun is not refused"), (refuse_with_no_hint, "a refused Begin has a retry hint"),
+                      (make_it_easy, "coverage: Begins were refused")],
+}
 
 
-def missed(original):
+def missed(original, forgeries):
     """Returns the forgeries that the checker did not notice."""
     text, before, misses = json.dumps(original), Check(original).violations, []
-    for forge, rule in FORGERIES:
+    for forge, rule in forgeries:
         events = json.loads(text)
         forge(events, Check(events))
         if len(Check(events).violations[rule]) <= len(before[rule]):

@@ -3,13 +3,20 @@ import asyncio
 import sys
 from pathlib import Path
 
+from approval import ApprovalProbes
 from cluster import Cluster
 from faults import Trial
 from operations import Operations
 from probes import Probes
+from shortcuts import ShortcutProbes
 
 LIMIT_S = 200
 NARROW = [(f"[services.{name}]\n", f"[services.{name}]\nconcurrency = 2\n") for name in ("bank", "venue", "board")]
+GUARDS = [('fax = { ', 'fax = { approval = "4s", '), ('delete = { ', 'delete = { approval = "4s", '),
+          ("[tools.swap]\n", '[tools.swap]\napproval = "4s"\n')]
+FORGETFUL = ('record_memory = "2s"', 'record_memory = "100ms"')
+gather = lambda time: ("[records.item]\n", f'[records.item]\ngather = "{time}"\n')
+EDITS = {"queues": NARROW, "approvals": GUARDS, "verdicts": GUARDS, "memory": [FORGETFUL, gather("40ms")], "moves": [gather("0s")]}
 
 
 async def prepare(cluster, plan):
@@ -19,7 +26,14 @@ async def prepare(cluster, plan):
     if plan == "probes":
         await cluster.boot(["sluice.toml", "probes.toml"])
         return Probes(cluster).run()
-    await cluster.boot(["sluice.toml"], NARROW if plan == "queues" else [], joined=plan == "machines")
+    if plan == "consent":
+        await cluster.boot(["sluice.toml", "approval.toml"], [("[runtime]\n", "[runtime]\nmax_approvals = 3\n")])
+        return ApprovalProbes(cluster).run()
+    if plan == "shortcuts":
+        patient = [(f'/{name}"\ntimeout = "600ms"', f'/{name}"\ntimeout = "3s"') for name in ("shop", "bank")]
+        await cluster.boot(["sluice.toml"], [FORGETFUL, gather("300ms"), *patient])
+        return ShortcutProbes(cluster).run()
+    await cluster.boot(["sluice.toml"], EDITS.get(plan, []), joined=plan == "machines", listed=plan == "moves")
     return Trial(cluster).run(plan)
 
 

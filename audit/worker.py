@@ -9,7 +9,7 @@ import zlib
 from client import Decided, Http, HttpTry, Link, Rejected, StreamTry, Unanswered
 from record import ACCOUNTS, CELLS, STOCKS, Log, now
 
-AGENTS = 10
+AGENTS, FLOOD_AGENTS = 10, 300
 STEPS = {"count": 14, "skew": 6, "delete": 1, "stock": 18, "pay": 14, "funds": 4, "bump": 4, "swap": 2, "tally": 2,
          "note": 4, "notes": 1, "ship": 12, "mail": 5, "flag": 3}
 
@@ -96,7 +96,7 @@ class Worker:
     def __init__(self, folder, name, kind, seed, gateways):
         self.name, self.log, self.rng = f"{name}-{seed}", Log(folder, name), random.Random(name + seed)
         self.http, self.stopping, self.ids = Http(gateways), False, itertools.count()
-        self.link = Link(gateways, name, self.log, int(name[1]) % 2) if kind == "stream" else None
+        self.link = Link(gateways, name, self.log, int(name[1]) % 2) if kind != "http" else None
 
     async def attempt(self, workflow):
         scope = [f"item/{self.rng.choice(CELLS)}"] if self.rng.random() < 0.1 else []
@@ -126,10 +126,26 @@ class Worker:
             await asyncio.sleep(self.rng.uniform(0, 0.2))
 
 
+class Flood(Worker):
+    """Many small workflows that conflict with nothing and fill no backlog, so only admission has cause to refuse one."""
+
+    async def agent(self):
+        while not self.stopping:
+            key = f"{self.name}-{next(self.ids)}"
+
+            async def body(memo, call, think):
+                await call("put", key=key, value={"n": 1, "memo": memo})
+                await think(0.05)
+                await call("get", key=key)
+
+            await asyncio.sleep(self.rng.uniform(0, 2))
+            await play(StreamTry(await self.link.ready(), key, [f"item/{key}"]), self.http, self.log, body)
+
+
 async def main(folder, name, kind, seed, *gateways):
-    worker = Worker(folder, name, kind, seed, gateways)
+    worker = (Flood if kind == "flood" else Worker)(folder, name, kind, seed, gateways)
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, setattr, worker, "stopping", True)
-    await asyncio.gather(*(worker.agent() for _ in range(AGENTS)))
+    await asyncio.gather(*(worker.agent() for _ in range(FLOOD_AGENTS if kind == "flood" else AGENTS)))
     await worker.http.session.close()
 
 
