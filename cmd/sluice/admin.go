@@ -132,7 +132,7 @@ func adminCommand(use, short string, args int, run func(context.Context, *operat
 		}
 		return nil
 	}}
-	gateway := cmd.Flags().String("gateway", gatewayFromEnvironment(), "a gateway's `address`, also read from SLUICE_GATEWAY")
+	gateway := cmd.Flags().String("gateway", gatewaysFromEnvironment()[0], "a gateway's `address`, or else the first in SLUICE_GATEWAY")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON, as the HTTP API would")
 	timeout := cmd.Flags().Duration("timeout", 10*time.Second, "how long to wait for the cluster")
 	reach := addReachFlags(cmd)

@@ -17,7 +17,10 @@ import (
 
 const defaultGateway = "127.0.0.1:7420"
 
-func gatewayFromEnvironment() string { return cmp.Or(os.Getenv("SLUICE_GATEWAY"), defaultGateway) }
+// gatewaysFromEnvironment returns at least one address.
+func gatewaysFromEnvironment() []string {
+	return strings.Split(cmp.Or(os.Getenv("SLUICE_GATEWAY"), defaultGateway), ",")
+}
 
 func certsFlag(cmd *cobra.Command, dir *string) {
 	cmd.Flags().StringVar(dir, "certs", "", "use TLS, with this machine's `directory` from sluice certs")

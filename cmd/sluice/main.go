@@ -52,12 +52,20 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(serveCommand(), mcpCommand(), certsCommand(), tokenCommand(), replicaCommand(), backupCommand(), restoreCommand())
-	root.AddCommand(adminCommands()...)
-	// The lab.
-	root.AddCommand(demoCommand(), devCommand(), benchCommand(), checkCommand(), simCommand(), ageCommand())
-	root.AddCommand(workerCommand(), stubCommand(), stubDoorCommand(), stubConfigCommand(), settleCommand())
+	addGroup(root, "Try it:", demoCommand(), devCommand())
+	addGroup(root, "Run a cluster:", serveCommand(), mcpCommand(), certsCommand(), tokenCommand(), replicaCommand(), backupCommand(), restoreCommand())
+	addGroup(root, "See and steer it:", adminCommands()...)
+	addGroup(root, "Measure and check it:", benchCommand(), checkCommand(), simCommand(), ageCommand())
+	addGroup(root, "The parts of a bench, for separate machines:", workerCommand(), stubCommand(), stubDoorCommand(), stubConfigCommand(), settleCommand())
 	return root
+}
+
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, cmd := range commands {
+		cmd.GroupID = title
+	}
+	root.AddCommand(commands...)
 }
 
 func prepareHeap(cmd *cobra.Command) (ballast [][]byte) {

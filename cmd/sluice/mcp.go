@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"log/slog"
-	"strings"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 	"github.com/spf13/cobra"
@@ -29,8 +28,7 @@ func mcpCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.serve(cmd) },
 	}
 	flags := cmd.Flags()
-	gateways := strings.Split(gatewayFromEnvironment(), ",")
-	flags.StringSliceVar(&f.config.Client.Gateways, "gateway", gateways, "the gateways' `addresses`, also read from SLUICE_GATEWAY")
+	flags.StringSliceVar(&f.config.Client.Gateways, "gateway", gatewaysFromEnvironment(), "the gateways' `addresses`, also read from SLUICE_GATEWAY")
 	flags.DurationVar(&f.config.Timeout, "timeout", mcpfront.DefaultTimeout, "how long a workflow may stay open")
 	flags.BoolVar(&f.http, "http", false, "serve streamable HTTP instead of stdio")
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7430", "where to serve HTTP; implies --http")

@@ -59,6 +59,19 @@ func TestListeningBeyondLoopbackTakesAuthenticationOrAFlag(t *testing.T) {
 	}
 }
 
+func TestOneListOfGatewaysServesEveryCommand(t *testing.T) {
+	t.Setenv("SLUICE_GATEWAY", "a:1,b:2")
+	for name, want := range map[string]string{"status": "a:1", "mcp": "[a:1,b:2]"} {
+		cmd, _, err := rootCommand().Find([]string{name})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := cmd.Flag("gateway").Value.String(); got != want {
+			t.Errorf("%s uses %s, want %s", name, got, want)
+		}
+	}
+}
+
 // deployment is the three machines of docs/operations.md, as processes.
 type deployment struct {
 	t                  *testing.T
