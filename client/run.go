@@ -16,7 +16,7 @@ import (
 
 var errGoexit = errors.New("the workflow's function ended its goroutine")
 
-func (w *workflow) runTry(ctx context.Context, info Try) verdict {
+func (w *workflow) runTry(ctx context.Context, info Try) ending {
 	if w.Observe.Beginning != nil {
 		w.Observe.Beginning(info)
 	}
@@ -32,16 +32,16 @@ func (w *workflow) runTry(ctx context.Context, info Try) verdict {
 	t.ctx, t.cancel = context.WithCancelCause(limited)
 	defer t.cancel(errGoexit)
 
-	v := verdict{try: info}
+	end := ending{try: info}
 	if ahead := t.start(); ahead || t.awaitBegun() {
-		v.value, v.err = t.runUntilDecided(ctx)
+		end.value, end.err = t.runUntilDecided(ctx)
 	}
-	v.repairs = t.tx.Run() - 1
-	v.outcome, v.err = t.await(ctx, v.err)
+	end.repairs = t.tx.Run() - 1
+	end.outcome, end.err = t.await(ctx, end.err)
 	if w.Observe.Ended != nil {
-		w.Observe.Ended(info, v.outcome, v.err)
+		w.Observe.Ended(info, end.outcome, end.err)
 	}
-	return v
+	return end
 }
 
 var errTimeout = api.Errorf(api.Error_DEADLINE, "the try ran past Workflow.Timeout")

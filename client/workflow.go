@@ -97,15 +97,15 @@ func Run[T any](ctx context.Context, c *Client, w Workflow, fn func(context.Cont
 	if err != nil {
 		return Result[T]{}, err
 	}
-	v := prepared.race(ctx)
-	result := Result[T]{Branch: v.try.Branch, Tries: v.try.Number, Repairs: v.repairs}
-	if v.err != nil {
-		return result, v.err
+	end := prepared.race(ctx)
+	result := Result[T]{Branch: end.try.Branch, Tries: end.try.Number, Repairs: end.repairs}
+	if end.err != nil {
+		return result, end.err
 	}
-	result.Epoch, result.Try, result.Repeat = v.outcome.Epoch, v.outcome.Try, !v.won()
-	if v.won() {
-		result.Value, _ = v.value.(T) // not a T only if it is a nil interface
-	} else if err := json.Unmarshal([]byte(cmp.Or(v.outcome.ResultJson, "null")), &result.Value); err != nil {
+	result.Epoch, result.Try, result.Repeat = end.outcome.Epoch, end.outcome.Try, !end.won()
+	if end.won() {
+		result.Value, _ = end.value.(T) // not a T only if it is a nil interface
+	} else if err := json.Unmarshal([]byte(cmp.Or(end.outcome.ResultJson, "null")), &result.Value); err != nil {
 		reused := api.Errorf(api.Error_ID_REUSED, "its id has committed with a result of another type: %v", err)
 		return result, &AbortedError{Workflow: w.ID, Cause: reused}
 	}
@@ -120,8 +120,8 @@ type workflow struct {
 	fn        func(context.Context, *Tx) (any, error)
 }
 
-// A verdict is how a try, a branch or a workflow ended. The id has committed if err is nil.
-type verdict struct {
+// An ending is how a try, a branch or a workflow ended. The id has committed if err is nil.
+type ending struct {
 	try     Try
 	outcome *api.Outcome
 	value   any // what the last run returned
@@ -129,10 +129,10 @@ type verdict struct {
 	err     error
 }
 
-func (v verdict) won() bool { return v.err == nil && v.outcome.Try == v.try.ID }
+func (end ending) won() bool { return end.err == nil && end.outcome.Try == end.try.ID }
 
-func (v verdict) unknown() bool {
-	_, ok := errors.AsType[*UnknownOutcomeError](v.err)
+func (end ending) unknown() bool {
+	_, ok := errors.AsType[*UnknownOutcomeError](end.err)
 	return ok
 }
 
@@ -164,50 +164,50 @@ type superseded struct {
 
 func (superseded) Error() string { return errCommitted.Error() }
 
-func (w *workflow) race(ctx context.Context) verdict {
+func (w *workflow) race(ctx context.Context) ending {
 	if w.Branches <= 1 {
 		return w.runBranch(ctx, 0)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	verdicts := make([]verdict, w.Branches)
+	endings := make([]ending, w.Branches)
 	var wg sync.WaitGroup
-	for i := range verdicts {
+	for i := range endings {
 		wg.Go(func() {
-			verdicts[i].err = errGoexit
-			if verdicts[i] = w.runBranch(ctx, i); verdicts[i].err == nil {
-				cancel(&superseded{w, verdicts[i].outcome})
+			endings[i].err = errGoexit
+			if endings[i] = w.runBranch(ctx, i); endings[i].err == nil {
+				cancel(&superseded{w, endings[i].outcome})
 			}
 		})
 	}
 	wg.Wait()
-	return merge(verdicts)
+	return merge(endings)
 }
 
 // merge picks what to tell the caller: a commit, else a doubt, else every failure.
-func merge(verdicts []verdict) verdict {
-	committed := func(v verdict) bool { return v.err == nil }
-	for _, wanted := range []func(verdict) bool{verdict.won, committed, verdict.unknown} {
-		if i := slices.IndexFunc(verdicts, wanted); i >= 0 {
-			return verdicts[i]
+func merge(endings []ending) ending {
+	committed := func(end ending) bool { return end.err == nil }
+	for _, wanted := range []func(ending) bool{ending.won, committed, ending.unknown} {
+		if i := slices.IndexFunc(endings, wanted); i >= 0 {
+			return endings[i]
 		}
 	}
-	merged := verdicts[0]
-	for _, v := range verdicts[1:] {
-		merged.err = errors.Join(merged.err, v.err)
+	merged := endings[0]
+	for _, end := range endings[1:] {
+		merged.err = errors.Join(merged.err, end.err)
 	}
 	return merged
 }
 
-func (w *workflow) runBranch(ctx context.Context, branch int) verdict {
+func (w *workflow) runBranch(ctx context.Context, branch int) ending {
 	repairs, backoff := 0, firstBackoff
 	for number := 1; ; number++ {
-		v := w.runTry(ctx, Try{ID: rand.Uint32N(math.MaxUint32) + 1, Branch: branch, Number: number})
-		repairs += v.repairs
-		v.repairs = repairs
-		after, retryable := Retryable(v.err)
-		if !retryable || v.unknown() || number >= cmp.Or(w.MaxTries, defaultMaxTries) || !sleep(ctx, after+jitter(backoff)) {
-			return v
+		end := w.runTry(ctx, Try{ID: rand.Uint32N(math.MaxUint32) + 1, Branch: branch, Number: number})
+		repairs += end.repairs
+		end.repairs = repairs
+		after, retryable := Retryable(end.err)
+		if !retryable || end.unknown() || number >= cmp.Or(w.MaxTries, defaultMaxTries) || !sleep(ctx, after+jitter(backoff)) {
+			return end
 		}
 		backoff = min(2*backoff, maxBackoff)
 	}

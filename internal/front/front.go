@@ -64,19 +64,8 @@ func Serve(stop context.Context, g *gateway.Gateway, listener net.Listener, conf
 	})()
 
 	rpc := grpc.NewServer(append(codec.ServerOptions(), grpc.InTapHandle(s.admitRPC), grpc.UnaryInterceptor(codec.StatusInterceptor))...)
-	json := httpjson.New()
-	for _, registrar := range []grpc.ServiceRegistrar{rpc, json} {
-		api.RegisterSluiceServer(registrar, s)
-		api.RegisterAdminServer(registrar, admin{gateway: g, Watch: watch})
-	}
-	routes := http.NewServeMux()
-	routes.Handle("/v1/", s.admitHTTP(json))
-	routes.Handle("GET /metrics", s.admitHTTP(s.metrics()))
-	routes.Handle("GET "+console.Path, console.Handler())
-	routes.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
-	routes.HandleFunc("GET /health", func(http.ResponseWriter, *http.Request) {})
-	routes.HandleFunc("GET /ready", s.ready)
-	web := &http.Server{Handler: routes, ReadHeaderTimeout: greetingTimeout}
+	s.register(rpc)
+	web := &http.Server{Handler: s.routes(), ReadHeaderTimeout: greetingTimeout}
 
 	port := cmux.New(listener)
 	port.SetReadTimeout(greetingTimeout)
@@ -98,6 +87,24 @@ func Serve(stop context.Context, g *gateway.Gateway, listener net.Listener, conf
 		return nil
 	}
 	return cause
+}
+
+func (s *server) register(registrar grpc.ServiceRegistrar) {
+	api.RegisterSluiceServer(registrar, s)
+	api.RegisterAdminServer(registrar, admin{gateway: s.gateway, Watch: s.Watch})
+}
+
+func (s *server) routes() http.Handler {
+	json := httpjson.New()
+	s.register(json)
+	routes := http.NewServeMux()
+	routes.Handle("/v1/", s.admitHTTP(json))
+	routes.Handle("GET /metrics", s.admitHTTP(s.metrics()))
+	routes.Handle("GET "+console.Path, console.Handler())
+	routes.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
+	routes.HandleFunc("GET /health", func(http.ResponseWriter, *http.Request) {})
+	routes.HandleFunc("GET /ready", s.ready)
+	return routes
 }
 
 // ready says whether a majority of the replicas can be reached, and new work is welcome.

@@ -59,10 +59,10 @@ func (p *pulse) run(ctx context.Context) error {
 func (p *pulse) send(ctx context.Context, heartbeats []*api.Heartbeat, owners []string, answers []func(*api.Lease, error)) {
 	ctx, cancel := context.WithTimeout(ctx, pulsePatience)
 	defer cancel()
-	verdict := p.gateway.Pulse(ctx, heartbeats, owners...)
+	renewal := p.gateway.Pulse(ctx, heartbeats, owners...)
 	busy := p.door.busy()
 	for i, answer := range answers {
-		lease, err := verdict(i)
+		lease, err := renewal(i)
 		if err == nil {
 			lease.Busy = busy
 		}

@@ -71,11 +71,6 @@ func (st *stream) serve(request *api.Request) {
 		st.pulse.add(st.ctx, body.Heartbeat, st.caller.Owner(), func(lease *api.Lease, err error) {
 			go st.respond(&api.Response{Id: id, Body: &api.Response_Lease{Lease: lease}}, err)
 		})
-	case *api.Request_Begin:
-		go func() {
-			response, err := st.begin(body.Begin)
-			st.respond(&api.Response{Id: id, Body: &api.Response_Begin{Begin: response}}, err)
-		}()
 	case *api.Request_Call:
 		answer, instant := st.accept(body.Call, func(response *api.CallResponse, err error) {
 			st.respond(&api.Response{Id: id, Body: &api.Response_Call{Call: response}}, err)
@@ -88,23 +83,28 @@ func (st *stream) serve(request *api.Request) {
 	case *api.Request_Note:
 		st.note(body.Note)
 		<-st.room
-	case *api.Request_Commit:
-		go func() {
-			response, err := st.commit(body.Commit)
-			st.respond(&api.Response{Id: id, Body: &api.Response_Commit{Commit: response}}, err)
-		}()
-	case *api.Request_Abort:
-		go func() {
-			outcome, err := st.abort(body.Abort)
-			st.respond(&api.Response{Id: id, Body: &api.Response_Abort{Abort: outcome}}, err)
-		}()
-	case *api.Request_Outcome:
-		go func() {
-			outcome, err := st.GetOutcome(st.ctx, body.Outcome)
-			st.respond(&api.Response{Id: id, Body: &api.Response_Outcome{Outcome: outcome}}, err)
-		}()
+	case *api.Request_Begin, *api.Request_Commit, *api.Request_Abort, *api.Request_Outcome:
+		go func() { st.respond(st.await(request)) }()
 	default:
 		st.respond(&api.Response{Id: id}, api.Errorf(api.Error_INVALID, "request %d has no body", id))
+	}
+}
+
+// await serves a request that waits for the leader.
+func (st *stream) await(request *api.Request) (*api.Response, error) {
+	switch body := request.Body.(type) {
+	case *api.Request_Begin:
+		response, err := st.begin(body.Begin)
+		return &api.Response{Id: request.Id, Body: &api.Response_Begin{Begin: response}}, err
+	case *api.Request_Commit:
+		response, err := st.commit(body.Commit)
+		return &api.Response{Id: request.Id, Body: &api.Response_Commit{Commit: response}}, err
+	case *api.Request_Abort:
+		outcome, err := st.abort(body.Abort)
+		return &api.Response{Id: request.Id, Body: &api.Response_Abort{Abort: outcome}}, err
+	default:
+		outcome, err := st.GetOutcome(st.ctx, request.GetOutcome())
+		return &api.Response{Id: request.Id, Body: &api.Response_Outcome{Outcome: outcome}}, err
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"slices"
 	"time"
 
 	"sluice/api"
@@ -42,7 +41,7 @@ func (t *Try) preview(c *Call) *api.Effect {
 	if c.Tool.Hold != nil {
 		e.Hold = c.Tool.Hold.Name
 	}
-	if slices.ContainsFunc(t.calls[c.index+1:], func(later *Call) bool { return later.stands() && slices.Contains(later.Quotes, uint32(c.index)) }) {
+	if t.quoted(c) {
 		e.QuotedAs = fmt.Sprintf("{{sluice:%d}}", c.index)
 	}
 	return e

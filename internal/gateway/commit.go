@@ -24,7 +24,7 @@ func (t *Try) Commit(ctx context.Context, r *api.CommitRequest) (*api.CommitResp
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.outcome != nil || t.repair != nil && (r.Run == 0 || r.Run == t.run) {
-		return t.verdict(), nil // asked twice
+		return t.commitResponse(), nil // asked twice
 	}
 	before := t.mark()
 	if err := t.endRun(r); err != nil {
@@ -40,10 +40,10 @@ func (t *Try) Commit(ctx context.Context, r *api.CommitRequest) (*api.CommitResp
 		}
 	}
 	t.sealed = t.outcome != nil
-	return t.verdict(), nil
+	return t.commitResponse(), nil
 }
 
-func (t *Try) verdict() *api.CommitResponse {
+func (t *Try) commitResponse() *api.CommitResponse {
 	if t.outcome != nil {
 		return &api.CommitResponse{Outcome: t.outcome}
 	}
@@ -258,11 +258,16 @@ func (t *Try) held(c *Call) *wire.Held {
 		Service: c.Tool.Service.Name, Payload: encode(payload), Resources: c.Resources, Index: uint32(c.index),
 		Lane: c.Lane, Atomic: c.Tool.Atomic(), Ordered: c.Tool.Ordered && !c.Tool.Atomic(),
 	}
-	held.Quoted = slices.ContainsFunc(t.calls[c.index+1:], func(later *Call) bool {
-		return later.stands() && slices.Contains(later.Quotes, held.Index)
-	})
+	held.Quoted = t.quoted(c)
 	held.Chained = c.Tool.Tier == catalog.Irreversible || held.Quoted || len(c.Quotes) > 0 || t.entangled(c)
 	return held
+}
+
+// quoted reports whether a later call of the run uses c's result.
+func (t *Try) quoted(c *Call) bool {
+	return slices.ContainsFunc(t.calls[c.index+1:], func(later *Call) bool {
+		return later.stands() && slices.Contains(later.Quotes, uint32(c.index))
+	})
 }
 
 // entangled reports whether another held call of the run overlaps c. No lane

@@ -162,10 +162,10 @@ func (s *server) sendSnapshot(m core.Message) error {
 }
 
 func (s *server) streamSnapshot(conn *link.Conn, m core.Message) (installed bool, err error) {
-	verdict := make(chan bool, 1)
+	confirmed := make(chan bool, 1)
 	go func() {
 		kind, _, err := conn.Read()
-		verdict <- err == nil && kind == link.End
+		confirmed <- err == nil && kind == link.End
 	}()
 	err = s.disk.store.Export(func(at core.Position) bool {
 		s.cfg.Logger.Info("sending a snapshot", "to", m.To, "position", at)
@@ -174,8 +174,8 @@ func (s *server) streamSnapshot(conn *link.Conn, m core.Message) (installed bool
 	if err != nil {
 		return false, err
 	}
-	_ = conn.Write(link.End, link.Bytes(nil)) // a failure shows in the verdict
-	return <-verdict, nil
+	_ = conn.Write(link.End, link.Bytes(nil)) // the peer then confirms nothing
+	return <-confirmed, nil
 }
 
 // paced returns a function that sends chunks at no more than CopyRate. Time that was lost earns no burst.

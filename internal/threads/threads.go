@@ -1,4 +1,5 @@
-// Package threads keeps GOMAXPROCS near what a process's load needs.
+// Package threads keeps GOMAXPROCS near what a gateway's load needs, and calms Go's
+// monitor thread in a replica.
 //
 // While Go has a processor to spare, it wakes a second thread for every packet and
 // every goroutine, which finds nothing to do and goes back to sleep. In a server whose

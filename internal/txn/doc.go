@@ -9,7 +9,8 @@
 // Reversible calls are logged before they are sent (posting.go), and balances are
 // worked out net of them (account.go). A command that cannot be answered yet
 // becomes a wait, which always says for whom (wait.go). A valid seal may have to
-// wait for a person too (approval.go).
+// wait for a person too (approval.go). Records are remembered only while they are
+// in use, and for a while after (resource.go, shelf.go).
 //
 // Two rules keep a restarted replica identical to one that never stopped:
 //

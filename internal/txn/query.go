@@ -38,6 +38,17 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 		r.Jobs, r.Position = m.outbox.Assigned(body.Assigned.Gateway, body.Assigned.After), m.cluster.Position
 	case *wire.Query_Outcome:
 		r.Outcome = m.outcomeOf(body.Outcome.Workflow)
+	default:
+		r = m.show(q)
+	}
+	r.Id, r.ClockUs = q.GetId(), m.now()
+	return r
+}
+
+// show answers the queries of operators, on which no workflow waits.
+func (m *Machine) show(q *wire.Query) *wire.Reply {
+	r := m.blank()
+	switch body := q.GetBody().(type) {
 	case *wire.Query_Status:
 		r.Status = m.status()
 	case *wire.Query_WaitedFor:
@@ -55,9 +66,8 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 	case *wire.Query_Stranded:
 		r.Stranded = m.stranded(body.Stranded.GetDuties())
 	default:
-		r = failure(api.Error_INVALID, "query %d is of no known kind", q.GetId())
+		return failure(api.Error_INVALID, "query %d is of no known kind", q.GetId())
 	}
-	r.Id, r.ClockUs = q.GetId(), m.now()
 	return r
 }
 

@@ -19,8 +19,8 @@
 //	           POST /cancellations       {"hold"}
 //	email      POST /mails               {"subject","memo","body","padding"} -> {"id"}
 //
-// 503 is a retryable error with no effect, and Server-Timing carries the latency
-// that the stub drew. A service that deduplicates by key honours Idempotency-Key.
+// 503 is a retryable error with no effect, and Server-Timing carries the time
+// that the stub really took. A service that deduplicates by key honours Idempotency-Key.
 // One that offers lookups honours Reference and Deadline (Unix milliseconds), and
 // answers GET /lookup/{reference} with the original answer, or with 404 and a Date
 // that is no later than the moment it looked.

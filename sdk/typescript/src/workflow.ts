@@ -92,7 +92,7 @@ export interface Job extends Workflow {
 }
 
 /** How a try, a branch or a workflow ended. Without a failure, the id has committed. */
-interface Verdict {
+interface Ending {
   try: Try;
   repairs: number;
   outcome?: pb.Outcome;
@@ -119,15 +119,15 @@ export async function runJob<T>(job: Job): Promise<Result<T>> {
   check(job);
   const context = Context.following(job.signal);
   const branches = Array.from({ length: job.branches || 1 }, async (_, branch) => {
-    const verdict = await runBranch(job, context, branch);
-    if (!verdict.failure) context.cancel(new Superseded(job, verdict.outcome));
-    return verdict;
+    const ending = await runBranch(job, context, branch);
+    if (!ending.failure) context.cancel(new Superseded(job, ending.outcome));
+    return ending;
   });
-  const verdict = merge(await Promise.all(branches).finally(() => context.cancel(null)));
-  if (verdict.failure) throw verdict.failure.error;
-  const { result, epoch, try: id } = outcomeOf(verdict.outcome!);
-  const value = (won(verdict) ? verdict.value : result) as T;
-  return { value, epoch, try: id, repeat: !won(verdict), branch: verdict.try.branch, tries: verdict.try.number, repairs: verdict.repairs };
+  const ending = merge(await Promise.all(branches).finally(() => context.cancel(null)));
+  if (ending.failure) throw ending.failure.error;
+  const { result, epoch, try: id } = outcomeOf(ending.outcome!);
+  const value = (won(ending) ? ending.value : result) as T;
+  return { value, epoch, try: id, repeat: !won(ending), branch: ending.try.branch, tries: ending.try.number, repairs: ending.repairs };
 }
 
 function check({ id, timeoutMs = 0, branches = 0, maxTries = 0 }: Workflow): void {
@@ -138,34 +138,34 @@ function check({ id, timeoutMs = 0, branches = 0, maxTries = 0 }: Workflow): voi
   }
 }
 
-function won(verdict: Verdict): boolean {
-  return !verdict.failure && verdict.outcome?.try === verdict.try.id;
+function won(ending: Ending): boolean {
+  return !ending.failure && ending.outcome?.try === ending.try.id;
 }
 
-function inDoubt(verdict: Verdict): boolean {
-  return verdict.failure?.error instanceof UnknownOutcomeError;
+function inDoubt(ending: Ending): boolean {
+  return ending.failure?.error instanceof UnknownOutcomeError;
 }
 
 /** Picks what to tell the caller: a commit, else a doubt, else every failure. */
-function merge(verdicts: Verdict[]): Verdict {
-  const best = verdicts.find(won) ?? verdicts.find((verdict) => !verdict.failure) ?? verdicts.find(inDoubt);
-  if (best || verdicts.length === 1) return best ?? verdicts[0];
-  const errors = verdicts.map((verdict) => verdict.failure?.error);
-  return { ...verdicts[0], failure: { error: new AggregateError(errors, "every branch failed", { cause: errors[0] }) } };
+function merge(endings: Ending[]): Ending {
+  const best = endings.find(won) ?? endings.find((ending) => !ending.failure) ?? endings.find(inDoubt);
+  if (best || endings.length === 1) return best ?? endings[0];
+  const errors = endings.map((ending) => ending.failure?.error);
+  return { ...endings[0], failure: { error: new AggregateError(errors, "every branch failed", { cause: errors[0] }) } };
 }
 
-async function runBranch(job: Job, context: Context, branch: number): Promise<Verdict> {
+async function runBranch(job: Job, context: Context, branch: number): Promise<Ending> {
   for (let number = 1, repairs = 0; ; number++) {
-    const verdict = await runTry(job, context, { id: randomInt(1, 2 ** 32), branch, number });
-    verdict.repairs = repairs += verdict.repairs;
-    const cause = causeOf(verdict.failure?.error);
-    if (!cause?.retryable || inDoubt(verdict) || number >= (job.maxTries || defaultMaxTries)) return verdict;
+    const ending = await runTry(job, context, { id: randomInt(1, 2 ** 32), branch, number });
+    ending.repairs = repairs += ending.repairs;
+    const cause = causeOf(ending.failure?.error);
+    if (!cause?.retryable || inDoubt(ending) || number >= (job.maxTries || defaultMaxTries)) return ending;
     const backoffMs = Math.min(firstBackoffMs * 2 ** (number - 1), maxBackoffMs);
-    if (!(await context.sleep(cause.retryAfterMs + jitter(backoffMs)))) return verdict;
+    if (!(await context.sleep(cause.retryAfterMs + jitter(backoffMs)))) return ending;
   }
 }
 
-async function runTry(job: Job, context: Context, info: Try): Promise<Verdict> {
+async function runTry(job: Job, context: Context, info: Try): Promise<Ending> {
   job.observe?.beginning?.(info);
   const t = new OpenTry(job, info, context);
   const own = await runUntilDecided(t, context);
@@ -184,7 +184,7 @@ async function runTry(job: Job, context: Context, info: Try): Promise<Verdict> {
 }
 
 /** Runs the function, and again for each repair. It reports a failure only if the function's own error ended the try. */
-async function runUntilDecided(t: OpenTry, context: Context): Promise<Pick<Verdict, "value" | "failure">> {
+async function runUntilDecided(t: OpenTry, context: Context): Promise<Pick<Ending, "value" | "failure">> {
   let value;
   try {
     await Promise.race([t.begun.promise, t.life.done]);

@@ -25,7 +25,7 @@ MAX_BACKOFF_SECONDS = 5
 
 
 @dataclass
-class Verdict:
+class Ending:
     """How a try or a branch ended. The id has committed if there is no error."""
 
     info: Try
@@ -61,8 +61,8 @@ class Workflow:
 
     async def run(self) -> Result[Any]:
         branches = [self._run_branch(branch) for branch in range(self._options.get("branches") or 1)]
-        verdicts = await self._style.gather(branches, self._stop) if len(branches) > 1 else [await branches[0]]
-        best, *others = sorted(verdicts, key=Verdict.rank, reverse=True)
+        endings = await self._style.gather(branches, self._stop) if len(branches) > 1 else [await branches[0]]
+        best, *others = sorted(endings, key=Ending.rank, reverse=True)
         if best.error is not None:
             for other in others:
                 best.error.add_note(f"branch {other.info.branch}: {other.error}")
@@ -78,32 +78,32 @@ class Workflow:
             for state in self._tries.values():
                 state.abandon(cause)
 
-    async def _run_branch(self, branch: int) -> Verdict:
+    async def _run_branch(self, branch: int) -> Ending:
         repairs, backoff = 0, FIRST_BACKOFF_SECONDS
         for number in itertools.count(1):
             # Not `random`: workers that seed it alike would give their tries the same id.
-            verdict = await self._run_try(Try(secrets.randbelow(2**32 - 1) + 1, branch, number))
-            verdict.repairs = repairs = repairs + verdict.repairs
-            if verdict.error is None:
-                self._committed = verdict.outcome
+            ending = await self._run_try(Try(secrets.randbelow(2**32 - 1) + 1, branch, number))
+            ending.repairs = repairs = repairs + ending.repairs
+            if ending.error is None:
+                self._committed = ending.outcome
                 self._stop(SluiceError("another try of it has committed"))
-            after = retry_after(verdict.error)
+            after = retry_after(ending.error)
             if after is None or number >= (self._options.get("max_tries") or DEFAULT_MAX_TRIES):
                 break
             await self._style.wait(self._stopped, min(after + jitter(backoff), self._give_up_at - time.monotonic()))
             if self._stopped.done() or time.monotonic() >= self._give_up_at:
                 break
             backoff = min(2 * backoff, MAX_BACKOFF_SECONDS)
-        return verdict
+        return ending
 
-    async def _run_try(self, info: Try) -> Verdict:
+    async def _run_try(self, info: Try) -> Ending:
         self._observer.beginning(info)
-        state, verdict = self._start(info), Verdict(info)
+        state, ending = self._start(info), Ending(info)
         try:
             await self._style.wait(state.started)
             if state.acknowledged:
                 self._observer.begun(info)
-                await self._run_until_decided(state, verdict)
+                await self._run_until_decided(state, ending)
             if state.acknowledged or self._link.stream:  # or else a timeout would wait out the outage
                 await self._style.wait(state.released)
         except BaseException as interruption:
@@ -111,9 +111,9 @@ class Workflow:
             self._observer.ended(info, None, interruption)
             raise
         with self._link.lock:
-            self._judge(state, verdict)
-        self._observer.ended(info, outcome_from_wire(verdict.outcome) if verdict.outcome else None, verdict.error)
-        return verdict
+            self._conclude(state, ending)
+        self._observer.ended(info, outcome_from_wire(ending.outcome) if ending.outcome else None, ending.error)
+        return ending
 
     def _start(self, info: Try) -> TryState:
         state = TryState(self._link, info, self._begin, self._options.get("timeout"), self._give_up_at)
@@ -125,16 +125,16 @@ class Workflow:
             state.advance()
         return state
 
-    async def _run_until_decided(self, state: TryState, verdict: Verdict) -> None:
+    async def _run_until_decided(self, state: TryState, ending: Ending) -> None:
         """Runs the function, and again for each repair. Its exception is recorded only if that ended the try."""
         while state.cause is None:
             try:
-                verdict.value = await self._style.invoke(partial(self._enter, state), state.over)
-                commit = Commit(encode(verdict.value).encode().decode())  # bad Unicode must fail here, not on resend
+                ending.value = await self._style.invoke(partial(self._enter, state), state.over)
+                commit = Commit(encode(ending.value).encode().decode())  # bad Unicode must fail here, not on resend
             except Exception as error:
                 with self._link.lock:
                     state.cancel(error)
-                verdict.error = error if state.cause is error else None
+                ending.error = error if state.cause is error else None
                 return
             await self._commit(state, commit)
 
@@ -153,14 +153,14 @@ class Workflow:
             state.advance()
         await self._style.wait(commit.answered)
 
-    def _judge(self, state: TryState, verdict: Verdict) -> None:
-        verdict.outcome, verdict.repairs = state.outcome or self._committed, state.run.number - 1
-        if verdict.outcome is not None and verdict.outcome.state == pb.Outcome.COMMITTED:
-            verdict.error = None
-        elif verdict.outcome is None and state.commit and state.cause and state.input_accepted():
-            verdict.error = UnknownOutcomeError(state.workflow, state.cause)
-        elif verdict.error is None:
-            verdict.error = state.aborted()
+    def _conclude(self, state: TryState, ending: Ending) -> None:
+        ending.outcome, ending.repairs = state.outcome or self._committed, state.run.number - 1
+        if ending.outcome is not None and ending.outcome.state == pb.Outcome.COMMITTED:
+            ending.error = None
+        elif ending.outcome is None and state.commit and state.cause and state.input_accepted():
+            ending.error = UnknownOutcomeError(state.workflow, state.cause)
+        elif ending.error is None:
+            ending.error = state.aborted()
 
 
 def _validate(id: str, options: Options) -> None:
