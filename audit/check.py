@@ -264,9 +264,10 @@ class Check:
         for seal in self.committed:
             for cell, writes in set(cells(seal["calls"])):
                 users[cell].append((self.begin[name(seal)]["t"], seal["epoch"], writes, name(seal)))
+        asked = {name(e) for e in self.of["question"]}
         for attempt, begun in self.begun.items():
             first, scope = self.seals.get((*attempt, 1)), self.begin[attempt]["scope"]
-            if not first or attempt not in self.winner or attempt in self.guarded:  # guarantee 4 excuses those
+            if not first or attempt not in self.winner or attempt in asked:  # guarantee 4 excuses those
                 continue
             for cell, writes in set(cells(first["calls"])):
                 if f"item/{cell}" in scope or (everything and not scope):
@@ -340,7 +341,8 @@ class Check:
         for e, memo in released:
             if not memo.startswith("mark") and owner(memo) in allowed:
                 self.expect("nothing is released before the yes", e["t"] > allowed[owner(memo)], e)
-        kept, taken = Counter(v["by"].removeprefix(":") for v in self.of["verdicts"][0]["kept"]), defaultdict(list)
+        names = [v["by"] for v in self.of["verdicts"][0]["kept"]]
+        kept, taken = Counter(by.removeprefix(":") for by in names), defaultdict(list)
         everything = self.verdicts("APPROVE") + self.verdicts("DENY")
         for e in everything:
             if e["digest"] not in questions or questions[e["digest"]]["wf"] != e["wf"]:
@@ -349,8 +351,8 @@ class Check:
                 self.expect("a refused verdict has no effect", not kept[e["by"]], e)
             elif e["answer"] == "OK":
                 taken[e["digest"]].append(e)
-                if len(self.of["verdicts"][0]["kept"]) < VERDICTS_KEPT:
-                    self.expect("a confirmed verdict is kept", kept[e["by"]] == 1, e)
+                if len(names) < VERDICTS_KEPT:
+                    self.expect("a confirmed verdict is kept", kept[e["by"]] == 1 and ":" + e["by"] in names, e)
             for window in self.of["minority"]:
                 if window["start"] < e["t"] < window["t"] and e["gateway"] in window["gateways"]:
                     self.expect("minority takes no verdict", e["answer"] != "OK" or e["answered"] > window["t"], e, window)

@@ -41,7 +41,7 @@ class ShortcutProbes(Probes):
             finally:
                 self.c.net.cut.clear()
             ok, seen = await self.overtaken(a, read, 1)
-        return ok, [seen, {"the service was asked first": early}]
+        return ok and early, [seen, {"the service was asked first": early}]
 
     async def probe_an_early_read_sees_a_write_that_is_still_owed(self):
         await self.read_cold()

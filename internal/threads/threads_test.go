@@ -30,6 +30,7 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 		{"which stays for a while", waryLooks - 1, reading{cores: 0.35}, 2},
 		{"and then goes", calmLooks, reading{cores: 0.35}, 1},
 		{"a steady load keeps what it has", 3 * calmLooks, reading{cores: 0.75}, 2},
+		{"and so does one that would leave a thread fewer no room", 3 * calmLooks, reading{cores: 0.5}, 2},
 		{"a surge gets all within a few looks", 4, reading{cores: 10}, 10},
 		{"an idle process keeps the least", calmLooks, reading{}, 1},
 	} {

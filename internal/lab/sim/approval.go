@@ -122,13 +122,14 @@ func (a *audit) checkQuestions() {
 
 // checkLapse counts a request that expired, which only the person may be to blame for.
 // Otherwise their answering at once would hide one that expires early, or a yes that is lost.
+// A deadline that the caller chose is not the person's doing.
 func (p *promises) checkLapse(t *try, reason *api.Error) {
-	if !strings.HasSuffix(reason.GetMessage(), "was not approved in time") {
+	if t.deadline != 0 || !strings.HasSuffix(reason.GetMessage(), "was not approved in time") {
 		return
 	}
 	w := p.world
 	t.flow.lapses++
-	if waited := w.now - t.consent.since; t.deadline == 0 && waited < w.plan.Approval.Wait-clockLag {
+	if waited := w.now - t.consent.since; waited < w.plan.Approval.Wait-clockLag {
 		w.fail("%s.%d is told that it was not approved in time, after %v", t.flow.id, t.number, waited)
 	}
 }
