@@ -34,4 +34,4 @@ checker counted **200,745 and 256,265 violations**; those that we read are outco
 With bug A fixed, the same rule does pass. At abb1ce2, on a shared 32-core VM, `tidewater.toml --claims begin` at full rate and length (seed 3910955652)
 had **0 violations and 0 in doubt, and 66% of its workflows failed**. It reached 275,000 open workflows, 80,168 lost their lease, and for a minute at a time
 `sluice status` got no answer. In a profile, 35 to 40% of the state machine's time went to moving the frontier's sorted lists, which
-are linear in the number of claims: the more that wait, the slower it gets. A tree there is the first thing to try.
+are linear in the number of claims: the more that wait, the slower it gets. A tree there is the first thing to try, and claims are now kept in trees (909595e).

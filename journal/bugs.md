@@ -296,3 +296,21 @@ passed, from 449900161305.
   See [hand-over.md](hand-over.md), and `txn.TestAHandOverLeavesTheRestOfTheQueueAlone`.
 - **Workers left a gateway that was only slow**, and resuming their tries made the next one slower, until their leases ran out.
   See [overload.md](overload.md), and `client.TestABusyGatewayIsLeftLater`.
+
+## Two more answers that misled
+
+Both were found by [the audit](../docs/audit.md#findings), whose probes are their tests on real processes. Neither changed a commit or an effect.
+
+- **A repeated yes for a replaced preview was answered as a success** (F8). It was taken for a resend. Now a resend succeeds only while the workflow
+  has no other preview waiting. **The price:** a yes that did count can be refused, if its reply was lost and it is sent again while a repair or another branch asks.
+- **A repair's repeated reversible call answered `OK` after an abort** (F9). It logs nothing, so its gateway never heard. It now asks the leader first.
+
+## Three more changed tests
+
+Each was read by someone who had not made the change. [The audit](../docs/audit.md#changed-tests-read-again) has the verdicts on its own.
+
+| change | verdict |
+| --- | --- |
+| Simulator: `checkLapse` (a3f0b4b, 9b048cb) | Right: `since` is never later than the question, so it blames the system for nothing. But **too lax**: a request that ended at a deadline of the caller's own was not checked, and still counted against the person, who then answered at once. It no longer counts. 400 seeds pass, and `request-expires-early` fails 16 of them. It knows an expiry by its message, which the script `approval_time_and_bound` pins |
+| `approval_is_validated_afterwards` expects a copy of the first yes to be refused (91fdcd5) | Right, and stricter: the old expectation contradicted guarantee 7. But it had been the only script with a resend that succeeds, so one was added. `approval_belongs_to_one_try` now shows the price above |
+| `TestThreadsFollowTheLoad` has lower loads (63b750f) | Right. Each step still takes the branch that its story names, and no expectation changed. But it passed with the old threshold for giving a thread up, so a step was added that does not |

@@ -95,6 +95,7 @@ At the full rate, with 94,411 commits and later code, only the first change was 
 | threads follow the load | 1.18 and 1.22 | 0.36 and 0.38 | 9.8, 16.7 and 11.7, 20.9 |
 
 These runs are too few, and the machine too busy, to show a gain or a loss in latency.
+The stubs have since got their threads back, and a gateway keeps more of its own ([threads.md](threads.md)). These figures are from before that.
 
 **What is left is flat.** A quarter is in the kernel's wake-ups and thread switches, and no Go function has 2%. So these were left:
 

@@ -50,6 +50,8 @@ every 4 s) and checkpoints, when its state machine was already 60 to 70% busy.
 | checkpoints 10 s apart | dropped: a restart then replayed for up to 15 s. [bugs.md](bugs.md) |
 | less work in the state machine, the gateways and the stubs | kept. [state-machine-cost.md](state-machine-cost.md), [gateway-cost.md](gateway-cost.md) |
 
+Later work changed how entries are spaced ([replica-cost.md](replica-cost.md)), and how many threads a gateway uses ([threads.md](threads.md)).
+
 **Wrong guesses.** That fewer threads would be quicker because they wake each other less: they use a fifth
 less CPU and make every collection longer. That rarer collections would be better than shorter ones.
 

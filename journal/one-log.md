@@ -52,6 +52,7 @@ below the 150 that hot-exact needs. That is arithmetic: we did not build or time
 Tidewater needs 3,000 workflows a second today and 30,000 after growth. The real mix needs two or three times the
 prototype's commands (Tidewater averages 1.62 reversible calls per workflow, each logged before it is sent). So today's
 load has a wide margin, and ten times that is plausible and unproven.
+It was measured later, and missed: the state machine's thread runs out first ([scaling.md](scaling.md), [state-machine-cost.md](state-machine-cost.md)).
 
 ## The choice
 

@@ -31,12 +31,14 @@ The state machine remembers a record for 30 s after its last delivery, and one n
 for all that it has forgotten. A long workflow's gateway moves its reads forward every 15 s. We rejected
 keeping every record on disk, which puts about five reads of Pebble into each workflow on the one thread
 that everything waits for, and a hashed table of last writes, whose false alarms grow with a workflow's age.
+Quiet records have since moved to a shelf ([state-machine-cost.md](state-machine-cost.md)), and a delivery now counts as a change ([reads.md](reads.md)).
 
 ## Where this differs from the starting design
 
 - **Valid waiters go before stale ones.** When a claim ends, everyone who can commit does, and only then
   is the oldest stale waiter given the next claim. It is stale already, so it loses nothing, and an add
   waits for one model pause rather than for the whole queue of them. [race.md](race.md) has both.
+  Waiters that would overwrite the record have since been made to take turns: [hand-over.md](hand-over.md).
 - **A budget comes from the worker**: twice its slowest model step, and at least 250 ms. It doubles
   whenever it runs out. A fixed start would waste a ten-second model several calls.
 - **A try is a random number, and a branch is just another open try.** Two processes that run one id at
@@ -44,7 +46,7 @@ that everything waits for, and a hashed table of last writes, whose false alarms
 - **A run that leaves its scope keeps its ticket.** The design has it begin anew. Its claims only hold
   back younger tries, so keeping them breaks no promise, and it is less code.
 - **A try after an abort has no seniority.** Staleness never aborts, so little was left for it to do.
-- **Begin is not logged** under lazy claims. It is one query to the leader.
+- **Begin is not logged** under lazy claims. It is one query to the leader, for which the Go SDK need no longer wait ([stream.md](stream.md)).
 - **A blind write loads its record at the call**, for its version. That is a wait on the service that a
   courier could have made after the commit, at the price of records with writes and no known value.
 

@@ -23,6 +23,8 @@ the loops wake in any order.
 
 ## What a request costs
 
+This was over gRPC, as were the tests below. The SDK now speaks plain frames: [stream.md](stream.md).
+
 100 clients and 1,000 workflows of 8 calls, about 5,800 requests/s over loopback to a server that answers
 at once; client process only, `GOMAXPROCS=4`, on a shared machine; three short runs each, alternated.
 
@@ -49,3 +51,4 @@ failed a test.
 
 Clients do not drift back to a gateway that has returned. Moving a healthy client resends all that it
 has in flight; doing it harmlessly needs two live streams while the old one drains.
+That was built later: see [bugs.md](bugs.md#found-by-reading-and-by-an-old-store).

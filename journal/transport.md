@@ -4,7 +4,7 @@
 
 A commit crosses four internal links: gateway to leader, leader to follower, and both back. They must add
 little wait and CPU, keep one gateway's commands in order, and notice a dead path quickly. The public API
-is a separate matter, and is gRPC.
+is a separate matter: it was gRPC then, and the Go SDK has since moved to frames too ([stream.md](stream.md)).
 
 ## Framed TCP or a gRPC stream
 
@@ -24,7 +24,7 @@ every 10 s, so we would have needed pings of our own anyway. The price is about 
 
 - What arrives during one write, sync or apply becomes the next batch. Entries have since been spaced out, and
   one follower is sent them in batches: [replica-cost.md](replica-cost.md).
-- A gateway encodes each command once, in its caller's goroutine. The leader splices the bytes into an entry.
+- A gateway encodes each command once, in its caller's goroutine, which now also writes it ([gateway-cost.md](gateway-cost.md)). The leader splices the bytes into an entry.
 - Both ends ping every 100 ms and hang up after a second of silence.
 - A full log stops the leader reading, and TCP holds the gateway up. A reader that is 64 MB behind is cut
   off. No frame is ever skipped on a live connection, which is what keeps the order.
@@ -32,6 +32,8 @@ every 10 s, so we would have needed pings of our own anyway. The price is about 
 - A gateway watches all replicas. A paused leader cannot say that it is deposed, but its successor says that it leads.
 
 ## Figures
+
+These are from before entries were spaced out, which holds one caller to 1,000 commands a second: [replica-cost.md](replica-cost.md) has later ones.
 
 `go test ./internal/replica -run '^$' -bench Commit`, with a gateway and three replicas in one process, 200-byte
 commands and a trivial machine. Two runs each, at a load average near 40:
