@@ -37,7 +37,7 @@ After a second stuck in one write, it hands over.
 
 ## The checkpoint
 
-Every 5 s or 64 MB of log, the machine encodes what changed, 128 rows at a time between entries. Another
+Every 4 s (at first 5) or 64 MB of log, the machine encodes what changed, 128 rows at a time between entries. Another
 goroutine commits that as one Pebble batch with its log position, and flushes. Pebble's own write-ahead log is
 off, since the Raft log is one. Pebble retries a flush to a full disk for ever and ends the process if it
 cannot write its manifest, so `store` turns both into errors.
