@@ -4598,7 +4598,8 @@ func (x *Effect) GetNeedsApproval() bool {
 	return false
 }
 
-// Verdict answers an Approval. It is NOT_FOUND unless that very preview is waiting.
+// Verdict answers an Approval. It is NOT_FOUND unless that very preview is waiting,
+// or the same verdict has counted already and the workflow waits with no other.
 type Verdict struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`

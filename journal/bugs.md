@@ -302,7 +302,8 @@ passed, from 449900161305.
 Both were found by [the audit](../docs/audit.md#findings), whose probes are their tests on real processes. Neither changed a commit or an effect.
 
 - **A repeated yes for a replaced preview was answered as a success** (F8). It was taken for a resend. Now a resend succeeds only while the workflow
-  has no other preview waiting. **The price:** a yes that did count can be refused, if its reply was lost and it is sent again while a repair or another branch asks.
+  has no other preview waiting. That first fix also refused a gateway's own resend of a yes that had counted, as its second reader saw. Those are now known by their command.
+  **The price:** a *client* that lost the reply and asks again can be refused while a repair or another branch asks, though its first yes counted.
 - **A repair's repeated reversible call answered `OK` after an abort** (F9). It logs nothing, so its gateway never heard. It now asks the leader first.
 
 ## Three more changed tests

@@ -24,14 +24,31 @@ has a p99 of 192 ms on three at the full rate, where every collection was long.
 
 Package `threads` looks twenty times a second, and sets `GOMAXPROCS` between 1 and what the process started with.
 
-- Over 85% busy at one look, it adds half as many again. It takes threads away after a second in which fewer would have been under 70% busy.
+- At first: over 85% busy at one look, it adds half as many again. It takes threads away after a second in which fewer would have been under 70% busy.
 - **A collection gets every thread.** Go cannot change the number during one, so it is raised when the heap is 92% of the way to its goal.
 - A change stops the world, as a collection does twice.
 
-Gateways and stubs use it. A process that is a replica does not, and the SDK leaves its user's process alone.
+Gateways use it, and stubs did at first. A process that is a replica does not, and the SDK leaves its user's process alone.
 
 **What failed.** The first version (b772502) judged by CPU and by Go's run queues. At a load average of 60 a gateway
 stayed on one thread that got 62% of a core, with its backlog out of sight in the sockets, and the median wait was 37 ms beside
 20 for the old code. Now a busy thread whose looks come late gets another. After that, at a load average of 39, the medians were 9.6 and 9.9 ms.
 
 The figures, with the other changes of the time, are in [gateway-cost.md](gateway-cost.md).
+
+## What it cost the tail, and the present thresholds
+
+The thresholds above were chosen by CPU, on a busy machine. On a quiet 32-core VM they more than doubled the p99. `tidewater.toml --for 36s`, timed
+alternately, three runs each with fresh seeds. The figure is the shape `ship`, which waits for no other workflow.
+
+| | `ship`'s added wait p99, ms | the runtime's CPU a commit, ms |
+| --- | --- | --- |
+| gateways and stubs at 85% and 70% | 67.5, 64.3, 59.2 | 2.17, 2.33, 2.25 |
+| the gateways only | 36.0, 25.4, 62.6 | 2.20, 2.32, 2.09 |
+| **the gateways only, at 55% and 40%** | **31.8\*, 21.5, 23.1** | **2.74\*, 2.30, 2.52** |
+| nobody: ten threads each | 38.6\*, 24.4, 21.2 | 3.06\*, 2.96, 2.60 |
+
+\* The VM waited 298 s for its host's CPUs during these two.
+
+So stubs keep their threads: their CPU is not Sluice's, but a request that queues before a stub reads it counts as added wait. A gateway adds threads
+at 55% busy, and gives one up if the rest would be under 40%. That has the tail of ten threads and about half the saving. The first row is commit 47cc2e0's rule.

@@ -102,15 +102,19 @@ func (m *Machine) redo(t *try, seal *wire.Seal) *wire.Reply {
 	return reply
 }
 
-// judge takes a person's answer.
-func (m *Machine) judge(v *api.Verdict) *wire.Reply {
+// judge takes a person's answer. A gateway's resend of one that counted must not be told that it did not.
+func (m *Machine) judge(command uint64, v *api.Verdict) *wire.Reply {
+	if slices.Contains(m.cluster.VerdictCommands, command) {
+		return &wire.Reply{}
+	}
 	branches := slices.Clone(m.byWorkflow[v.Workflow])
 	i := slices.IndexFunc(branches, func(t *try) bool { return t.Question != nil && t.Question.Ask.Digest == v.Digest })
 	if i < 0 {
 		return m.unasked(v, slices.ContainsFunc(branches, func(t *try) bool { return t.Question != nil }))
 	}
 	v.WallMs = m.wallMs
-	m.cluster.Verdicts = append(m.cluster.Verdicts[max(0, len(m.cluster.Verdicts)+1-keptVerdicts):], v)
+	m.cluster.Verdicts = keepLast(m.cluster.Verdicts, v, keptVerdicts)
+	m.cluster.VerdictCommands = keepLast(m.cluster.VerdictCommands, command, keptVerdicts)
 	if v.Kind != api.Verdict_APPROVE {
 		for _, t := range branches {
 			m.abort(t, api.Errorf(api.Error_DENIED, "denied by %s: %s", v.By, cmp.Or(v.Reason, "no reason was given")))
@@ -124,7 +128,7 @@ func (m *Machine) judge(v *api.Verdict) *wire.Reply {
 	return &wire.Reply{}
 }
 
-// unasked answers a verdict that fits no question, which is fine if it is a resend. But
+// unasked answers a verdict that fits no question, which is fine if its sender repeats it. But
 // while the workflow waits with another preview, a success would be taken for a yes to that.
 func (m *Machine) unasked(v *api.Verdict, asksAnother bool) *wire.Reply {
 	if !asksAnother && slices.ContainsFunc(m.cluster.Verdicts, func(old *api.Verdict) bool {

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -37,6 +38,22 @@ func (w *world) stepPerson(verb string, a arguments) bool {
 		return false
 	}
 	return true
+}
+
+func TestAGatewaysResendOfAYesThatCountedSucceeds(t *testing.T) {
+	w := newWorld(t)
+	for _, step := range []string{"a: seal ask=x", "a.2: seal ask=y", "a': begin"} {
+		w.step(step)
+	}
+	yes := &wire.Command{Id: 1 << 40, Body: &wire.Command_Verdict{Verdict: &api.Verdict{Workflow: "a", Digest: "x", Kind: api.Verdict_APPROVE}}}
+	var codes []api.Error_Code
+	for _, gateway := range []uint64{1, 1, 2} {
+		w.handlers[yes.Id] = func(r *wire.Reply) { codes = append(codes, r.Error.GetCode()) }
+		w.send(gateway, yes)
+	}
+	if !slices.Equal(codes, []api.Error_Code{0, 0, api.Error_NOT_FOUND}) {
+		t.Errorf("a yes, its resend and another gateway's got %v", codes)
+	}
 }
 
 func TestNoNewConfigurationStrandsWhatWaitsForApproval(t *testing.T) {

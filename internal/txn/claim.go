@@ -127,7 +127,7 @@ func (m *Machine) releaseClaims(t *try) {
 	}
 	for _, claim := range t.Claims {
 		if r := m.resources.Edit(claim.Resource); r != nil {
-			r.HoldsUs = append(r.HoldsUs[max(0, len(r.HoldsUs)+1-holdsKept):], m.now()-t.ClaimedUs)
+			r.HoldsUs = keepLast(r.HoldsUs, m.now()-t.ClaimedUs, holdsKept)
 		}
 	}
 	m.removeClaims(t, &t.Claims)

@@ -128,7 +128,7 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 	case *wire.Command_Resolve:
 		return m.resolve(body.Resolve)
 	case *wire.Command_Verdict:
-		return m.judge(body.Verdict)
+		return m.judge(gateway+command.Id, body.Verdict)
 	case *wire.Command_Query:
 		if command.Try == nil {
 			return m.Query(body.Query)

@@ -12,11 +12,13 @@ import (
 const keptResolutions = maxPage
 
 func (m *Machine) recordResolution(e *wire.Effect, r *api.ResolveRequest) {
-	kept := m.cluster.Resolutions[max(0, len(m.cluster.Resolutions)+1-keptResolutions):]
-	m.cluster.Resolutions = append(kept, &api.Resolution{
+	m.cluster.Resolutions = keepLast(m.cluster.Resolutions, &api.Resolution{
 		Effect: e.Id, Workflow: e.Workflow, Service: e.Service, Action: r.Action, By: r.By, WallMs: m.wallMs,
-	})
+	}, keptResolutions)
 }
+
+// keepLast appends to a list of at most n.
+func keepLast[T any](list []T, item T, n int) []T { return append(list[max(0, len(list)+1-n):], item) }
 
 func (m *Machine) listResolutions(limit uint32) *api.ListResolutionsResponse {
 	latest := slices.Clone(m.cluster.Resolutions[max(0, len(m.cluster.Resolutions)-page(limit)):])

@@ -26,22 +26,23 @@ const (
 )
 
 type ClusterRow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Identity      *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	Settings      *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"` // epochs, tickets, leases and effects are all drawn from it
-	ClockUs       int64                  `protobuf:"varint,4,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
-	SweptUs       int64                  `protobuf:"varint,5,opt,name=swept_us,json=sweptUs,proto3" json:"swept_us,omitempty"`
-	Horizon       uint64                 `protobuf:"varint,6,opt,name=horizon,proto3" json:"horizon,omitempty"` // the last change to any resource that has been forgotten
-	Watched       []string               `protobuf:"bytes,7,rep,name=watched,proto3" json:"watched,omitempty"`  // the first segments under which opaque tools look
-	Committed     uint64                 `protobuf:"varint,8,opt,name=committed,proto3" json:"committed,omitempty"`
-	Aborted       uint64                 `protobuf:"varint,9,opt,name=aborted,proto3" json:"aborted,omitempty"`
-	Repairs       uint64                 `protobuf:"varint,10,opt,name=repairs,proto3" json:"repairs,omitempty"`
-	Commands      uint64                 `protobuf:"varint,11,opt,name=commands,proto3" json:"commands,omitempty"`
-	Resolutions   []*api.Resolution      `protobuf:"bytes,12,rep,name=resolutions,proto3" json:"resolutions,omitempty"` // the latest, oldest first
-	Verdicts      []*api.Verdict         `protobuf:"bytes,13,rep,name=verdicts,proto3" json:"verdicts,omitempty"`       // likewise
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Identity        *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Settings        *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	Position        uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"` // epochs, tickets, leases and effects are all drawn from it
+	ClockUs         int64                  `protobuf:"varint,4,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	SweptUs         int64                  `protobuf:"varint,5,opt,name=swept_us,json=sweptUs,proto3" json:"swept_us,omitempty"`
+	Horizon         uint64                 `protobuf:"varint,6,opt,name=horizon,proto3" json:"horizon,omitempty"` // the last change to any resource that has been forgotten
+	Watched         []string               `protobuf:"bytes,7,rep,name=watched,proto3" json:"watched,omitempty"`  // the first segments under which opaque tools look
+	Committed       uint64                 `protobuf:"varint,8,opt,name=committed,proto3" json:"committed,omitempty"`
+	Aborted         uint64                 `protobuf:"varint,9,opt,name=aborted,proto3" json:"aborted,omitempty"`
+	Repairs         uint64                 `protobuf:"varint,10,opt,name=repairs,proto3" json:"repairs,omitempty"`
+	Commands        uint64                 `protobuf:"varint,11,opt,name=commands,proto3" json:"commands,omitempty"`
+	Resolutions     []*api.Resolution      `protobuf:"bytes,12,rep,name=resolutions,proto3" json:"resolutions,omitempty"`                                         // the latest, oldest first
+	Verdicts        []*api.Verdict         `protobuf:"bytes,13,rep,name=verdicts,proto3" json:"verdicts,omitempty"`                                               // likewise, and
+	VerdictCommands []uint64               `protobuf:"fixed64,14,rep,packed,name=verdict_commands,json=verdictCommands,proto3" json:"verdict_commands,omitempty"` // the gateway plus the id of the command that brought each
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterRow) Reset() {
@@ -161,6 +162,13 @@ func (x *ClusterRow) GetResolutions() []*api.Resolution {
 func (x *ClusterRow) GetVerdicts() []*api.Verdict {
 	if x != nil {
 		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *ClusterRow) GetVerdictCommands() []uint64 {
+	if x != nil {
+		return x.VerdictCommands
 	}
 	return nil
 }
@@ -1282,7 +1290,7 @@ var File_internal_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a\x17internal/wire/log.proto\"\xcf\x03\n" +
+	"\x19internal/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a\x17internal/wire/log.proto\"\xfa\x03\n" +
 	"\n" +
 	"ClusterRow\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x121\n" +
@@ -1298,7 +1306,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	" \x01(\x04R\arepairs\x12\x1a\n" +
 	"\bcommands\x18\v \x01(\x04R\bcommands\x127\n" +
 	"\vresolutions\x18\f \x03(\v2\x15.sluice.v1.ResolutionR\vresolutions\x12.\n" +
-	"\bverdicts\x18\r \x03(\v2\x12.sluice.v1.VerdictR\bverdicts\"g\n" +
+	"\bverdicts\x18\r \x03(\v2\x12.sluice.v1.VerdictR\bverdicts\x12)\n" +
+	"\x10verdict_commands\x18\x0e \x03(\x06R\x0fverdictCommands\"g\n" +
 	"\bLeaseRow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x1d\n" +

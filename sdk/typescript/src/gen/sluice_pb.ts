@@ -2515,7 +2515,8 @@ export const EffectSchema: GenMessage<Effect> = /*@__PURE__*/
   messageDesc(file_sluice, 57);
 
 /**
- * Verdict answers an Approval. It is NOT_FOUND unless that very preview is waiting.
+ * Verdict answers an Approval. It is NOT_FOUND unless that very preview is waiting,
+ * or the same verdict has counted already and the workflow waits with no other.
  *
  * @generated from message sluice.v1.Verdict
  */
