@@ -16,7 +16,7 @@ over 5.1 busy cores. Times are in ms, and a failed workflow waits for ever.
 | `edges.toml` | 794718 | 0 | 24,751 | 64.2% | ∞ | ∞ | 16 | 18,048 |
 
 - **`tidewater.toml` collapsed.** About 20 s into the load the leader began to hand over as stuck, and five minutes later the term was 277. A profile
-  had 99% of a replica's time in `outbox.Reclaim`, which is bug A of [separate-machines.md](separate-machines.md#the-two-bugs). The cluster
+  had 99% of a replica's time in `outbox.Reclaim`, which is bug A of [separate-machines.md](separate-machines.md#the-first-round). The cluster
   did not answer `sluice settle`, so we stopped it, and the run has no figures.
 - **The hot record is what fails.** On `hot-exact.toml`, 338 of 15,053 `ship-hot-exact` workflows committed. On `model-heavy.toml`
   868 of 13,413 `ship-hot` did.

@@ -1,20 +1,79 @@
-# Faults on separate machines
+# On separate machines
 
-Loopback has no round trip, one clock and one page cache. So the whole of `tidewater.toml` (3,000
-workflows/s for 120 s) was run on nine VMs, broken from outside, and checked with `sluice check`.
-No valid run that ended broke a promise. Two bugs turned up that stop or delay work, and both are fixed.
+Loopback has no round trip, one clock and one page cache. So `tidewater.toml` (3,000 workflows/s) was run on VMs, broken from outside, and
+checked with `sluice check`. **No fault broke a promise or failed a workflow. The aim of 50 ms at p99 is missed**: it was 174 to 292 ms.
 
 ## The machines
 
-Three 4-core VMs for the replicas, three 8-core VMs for the gateways, two 8-core VMs for the workers
-and one for the stubs. Their traffic goes through tunnels that use their own cores, and their speeds
-differ. An idle round trip took 0.7 to 1.5 ms, and a 4 kB write with `fdatasync` 0.5 to 0.7 ms.
+Three 4-core VMs for the replicas, three for the gateways and one for the stubs, and two 8-core VMs for the workers. Their traffic goes through tunnels
+that use their own cores, and their speeds differ: at times the host took 0.7 of a core from the leader. Under load a round trip took **1.4 to 3.5 ms** at the median and 5 to 10 ms
+at p99, so we added no delay. The workers' clocks were set to the stubs' for each run and drifted by under 2 ms; the checker was allowed 5.
 
-The workers' clocks were set to the stubs' for each run, and had drifted by up to 2 ms at its end.
-The checker was allowed 2 ms in runs 1 and 2, and 5 ms from then on.
+The parts were started as in [bench.md](../docs/bench.md#on-separate-machines). Every run is at aad9264 with a fresh seed, and had **0 violations and 0 in doubt**.
+One more start is not listed: a mistake in our script kept its gateways from starting. Waits are in ms.
 
-Start the parts as in [bench.md](../docs/bench.md#on-separate-machines). These faults were made by
-the VMs' host, and the following do the like on any Linux machine:
+## Without faults
+
+The 400 workers are 400 processes of one thread each, and the load is `--for 60s`. Busy cores include the tunnels. No workflow failed.
+
+| seed | p50 | p99 | release lag p50, p99 | leader | of that, taken by the host | followers | gateways | workers | stubs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 220919 | 45 | 174 | 7, 69 | 2.0 | 0.0 | 1.0 | 2.0–2.5 | 3.4–3.9 | 2.2 |
+| 941950 | 59 | 271 | 10, 97 | 2.4 | 0.3 | 1.0–1.1 | 1.9–2.7 | 4.0–4.6 | 2.6 |
+| 982727 | 82 | 292 | 14, 104 | 2.8 | 0.7 | 0.9–1.0 | 2.1–2.6 | 4.1–4.2 | 2.5 |
+| 270971, eight threads a worker | 89 | 283 | 14, 98 | 2.6 | 0.7 | 0.9–1.0 | 2.2–2.6 | 5.5–5.9 | 2.4 |
+| 48113, `GOGC=off` in the runtime, 50 s | 117 | 628 | 21, 97 | 3.0 | 0.6 | 1.2 | 2.1–2.8 | 3.5–4.3 | 2.1 |
+
+In the first three, a gateway's own process used 0.7 to 1.3 cores and the leader's 0.8 to 1.0. The rest is nearly all the network's.
+
+**The median is round trips.** In the first run a `ship` spent 3.5 ms in Begin, 31 ms in its five calls that reach a service, 6.5 ms in Commit, and 1.6 ms, one round trip, in a
+call that the gateway answers alone. In all that is the time of over twenty round trips. At 1 ms each they would leave little of the 50 ms for any tail.
+
+**Much of the tail is garbage collection**, and not the links, of which none between the runtime's machines had a round trip over 40 ms in that run. The call that the gateway answers alone took 102 ms at p99.9, in
+bursts about 7 s apart. Traced in a later run, a gateway marked for 43 to 170 ms every 6.5 s, and the leader for 53 to 123 ms every 5 s. On four cores that leaves little for
+the requests, and a workflow lives through several such spells. With no collection that p99.9 fell to 28 ms, but the whole run was worse, as it is on one machine ([latency.md](latency.md)).
+
+## The smallest cluster
+
+Three 4-core VMs, each a replica and a gateway in one process, with the workers as four processes on one 8-core VM. They carry the load, and no workflow failed, but **they are too small**.
+
+| seed | p50 | p99 | leader's machine, busy cores | the others |
+| --- | --- | --- | --- | --- |
+| 563347 | 193 | 6,088 | 3.2 | 2.5–2.6 |
+| 635982 | 159 | 726 | 3.1 | 2.2–2.8 |
+| 839527 | 248 | 30,195 | 3.2 | 2.3–2.4 |
+| 608780, two processes a machine, 50 s | 158 | 14,118 | 3.3 | 2.4–2.5 |
+
+The seconds are refusals. In every run all three gateways judged themselves overloaded for a time, and since newcomers go first, the same few workflows were refused for up to 47 s
+([overload.md](overload.md)). The six machines above never judged so, and are the smallest cluster that we saw hold this load. Two cores were not tried.
+
+## The hot record
+
+`hot-exact.toml --for 60s` (seed 484350) asks for 150 commits a second on one record, and got **77, a miss**. Each hand-over of the record takes round trips, which here are long. Those workflows waited 23 s at
+the median, and 109 of about 6,000 failed as `OVERLOADED`. The others did not notice: 52 ms at the median and 196 at p99.
+
+## Faults
+
+Two runs at the full rate, with eight worker processes: seed 465588 for 120 s, and seed 445861 for 140 s. Neither failed a workflow or repeated a model step. Over the whole run, faults included,
+the first had a p50 of 170 and a p99 of 7,118, and the second 54 and 642. In the second, two gateways ran with other settings of Go's collector, for the trace above.
+
+The pause is the time in which no worker heard of any commit. "None" means under 0.15 s. After each, commits were back at 90% within 0.3 s.
+
+| fault | run | pause | |
+| --- | --- | --- | --- |
+| the leader loses power | 1 | 0.37 s | started 6 s later, it caught up within 5 s |
+| all three lose power for 3 s | 1 | 5.75 s | 2.8 s after they were started, where the first round had 1.0 s |
+| a gateway loses power | 1 | none | |
+| the leader and a gateway are cut off for 6 s | 1 | 0.51 s | |
+| the leader is heard, but does not hear | 1 | 0.61 s | |
+| a follower is cut off, or is not heard | 1 | none | |
+| all three replicas are apart for 5 s | 1 | 5.40 s | a minority commits nothing |
+| the leader's disk does 20 operations/s for 18 s | 2 | none | it handed over within 4 s |
+| clocks jump to +30 s, 0 and -30 s, among replicas and among gateways, and back 22 s later | 2 | none | |
+| the leader hears, but is not heard, while the clocks are apart | 2 | 0.64 s, 0.52 s | twice |
+| the leader's machine is destroyed | 2 | 0.57 s | a blank one, started 56 s later, caught up in about 4 s with no pause |
+
+The VMs' host made these faults. Its power loss leaves the kernel running, so peers get a reset. The following do the like on any Linux machine:
 
 ```sh
 echo b > /proc/sysrq-trigger            # power loss: whatever was not synced is gone
@@ -23,11 +82,11 @@ echo "$MAJOR:$MINOR riops=20 wiops=20" > /sys/fs/cgroup/$REPLICA/io.max   # a sl
 date -s '+30 seconds'
 ```
 
-Our power loss left the kernel running, so peers got a reset. It was silent only where the table says so.
+**Not shown.** Each figure is from one or two faults. Every service here deduplicates by key, and the clocks matter most to `lookup`.
 
-## Every run
+## The first round
 
-A run has about 360,000 workflows. Added wait is in ms, over the whole run, faults included.
+Before the work on speed, twelve runs of 120 s had the same kinds of fault, with 8-core gateways. A change of leader paused commits for 0.5 to 1.1 s, and once for 2.9 s.
 
 | run | faults | seed | commit | violations | failed | p50 | p99 | |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -44,67 +103,9 @@ A run has about 360,000 workflows. Added wait is in ms, over the whole run, faul
 | 11 | clocks | 5 | 453aec0, B fixed | 0 | 0 | 44 | 920 | |
 | 12 | none | 1 | 453aec0, B fixed | 0 | 0 | 44 | 377 | |
 
-No checked run left an effect in doubt. Run 4 was our mistake: the workers of run 3 had not been
-stopped, and sent the same workflow ids to the new cluster. Their logs go on for 16 s into run 4, and its
-stubs have writes from 4 s before its load began. The checker was right to object.
+Run 4 was our mistake: the workers of run 3 had not been stopped, and sent the same workflow ids to the new cluster. The checker was right to object.
+The two bugs are in [bugs.md](bugs.md). Each needs a real rate, which the simulator does not have.
 
-## How long commits took to come back
-
-The pause is the time in which no worker heard of any commit. After each, the rate was at once 90% of
-what it had been. "None" means under 0.15 s. The report's timeline shows the same in whole seconds.
-
-| fault | run | pause | |
-| --- | --- | --- | --- |
-| the leader loses power | 5 | 0.53 s | started 8 s later, it caught up in 3 s |
-| a follower loses power | 5 | none | likewise |
-| all three lose power for 3 s | 5 | 3.94 s | 1.0 s after they were started; no lease expired |
-| a gateway loses power | 5 | none | 2,258 commits in that second, and 3,208 in the next |
-| a gateway loses power silently | 11 | none | the worst second had 2,620 commits |
-| the leader's machine is destroyed | 8 | 0.61 s | a blank one, started 57 s later, caught up in 5 s with no pause |
-| the leader and a gateway are cut off for 8 s | 10 | 0.70 s | 0.84 s in run 9 |
-| the leader is cut off | 11 | 0.74 s | 0.70 s in run 7 |
-| the leader hears, but is not heard | 11 | 0.57 s | 0.55 s in run 7 |
-| the leader is heard, but does not hear | 10 | 1.05 s | 2.93 s in run 9, whose new leader was behind in applying |
-| a follower is cut off, or is not heard | 10 | none | |
-| all three replicas are apart for 6 s | 10 | 6.37 s | 0.4 s after the cut healed; no lease expired |
-| the leader's disk does 20 operations/s for 20 s | 6 | none | twice; it handed over after 10 to 12 s |
-| a follower's disk does | 6 | none | |
-| clocks at +30 s, 0 and -30 s, among replicas and among gateways | 11 | none | then all replicas' jumped 30 s and back, and all gateways' the other way; no lease expired |
-
-**A minority commits nothing.** While the three replicas were apart, no commit was acknowledged. While
-the old leader was cut off with one gateway, its applied index stood still. That gateway's `/ready` said
-that it had no majority, a Begin and a Commit sent to it got no answer, and their workflow was unknown afterwards.
-
-## The two bugs
-
-Both are in [bugs.md](bugs.md). Neither broke a promise that the checker tests, and each needs a
-real rate, which the simulator does not have.
-
-- **A. A late Post looked at every job.** After run 2 we suspected slow reads of the log from disk.
-  A profile in run 3 showed 90% of the followers' time in `outbox.Reclaim`. Run 2 was not profiled, but
-  its symptoms were gone in run 5. That run also had other changes to the replica.
-- **B. A gateway's recovery never ended.** It showed in the run with the clocks, so we suspected a
-  deadline on the wall clock. But all the late effects followed one change of leader, and went out
-  as the load ended. With the fix the longest release lag was 4.4 s instead of 74 s, and the median added
-  wait 44 ms instead of 91. Read the release lag's maximum: the checker accepts an effect however late.
-
-## Without faults
-
-In run 12 the added wait was **44 ms at the median and 377 ms at p99, which misses the aim of 50 ms**.
-Even the quiet seconds had a p99 of 60 to 100 ms. Release lag was 7 ms and 41 ms. Under that load, a UDP
-round trip from a gateway took 1.1 to 1.6 ms at the median and 2 to 6 ms at p99. No machine was short of cores: with
-the tunnels, the busiest replica used 2.5 and the others under 1, each gateway 2.7 to 2.9, each
-workers' machine 2.1 to 2.4, and the stubs 3.3.
-
-Part of the tail is the network: one probe took 240 ms, in the second with the run's only dip in commits, and
-other runs had stalls of up to 0.7 s. Part is not explained by it: `ship-hot` had a p99 of 1,174 ms, and
-`ship` 235 ms. We have not broken the wait down by step. A workflow makes a dozen or more round
-trips in a row, and loopback hides all of them.
-
-## Not shown
-
-- Runs 5, 6 and 8 were not repeated after B was fixed, and each figure is from one or two runs.
-- Every service here deduplicates by key. The clocks matter most to `lookup`, which these runs do not use.
-- In run 3 each stuck leader handed over to a follower that was as stuck. That rule is unchanged: a
-  successor is chosen by what it has logged, and not by what it has applied.
-- Workers do not return to a gateway that comes back, so the others keep its load.
+- **A. A late Post looked at every job.** After run 2 we suspected slow reads of the log from disk. A profile in run 3 showed 90% of the followers' time in `outbox.Reclaim`.
+- **B. A gateway's recovery never ended.** It showed in the run with the clocks, so we suspected a deadline on the wall clock. But all the late effects followed one
+  change of leader. With the fix the longest release lag was 4.4 s instead of 74 s.
