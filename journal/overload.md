@@ -1,12 +1,12 @@
 # Refusing an overload with no setting
 
 **The aim.** Offered twice its capacity, Sluice refuses the excess quickly, commits at least 90% of its capacity, and is back to normal within 5 s.
-Only a count refused work, and its default was far too high ([scaling.md](scaling.md#too-much)). It was worse than slow. With both gateways on one core
+Only a count refused work, and its default was far too high ([scaling.md](scaling.md#the-first-round)). It was worse than slow. With both gateways on one core
 and nothing refused, 600 to 1,050 workflows/s became **70 to 220 commits/s**: heartbeats were late, workers changed gateway 4,598 times, resuming their
 tries was more work still, and 34,888 workflows failed with their leases.
 
 **The result.** The collapse is gone, and on a quiet machine 89 to 98% of the most that the gateways can do still committed. Refusals of newcomers end within about 5 s, but **waits take 5 to 15 s to
-return to normal, a miss**. It has been run on one machine only.
+return to normal, a miss**. That was on one machine. **On separate machines, one gateway at twice its capacity still collapsed** ([scaling.md](scaling.md#too-much)).
 
 ## The design (`internal/admission`)
 

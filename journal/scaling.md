@@ -1,71 +1,95 @@
 # How far it scales
 
 **The aims** were 30,000 workflows/s (`growth.toml`) with a p99 of 50 ms, 1.7 times the rate for each doubling of the gateways, and a quick refusal of
-any excess. **All three are missed.** One cluster takes 9,000 to 10,500 workflows/s, a third of `growth.toml`, and no rate had a p99 of 50 ms.
+any excess. **All three are missed.** One cluster takes 8,000 to 10,000 workflows/s, a third of `growth.toml`. No rate had a p99 of 50 ms: the best was 60.
+And **one gateway collapsed** when it was offered twice what it can do.
 
-From [More gateways](#more-gateways) on, every machine is an 8-core VM with one job: three replicas, the gateways, two to five for the workers and one to four for the stubs. Their traffic goes
-through tunnels that use their own cores, and their speeds differ. The workload is `growth.toml` with 500 to 2,000 workers, a `patience` of 10 s, and a rate that rises every 20 s.
-Each figure is from one run. At these rates the stubs are called over HTTP/2, which costs twice the CPU of HTTP/1.1 ([http-client.md](http-client.md)).
+![Workflows a second for 1, 2, 4 and 8 gateways](../docs/scaling.svg)
 
-## Many worker machines
-
-The aim was `tidewater.toml` with 400 worker machines and a p99 of 50 ms. We ran it with **200** one-core VMs of two workers each, and three replicas, three gateways and
-the stubs on an 8-core VM each: once, with `--for 45s`, at 755b57c without cgo. Nothing failed, and there were 0 violations, with 10 ms allowed between the clocks.
-
-The added wait was 41 ms at the median and **481 ms at p99, a miss**. Most of that is one wave of 13 s that we have not explained, but even its calm seconds had about 60 ms. Release lag was 5 and 23 ms.
-The leader's machine had 2.6 cores busy, the gateways' 2.7 to 3.1, and those of the workers that we sampled 0.1.
-The median is that of runs with one machine for all the workers ([race.md](race.md)), so spreading them costs nothing that we can see. The smallest cluster was not looked for.
+Every machine is a VM with one job. The gateways have **4 cores**; the three replicas, the one to four workers' machines and the one to three for the stubs and their doors have 8.
+Their traffic goes through tunnels that use their own cores, their speeds differ, and the host took up to 1.4 cores from some. A round trip took 1.7 to 4 ms at the median and 5 to 24 at p99.
+The workload is `growth.toml` with 400 to 2,000 workers and a `patience` of 10 s. Each figure is from one run at aad9264, and **every run had 0 violations and 0 in doubt**.
 
 ## More gateways
 
-Added wait in ms, as p50 / p99 of the median second of each step. Bold is the highest rate that *holds*: by that we mean a p50 under 200 ms and a p99 under 600 ms.
+The rate rises every 20 s. Added wait in ms, as p50 / p99 of the median second of each step. Bold is the highest rate that *holds*: by that we mean a p50 under 200 ms and a p99 under 600 ms.
+It *keeps up* if it commits 95% of the rate at the step's end.
 
-| workflows/s | 1 gateway | 2 | 4 | 8 | 8, later |
-| --- | --- | --- | --- | --- | --- |
-| 2,000 | 86 / 286 | | | | |
-| 3,000 | **157 / 409** | 52 / 127 | | | |
-| 4,000 | 1,144 / 3,081 | | | | |
-| 4,500 | | 117 / 1,106 | 45 / 210 | 39 / 106 | 40 / 80 |
-| 6,000 | 13,015 / ∞ | **155 / 422** | 61 / 1,037 | 44 / 548 | 46 / 95 |
-| 7,500 | | 412 / 1,398 | 91 / 315 | 53 / 567 | 55 / 169 |
-| 9,000 | | 1,943 / 5,358 | **169 / 430** | **86 / 503** | 88 / 228 |
-| 10,500 | | 5,364 / 10,404 | 316 / 1,592 | 1,137 / 3,120 | **172 / 359** |
-| 12,000 | | | 2,965 / 6,158 | | |
-| commit | ee2cb3b | ee2cb3b | ee2cb3b | 755b57c | 35854fd with the fix of [outage.md](outage.md) |
-| violations | 0 | 0 | 0 | 0 | 0 |
-| failed, over the whole run | 20,503 | 1,683 | 412 | 137 | 0 |
-| busy cores at the bold rate: leader | 1.6 | 2.6 | 3.1 | 3.7 | 4.0 |
-| followers | 0.5–0.9 | 0.9–1.3 | 2.0–2.2 | 2.0–2.1 | 2.1–2.2 |
-| gateways | 5.4 | 4.9–5.4 | 4.4–4.9 | 3.0–3.7 | 3.2–3.6 |
-| workers | 1.5–1.6 | 2.1–2.6 | 2.8–3.6 | 2.7–3.0 | 2.7–3.2 |
-| stubs | 4.7 | 2.9–4.4 | 3.5–5.7 | 1.9–4.1 | 1.9–4.4 |
+| workflows/s | 1 gateway | 2 | 4 | 8 |
+| --- | --- | --- | --- | --- |
+| 300, 500 | 41 / 60 | 41 / 70 | | |
+| 1,000 | 48 / 155 | | 40 / 60 | |
+| 1,500 | 74 / 290 | | | |
+| 2,000 | **142 / 513** | 54 / 175 | | |
+| 2,500 | 354 / 962 | | | |
+| 3,000 | 1,479 / 3,430 | **94 / 355** | 52 / 99 | 43 / 73 |
+| 4,000 | | 197 / 602 | | |
+| 4,500 | | | 60 / 179 | |
+| 5,000 | | 761 / 2,967 | | |
+| 6,000 | | 3,111 / 8,048 | **91 / 313** | 67 / 168 |
+| 7,500 | | | 208 / 547 | |
+| 8,000 | | | | **119 / 311** |
+| 9,000 | | | 539 / 2,131 | |
+| 10,000 | | | | 283 / 738 |
+| 12,000 | | | | 1,078 / ∞ |
+| 14,000 | | | | 504 / ∞ |
+| keeps up with | 2,500 | 4,000 | 7,500 | 10,000 |
+| seed | 717694 | 446419 | 690254 | 321947 |
+| failed, all as `OVERLOADED` | 0 | 20,568 | 4,109 | 188,001 |
+| busy cores at the bold rate: leader | 1.6 | 2.0 | 3.0 | 3.8 |
+| followers | 0.9 | 1.1–1.2 | 1.5–2.1 | 2.9–3.1 |
+| gateways, of 4 | 3.0 | 2.6–2.7 | 2.4–2.7 | 2.0–2.6 |
+| workers | 3.0 | 2.4–2.6 | 3.3–3.9 | 3.5–3.7 |
+| stubs | 4.5 | 3.3–5.2 | 3.9–5.7 | 3.5–5.6 |
 
-Only the last run was built with cgo, as `make build` does, so it differs from the one before in more than one way. The run with one gateway went on to 7,000/s, and
-its workers were stopped 110 s after the load with 9 workflows still open.
+**The doublings gave 1.5, 2.0 and 1.3 times** the rate that holds, or 1.6, 1.9 and 1.3 times the rate that it keeps up with. The steps are coarse: two rates missed "holds" by a hair.
 
-**The doublings gave 2.0, 1.5 and 1.0 times.** Up to two gateways the limit is their CPU, at about 3,000 workflows/s each. From four on **it is the state machine's one thread**. At 12,000/s a
-3 s profile of the leader had that goroutine running throughout, with half of the machine's cores idle. That agrees with about 100 µs a workflow
-([state-machine-cost.md](state-machine-cost.md)). The starting design expected log bytes to run out first. So moving payloads to other logs would not help: 30,000/s needs
-a state machine that is three times cheaper, or an order that is partitioned. Neither is built, and `growth.toml` itself was not run.
+With one or two gateways the limit is their CPU: at the last step their machines had 3.7 or 3.8 of 4 cores busy. From four on **it is the state machine's one thread**. In 3 s profiles of the leader it
+was running for 94% of the time with four gateways at 9,000/s, and for 90% with eight at 10,000/s. That is about 100 µs a workflow, as in the first round, and short of the 12,000 to 17,000/s that we
+expected from [state-machine-cost.md](state-machine-cost.md). No machine of the workers had more than 4.4 of its 8 cores busy, and none of the stubs more than 6.0. With four gateways, though, the busiest of those was at times
+slow to answer a probe, which may be part of that column's tail.
 
-One more run with 8 gateways is not valid, and had **35,301 violations**. By our mistake, another run's workers sent their workflows to it for 7 s near its end, at second 235. The
-violations that we looked at are effects with the other run's workflow numbers, at that time. Before then it held 9,000/s, and at 12,000/s its commits fell to 6,000 a second.
+The starting design expected log bytes to run out first. Moving payloads to other logs would not help: 30,000/s needs a state machine that is three times cheaper, or an order that is
+partitioned. Neither is built, and `growth.toml` itself was not run.
+
+## The leader loses power
+
+Eight gateways at 8,000/s for 60 s (seed 653164). Commits paused for **0.53 s** and were then at once back at 90%, where the aim is 2 s.
+
+What followed was worse. The old leader was started 10 s later, and **did not catch up under that load**: it stayed about 9,000 entries, or 15 s, behind until the load ended. It applied entries little faster than
+they came. Its process used 1.4 cores, so we suspect the same one thread and not the 2 MB that Raft may have in flight, but did not profile it. Two seconds after it started, all the gateways
+began to refuse work, and went on until the load ended; 8,200 of 320,000 workflows failed as `OVERLOADED`. So **a cluster needs slack to heal**, and 8,000/s leaves too little.
 
 ## Too much
 
-Two gateways, which hold 6,000/s and commit 8,000/s at most, were offered 4,500/s, then 15,000/s for 30 s, then 4,500/s again. Both runs had 0 violations.
+| | offered | keeps up with | commits/s meanwhile | failed |
+| --- | --- | --- | --- | --- |
+| eight gateways, the last 40 s of their rising rate | 12,000, then 14,000 | 10,000 | 7,756, from 4,509 to 10,453 | only as `OVERLOADED` |
+| one gateway (seed 618069) | 1,500, **5,000 for 20 s**, 1,500 | 2,500 | **27**, from 5 s into it | 60,212 as `OVERLOADED`, and **56,954 as `LEASE_LOST`** |
 
-| | `max_open` = 100,000, the default (ee2cb3b) | `max_open` = 22,000 (755b57c) |
-| --- | --- | --- |
-| commits/s meanwhile | 6,086, in waves from 2,400 to 8,100 | 5,796, steadily |
-| failed as `OVERLOADED` | 156,850 | 229,948 |
-| failed otherwise | 1,934, which lost their lease | 0 |
-| release lag, p99 | 4.3 s | 0.4 s |
-| back to normal | **not in the 70 s** that the load went on | after about 20 s |
+The aims were 90% of the capacity, and to be normal again in 5 s. A busy leader kept 78%. **The one gateway collapsed**, as it did before there was any admission ([overload.md](overload.md)). It began to refuse 2 s into the surge,
+when it had 18,036 tries open and a delay of 1 s. From then on its cores were all busy while the replicas and the stubs were idle. Nothing committed for 8 s after the surge, and commits were back at 90% only after 24 s.
 
-**With the defaults, Sluice takes in far more than it can finish.** Workflows waited for 30 to 45 s, `sluice status` timed out, and the backlog outlasted the run. Nothing
-refuses work because the gateways are slow, only because a count is reached.
+We have not found the cause. The lost leases look like the late heartbeats of that entry. The gateway was also configured for more requests in flight than its 20,000 open files allow, though its log shows no such error.
 
-**Set `max_open`** to a gateway's rate times a workflow's length: here 3,300/s times 6.7 s. The excess is then refused at Begin, and 97% of the rate that holds still commits.
-The 20 s miss the aim of 5 s. About half of that is the workers, which try a refused workflow again for their 10 s of patience. A bound that
-follows the measured delay needs no setting, and has been built since: [overload.md](overload.md).
+## Many worker machines
+
+The aim was `tidewater.toml` with 400 worker machines. **It has not been run**: we asked for 400 VMs and could not get them. It has been run with 400 worker processes on two machines
+([separate-machines.md](separate-machines.md)), and in the first round on **200** one-core VMs of two workers each, with 8-core VMs for the rest (755b57c without cgo, `--for 45s`). Nothing failed, and there were 0 violations.
+The added wait was 41 ms at the median, as with one machine for all the workers, and **481 ms at p99**. Most of that is one wave of 13 s that we have not explained, but even its calm seconds had about 60 ms.
+
+## The first round
+
+Before the work on speed, the gateways had **8 cores** and called the stubs over HTTP/2. The doublings gave 2.0, 1.5 and 1.0 times, and the limit was the same thread.
+
+| | 1 gateway | 2 | 4 | 8 | 8, later |
+| --- | --- | --- | --- | --- | --- |
+| the highest rate that held | 3,000 | 6,000 | 9,000 | 9,000 | 10,500 |
+| p50 / p99 there | 157 / 409 | 155 / 422 | 169 / 430 | 86 / 503 | 172 / 359 |
+| busy cores of a gateway | 5.4 | 4.9–5.4 | 4.4–4.9 | 3.0–3.7 | 3.2–3.6 |
+| commit | ee2cb3b | ee2cb3b | ee2cb3b | 755b57c | 35854fd with the fix of [outage.md](outage.md) |
+
+So the work on speed has not raised the cluster's ceiling. Those runs had 0 violations. One more is not valid, and had 35,301: by our mistake, another run's workers sent their workflows to it.
+
+Only a count refused work then. Two gateways were offered 15,000/s for 30 s. With the default `max_open` of 100,000 they committed 6,086/s in waves, 1,934 workflows lost their lease, and the backlog
+outlasted the 70 s that the load went on. With 22,000, which is a gateway's rate times a workflow's length, they committed 5,796/s steadily, lost no lease, and were normal after about 20 s.
