@@ -218,7 +218,20 @@ class Check:
             if attempt in self.winner:
                 self.expect("no effect repeated on resume", not times, attempt, self.heard.get(attempt))
             elif len(times) > 1:
-                self.expect("newest first", times == sorted(times, reverse=True), attempt, times)
+                order = sorted((e for e in effects if e["id"] in self.undone), key=lambda e: self.undone[e["id"]][0])
+                self.expect("newest first", self.newest_first(attempt, order, effects), attempt, times)
+
+    def newest_first(self, attempt, order, effects):
+        """A sealed run's stale tally is read again, after an undo of what the run then did to that key. So for each
+        tally that it sealed there may be one earlier round of undos: after the seal, and of exactly those calls."""
+        for seal in (e for e in self.of["seal"] if name(e) == attempt):
+            for i, read in enumerate(seal["calls"]):
+                later = {c["args"]["memo"] for c in seal["calls"][i:] if read["tool"] == "tally" and
+                         c["tool"] in ("swap", "bump") and c["args"]["key"] == read["args"]["key"]}
+                cleared = [e for e in reversed(effects) if e["args"]["memo"] in later and e["tool"] in ("swap", "bump") and e in order]
+                if cleared and order[:len(cleared)] == cleared and self.undone[cleared[0]["id"]][0] > seal["t"]:
+                    order = order[len(cleared):]
+        return order == [e for e in reversed(effects) if e in order]
 
     def cut_short_repairs(self):
         """A try that ended at its second run's first call has at most two rounds of undos: that call's, and the abort's."""
