@@ -315,3 +315,18 @@ Each was read by someone who had not made the change. [The audit](../docs/audit.
 | Simulator: `checkLapse` (a3f0b4b, 9b048cb) | Right: `since` is never later than the question, so it blames the system for nothing. But **too lax**: a request that ended at a deadline of the caller's own was not checked, and still counted against the person, who then answered at once. It no longer counts. 400 seeds pass, and `request-expires-early` fails 16 of them. It knows an expiry by its message, which the script `approval_time_and_bound` pins |
 | `approval_is_validated_afterwards` expects a copy of the first yes to be refused (91fdcd5) | Right, and stricter: the old expectation contradicted guarantee 7. But it had been the only script with a resend that succeeds, so one was added. `approval_belongs_to_one_try` now shows the price above |
 | `TestThreadsFollowTheLoad` has lower loads (63b750f) | Right. Each step still takes the branch that its story names, and no expectation changed. But it passed with the old threshold for giving a thread up, so a step was added that does not |
+
+## A leader that was never idle never finished a checkpoint
+
+- **Symptom.** While 1.8 million mails drained on a crowded machine, the leader grew by 2,474 MB, and gave it back when the drain ended. Its followers did not. [outage.md](outage.md)
+- **Cause**, from reading and not from a profile. A checkpoint took one step of 128 rows for each task, and a saturated machine has few and large tasks. Changed rows stay in memory until a checkpoint has them.
+- **Fix.** Once the next checkpoint is due, the one under way gets as much time as the tasks take.
+
+## Known, and not fixed
+
+None of these loses data or gives a wrong answer.
+
+- **A gateway can collapse** when it is offered twice its capacity at once: on a 4-core VM commits fell to 27 a second, and 56,954 workflows lost their leases. [scaling.md](scaling.md#too-much)
+- **A restarted replica does not catch up at 8,000 workflows a second**, and work is refused meanwhile. [scaling.md](scaling.md#the-leader-loses-power)
+- **A backlog's drain does not yield to new work.** If it saturates the state machine, it is new workflows that are refused. [outage.md](outage.md)
+- **When a cluster is only just too small, the same few workflows are refused again and again**, for up to 47 s. [separate-machines.md](separate-machines.md#the-smallest-cluster)

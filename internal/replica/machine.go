@@ -3,6 +3,7 @@ package replica
 import (
 	"runtime"
 	"slices"
+	"time"
 
 	"sluice/internal/replica/core"
 	"sluice/internal/replica/link"
@@ -109,7 +110,16 @@ func (r *runner) run(task *core.Task) error {
 	return nil
 }
 
-func (r *runner) apply(task *core.Task) core.Position { return r.applier.Apply(task, r.reply) }
+// apply gives an overdue checkpoint as long as the task took. A machine that is never
+// idle would otherwise take one step for each task, however large, and fall ever further behind.
+func (r *runner) apply(task *core.Task) core.Position {
+	began := time.Now()
+	at := r.applier.Apply(task, r.reply)
+	for end := time.Now().Add(time.Since(began)); r.applier.Overdue() && time.Now().Before(end); {
+		r.saveIfWhole(r.applier.Step())
+	}
+	return at
+}
 
 func (r *runner) install() error {
 	if r.applier.Saving() {
@@ -193,6 +203,12 @@ func (r *runner) stepCheckpoint() {
 	checkpoint := r.applier.Step()
 	if checkpoint == nil {
 		runtime.Gosched() // the goroutines that this one woke may be queued behind it
+	}
+	r.saveIfWhole(checkpoint)
+}
+
+func (r *runner) saveIfWhole(checkpoint *core.Checkpoint) {
+	if checkpoint == nil {
 		return
 	}
 	r.spawn(func() error {

@@ -100,6 +100,12 @@ func (a *Applier) Busy() bool {
 	return a.encoding != nil || due && !a.saving
 }
 
+// Overdue reports whether the next checkpoint is due while this one is still being
+// encoded. Changed rows stay in memory meanwhile, so Step must then get its share of the time.
+func (a *Applier) Overdue() bool {
+	return a.encoding != nil && (a.bytes >= a.limits.CheckpointBytes || a.elapsed >= a.limits.CheckpointTime)
+}
+
 // Step does a little of a checkpoint, and returns it when it is ready to be saved.
 func (a *Applier) Step() *Checkpoint {
 	if !a.Busy() {

@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"sluice/internal/replica/core"
+	"sluice/internal/wire"
+)
+
+// endless is a machine whose checkpoint is never whole.
+type endless struct {
+	core.Machine
+	steps int
+}
+
+func (*endless) Apply(*wire.Entry, func(uint64, *wire.Reply)) { time.Sleep(time.Millisecond) }
+func (*endless) StartCheckpoint(func(key, value []byte))      {}
+func (*endless) Sweep() ([]byte, func([]byte) bool)           { return nil, nil }
+func (m *endless) StepCheckpoint(int) bool                    { m.steps++; return false }
+
+func TestAMachineThatIsNeverIdleStillAdvancesAnOverdueCheckpoint(t *testing.T) {
+	m, index := &endless{}, uint64(0)
+	r := &runner{applier: core.NewApplier(m, core.Position{}, core.Limits{CheckpointBytes: 1 << 30, CheckpointTime: 10 * time.Second})}
+	apply := func(seconds int) {
+		data, _ := (&wire.Entry{ElapsedUs: 1e6}).MarshalVT()
+		for range seconds {
+			index++
+			r.apply(&core.Task{Entries: []*pb.Entry{{Index: new(index), Data: data}}})
+		}
+	}
+	apply(10)
+	r.applier.Step()
+	if apply(9); m.steps != 1 {
+		t.Fatalf("a checkpoint that is on time took %d steps between tasks", m.steps-1)
+	}
+	if apply(50); m.steps == 1 {
+		t.Error("an overdue checkpoint took no step")
+	}
+}
