@@ -36,3 +36,19 @@ No run had a violation or an effect in doubt, and no lease outlived its worker's
 - **The first `failover` run took 4.3 s to recover** from a paused leader. Its logs were not kept. It had checkpoints 10 s apart and the
   slower state machine, and the machine ran out of loopback ports at about that time. No later run took a second.
 - `disaster`'s p99 is its full stop: 4 s with no replica, and the replay of the log after it.
+
+## On a machine of their own
+
+Three runs of each on a 32-core VM that ran nothing else, at 63b750f (`failover` at its parent, which differs only in tests).
+*Host wait* is how long its cores waited for the host's, in core-seconds.
+
+| workload | seed | violations | in doubt | failed | lost with their worker | wait p50 | p99 | slowest recovery | slowest lease expiry | repeated model steps | peak held effects | peak RSS MB | drain s | host wait |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| failover | 1668455866 | 0 | 0 | 0 | 0 | 19 | 960 | 693 | none | 0 | 17,294 | 830 | 2.3 | 124 |
+| failover | 1069628804 | 0 | 0 | 0 | 0 | 27 | 994 | 734 | none | 0 | 17,059 | 835 | 2.5 | 606 |
+| failover | 1684794826 | 0 | 0 | 0 | 0 | 17 | 899 | 700 | none | 0 | 15,966 | 846 | 2.0 | 13 |
+| disaster | 265699988 | 0 | 0 | 0 | 1,206 | 21 | 7,752 | 633 | 3,010 | 0 | 147,394 | 1,199 | 25.6 | 25 |
+| disaster | 3537148900 | 0 | 0 | 0 | 1,232 | 24 | 9,311 | 747 | 3,047 | 0 | 146,939 | 1,191 | 49.4 | 18 |
+| disaster | 1187303690 | 0 | 0 | 0 | 1,119 | 22 | 6,253 | 694 | 3,089 | 0 | 147,033 | 1,101 | 33.9 | 19 |
+
+`edges` had no violation, effect in doubt or failure there either (seeds 389839296, 1041509972 and 3063066005), with a p99 of 799, 544 and 939.

@@ -1,33 +1,33 @@
 # Comparing Sluice with DBOS and Restate
 
 The target is a quarter of the cheapest peer's CPU per workflow, at the same rate, with Sluice replicated
-three times. [peers/README.md](../peers/README.md) has the method and the table. **It is a miss.**
-
-Every figure here is from one shared machine of 32 cores whose load average was 19 to 120, mostly from
-other work. Only the rounds at scale 0.15 were repeated.
+three times. [peers/README.md](../peers/README.md) has the method and the table. **It is met narrowly, in five rounds of six.**
 
 ## Cost
 
-CPU ms per commit on tidewater.toml for 50 s, as servers + workers, with the load average in brackets:
+CPU ms per commit on tidewater.toml for 40 s, as servers + workers, on a 32-core VM that ran nothing else (63b750f, and at 0.15 its parent).
+*Host wait* is how long its cores waited for the host's during the round, in core-seconds.
 
-| scale, seed | Sluice | DBOS | Restate | Sluice ÷ DBOS |
-| --- | --- | --- | --- | --- |
-| 0.15, 1 | 10.6 + 2.3 (42) | 9.8 + 7.2 (41) | 12.1 + 9.2 (34) | 0.76 |
-| 0.15, 2 | 11.2 + 2.3 (24) | 9.0 + 6.2 (43) | 6.0 + 6.8 (73), rate not held | 0.89 |
-| 0.15, 3 | 6.2 + 1.4 (56) | 8.6 + 5.7 (75) | 12.0 + 9.0 (53) | 0.53 |
-| 0.33, 1 | 9.6 + 1.9 (35) | 9.4 + 7.5 (48) | 5.8 + 10.3 (66), rate not held | 0.68 |
+| scale, seed | Sluice | DBOS | Restate | Sluice ÷ Restate | host wait |
+| --- | --- | --- | --- | --- | --- |
+| 0.15, 9105 | 5.1 + 1.6 | 15.4 + 13.3 | 12.4 + 13.4 | 0.26 | 19 |
+| 0.15, 19717 | 4.2 + 1.5 | 13.9 + 12.7 | 12.1 + 11.9 | 0.24 | 8 |
+| 0.15, 17094 | 3.8 + 1.4 | 14.5 + 12.3 | 11.6 + 11.5 | 0.22 | 1 |
+| 0.33, 31999 | 3.2 + 1.2 | 12.9 + 9.9, at 602/s | 7.6 + 10.3 | 0.246 | 13 |
+| 0.33, 13168 | 3.3 + 1.2 | 11.6 + 10.7, at 445/s | 7.8 + 10.6 | 0.246 | 148 |
+| 0.33, 27171 | 3.1 + 1.2 | 12.9 + 9.7, at 649/s | 7.7 + 10.0 | 0.242 | 8 |
 
-Over four fifths of Sluice's cost is in its replicas and gateways. It was lowest when the machine was busiest,
-and at scale 0.05 it was 20.1 ms against DBOS's 20.9. That suggests a cost per wake-up or per batch, which
-higher rates would spread, but no profile was taken here to confirm it.
+The ratios come from figures rounded to 0.1 ms. We expected DBOS to be the cheaper peer and to hold 1,000 a second. It was neither here:
+Restate committed 945 to 975 a second, with a p99 of 0.6 to 1.5 s. Why DBOS fell behind was not looked into, and no rate between the two was tried.
 
-## The rate
+## Earlier, on a shared machine
 
-The first try was scale 0.33, about 990 workflows/s. Sluice held it with a p99 added wait of 49 ms. DBOS
-committed 942/s with a p99 of 1.9 s. Restate committed 273/s, and its worker grew by tens of GB, since the Go SDK
-keeps a WebAssembly instance for each open invocation. I blamed the 4 partitions it had. With the default 24 it
-still fell behind (512/s in a 30 s run, at a load average over 70), so the comparison moved to 0.15.
-None of this shows the peers' limits on a quiet machine.
+Every figure from here on is from before the work on Sluice's cost, on 32 cores at a load average of 19 to 120, mostly from other work.
+At scale 0.15 Sluice used 7.6 to 13.6 ms a commit, DBOS 14.3 to 17.0 and Restate 12.8 to 21.2: 0.53 to 0.89 of DBOS's, and a miss.
+DBOS cost little over half as much there as on the quiet VM, so the ratio depends on the machine, and not all of the gain since is Sluice's.
+
+In one run at 0.33 DBOS committed 942/s with a p99 of 1.9 s. Restate committed 273/s, and its worker grew by tens of GB, since the Go SDK
+keeps a WebAssembly instance for each open invocation. I blamed the 4 partitions it had, but with the default 24 it still fell behind (512/s).
 
 ## Choices
 

@@ -65,12 +65,13 @@ that kept the gateway up. It is now two tests, and both breaks are caught.
 
 ## What TLS costs
 
-Not known yet. `sluice bench workloads/tidewater.toml --scale 0.1 --seed 1`, for 45 or 50 s, was run with and without `--tls`
-in turn, on 32 cores that other work kept at a load of 40 to 120. The checker passed every run, and the noise is larger than any difference:
+About 5% more CPU, and under 1 ms of wait. `sluice bench workloads/tidewater.toml --for 50s` was run without and with `--tls` in turn,
+at 63b750f, on a 32-core VM that ran nothing else. The checker passed every run. Times are in ms, round by round:
 
-| | p99 added wait, ms | runtime CPU per commit, ms |
-| --- | --- | --- |
-| plain | 1,394; 694; 77; 127 | 3.5; 4.5; 7.2; 6.7 |
-| TLS | 47; 322; 18; 449 | 9.1; 6.2; 12.2; 5.1 |
+| | seeds | added wait p50 | p99 | CPU per workflow, runtime + workers |
+| --- | --- | --- | --- | --- |
+| plain | 2069422962; 3132224562; 3004388090 | 13.9; 14.0; 21.0 | 26.1; 25.4; 41.8 | 3.62; 3.65; 4.06 |
+| TLS | 1891017543; 506994882; 627363394 | 14.1; 14.4; 15.2 | 26.1; 26.2; 28.1 | 3.82; 3.85; 4.01 |
 
-CPU per commit falls as the wait rises, in both rows, presumably because batches grow. It takes a quiet machine, at full scale.
+The estimate rests on the first two rounds. In the third the VM waited 152 core-seconds for its host, against 3, which hid the difference.
+So did the noise in four earlier pairs at a tenth of the scale, on a machine at a load of 40 to 120: 3.5 to 7.2 ms of runtime CPU without TLS, and 5.1 to 12.2 with it.
