@@ -52,3 +52,19 @@ Three runs of each on a 32-core VM that ran nothing else, at 63b750f (`failover`
 | disaster | 1187303690 | 0 | 0 | 0 | 1,119 | 22 | 6,253 | 694 | 3,089 | 0 | 147,033 | 1,101 | 33.9 | 19 |
 
 `edges` had no violation, effect in doubt or failure there either (seeds 389839296, 1041509972 and 3063066005), with a p99 of 799, 544 and 939.
+
+## On the Xeon, after the work on cost
+
+At full rate and length. All had 0 violations and 0 in doubt. Those at 8fc2ea0 shared the machine with three other clusters, so their waits say nothing of speed.
+
+| workload | commit | seed | load | failed | added wait p50 / p99 | slowest lease expiry |
+| --- | --- | --- | --- | --- | --- | --- |
+| `stalls` | 63b750f | 1747521034 | 13 | 0 | 9.4 / 18.6 | 3,114 |
+| `stalls` | 63b750f | 3874368384 | 14 | 0 | 9.8 / 20.6 | 3,166 |
+| `stalls` | 63b750f | 2493022145 | 9 | 0 | 9.5 / 31.6 | 3,160 |
+| `smoke` | 8fc2ea0 | 2192242049 | 32 | 0 | 8.9 / 21.8 | |
+| `edges` | 8fc2ea0 | 1034836774 | 69 | 0 | 8.6 / 915 | |
+| `edges` | 8fc2ea0 | 1245008446 | 74 | 0 | 8.2 / 1,056 | |
+| `edges` | 8fc2ea0 | 3052560575 | 67 | 0 | 8.7 / 1,209 | |
+| `overwritten` | 8fc2ea0 | 686029973 | 68 | 510, all of the shape that must be refused | 49.5 / 278 | |
+| `extra/rolling` | 8fc2ea0 | 2972929189 | 70 | 0 | 187 / 21,185 | |
