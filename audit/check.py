@@ -223,15 +223,28 @@ class Check:
 
     def newest_first(self, attempt, order, effects):
         """A sealed run's stale tally is read again, after an undo of what the run then did to that key. So for each
-        tally that it sealed there may be one earlier round of undos: after the seal, and of exactly those calls."""
+        tally that it sealed and that another try disturbed, there may be one earlier round of undos: after the seal, and
+        of exactly those calls."""
         for seal in (e for e in self.of["seal"] if name(e) == attempt):
             for i, read in enumerate(seal["calls"]):
                 later = {c["args"]["memo"] for c in seal["calls"][i:] if read["tool"] == "tally" and
                          c["tool"] in ("swap", "bump") and c["args"]["key"] == read["args"]["key"]}
                 cleared = [e for e in reversed(effects) if e["args"]["memo"] in later and e["tool"] in ("swap", "bump") and e in order]
-                if cleared and order[:len(cleared)] == cleared and self.undone[cleared[0]["id"]][0] > seal["t"]:
-                    order = order[len(cleared):]
+                if cleared and order[:len(cleared)] == cleared and (undo := self.undone[cleared[0]["id"]][0]) > seal["t"]:
+                    sent = [e["sent"] for e in self.of["call"] if name(e) == attempt][i]
+                    if self.disturbed(attempt, read["args"]["key"], sent, undo):
+                        order = order[len(cleared):]
         return order == [e for e in reversed(effects) if e in order]
+
+    def disturbed(self, attempt, key, start, end):
+        """Whether another try's write to a tally was sent before the end, and not yet committed or undone at the start."""
+        for e in self.of["effect"]:
+            if e["tool"] in ("swap", "bump") and e["args"]["key"] == key and (rival := owner(e["args"]["memo"])) != attempt:
+                settled = self.undone[e["id"]][0] if e["id"] in self.undone else self.acked.get(rival[0], math.inf)
+                sent = (c["sent"] for c in self.of["call"] if c["args"] == e["args"] and c["t"] > e["t"])
+                if settled > start and min(e["arrived"], next(sent, math.inf)) < end:
+                    return True
+        return False
 
     def cut_short_repairs(self):
         """A try that ended at its second run's first call has at most two rounds of undos: that call's, and the abort's."""

@@ -34,6 +34,34 @@ def compensate_oldest_first(events, c):
         e["t"] = e["id"]
 
 
+def undo_early(events, read="kx", rival="kx", sealed=4, undos=(-2, -4, -3)):
+    """Adds a try that reads a tally, makes three calls and aborts. With these defaults its order of undos is allowed."""
+    attempt = {"wf": "forged", "try": 1, "run": 1}
+    calls = [{"tool": tool, "args": {"key": key, "n": 0, "memo": f"forged:1:{i}"}, "kind": "OK", "value": None}
+             for i, (tool, key) in enumerate([("tally", read), ("bump", "kx"), ("bump", "ky"), ("bump", "kz")])]
+    events += [attempt | call | {"ev": "call", "sent": 1, "t": 3} for call in calls]
+    events.append(attempt | {"ev": "seal", "t": sealed, "calls": calls, "gateway": 0})
+    made = [{"tool": "bump", "args": {"key": rival, "n": 0, "memo": "rival:1:0"}}] + calls[1:]
+    events += [call | {"ev": "effect", "id": -1 - i, "arrived": 2, "t": 2} for i, call in enumerate(made)]
+    events += [{"ev": "undo", "id": effect, "t": 5 + i} for i, effect in enumerate([*undos, -1])]
+
+
+def undo_early_with_no_read(events, c):
+    undo_early(events, read="other")
+
+
+def undo_early_with_no_rival(events, c):
+    undo_early(events, rival="other")
+
+
+def undo_early_before_the_seal(events, c):
+    undo_early(events, sealed=5.5)
+
+
+def undo_the_rest_oldest_first(events, c):
+    undo_early(events, undos=(-2, -3, -4))
+
+
 def leak_an_aborted_mail(events, c):
     events.append(effect(c, "mail") | {"id": -1, "args": {"memo": "%s:%d:0" % name(c.of["abort"][0]), "key": "k", "n": -1}})
 
@@ -181,6 +209,8 @@ GENERAL = [
     (duplicate_a_mail, "exactly once"), (drop_a_booking, "exactly once"), (drop_a_booking, "quotes are right"),
     (drop_a_compensation, "nothing stands without a commit"), (leak_an_aborted_mail, "nothing stands without a commit"),
     (compensate_twice, "compensated once"), (compensate_oldest_first, "newest first"),
+    (undo_early_with_no_read, "newest first"), (undo_early_with_no_rival, "newest first"),
+    (undo_early_before_the_seal, "newest first"), (undo_the_rest_oldest_first, "newest first"),
     (release_early, "not released early"), (forget_a_commit, "commit stays"),
     (answer_from_the_past, "outcome is not stale"), (read_a_stale_value, "answers match replay"),
     (lose_a_coin, "final state"), (write_an_uncommitted_value, "only committed writes, in order"),

@@ -10,8 +10,9 @@ import (
 
 const maxReasonBytes = 1000
 
+// ListApprovals goes through the log, so that nobody is asked a question that has been answered.
 func (a admin) ListApprovals(ctx context.Context, r *api.ListApprovalsRequest) (*api.ListApprovalsResponse, error) {
-	reply, err := a.gateway.Uplink.Ask(ctx, &wire.Query{Body: &wire.Query_Approvals{Approvals: r}})
+	reply, err := a.gateway.Confirm(ctx, &wire.Query{Body: &wire.Query_Approvals{Approvals: r}})
 	return typed(reply.GetApprovals(), err)
 }
 
