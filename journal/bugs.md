@@ -322,10 +322,16 @@ Each was read by someone who had not made the change. [The audit](../docs/audit.
 - **Cause**, from reading and not from a profile. A checkpoint took one step of 128 rows for each task, and a saturated machine has few and large tasks. Changed rows stay in memory until a checkpoint has them.
 - **Fix.** Once the next checkpoint is due, the one under way gets as much time as the tasks take.
 
+## An answered question was still listed
+
+Found by the audit (F10). A gateway that was cut off with the old leader listed a request for approval for 0.27 s after the new leader had taken its yes. The list now goes through the log.
+
 ## Known, and not fixed
 
-None of these loses data or gives a wrong answer.
+None of these is known to lose data or to give a wrong answer.
 
+- **Under `claims = "begin"`, a dead HTTP client stalls everyone** for several times `idle`. In the last audit that passed its limit of 30 s. [F4](../docs/audit.md#findings)
+- **The audit's probe of a restore timed out once**, when the backup held an owed write. By the code, the probe's own workflow read that record and was aborted, as operations.md says. Its record cannot rule out a hang. [F11](../docs/audit.md#findings)
 - **A gateway can collapse** when it is offered twice its capacity at once: on a 4-core VM commits fell to 27 a second, and 56,954 workflows lost their leases. [scaling.md](scaling.md#too-much)
 - **A restarted replica does not catch up at 8,000 workflows a second**, and work is refused meanwhile. [scaling.md](scaling.md#the-leader-loses-power)
 - **A backlog's drain does not yield to new work.** If it saturates the state machine, it is new workflows that are refused. [outage.md](outage.md)
