@@ -332,6 +332,8 @@ None of these is known to lose data or to give a wrong answer.
 
 - **Under `claims = "begin"`, a dead HTTP client stalls everyone** for several times `idle`. In the last audit that passed its limit of 30 s. [F4](../docs/audit.md#findings)
 - **The audit's probe of a restore timed out once**, when the backup held an owed write. By the code, the probe's own workflow read that record and was aborted, as operations.md says. Its record cannot rule out a hang. [F11](../docs/audit.md#findings)
+- **Workflows can starve each other.** `sluice sim --seed 585077320448` does not settle, one of the last 70,000 fresh seeds. Two dozen tries wait on one account, with opaque reads and
+  compensations among them, and 885 abort while 19 commit. None is older than 3 s, so they seem to meet their deadlines in the queue and begin again without seniority. The cause has not been confirmed.
 - **A gateway can collapse** when it is offered twice its capacity at once: on a 4-core VM commits fell to 27 a second, and 56,954 workflows lost their leases. [scaling.md](scaling.md#too-much)
 - **A restarted replica does not catch up at 8,000 workflows a second**, and work is refused meanwhile. [scaling.md](scaling.md#the-leader-loses-power)
 - **A backlog's drain does not yield to new work.** If it saturates the state machine, it is new workflows that are refused. [outage.md](outage.md)

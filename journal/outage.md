@@ -49,3 +49,25 @@ No gateway rose by more than 185 MB. **So the aim is met while the service is do
 a full drain. The next things to try are a checkpoint that is due by the number of changed rows, since a drain changes many with little log, and a lower `concurrency`.
 
 The last three runs were stopped before their drains ended, so **they were not checked** and show memory only. The trial was also run with an outage of 80 s, and had 0 violations.
+
+## Second round: less in memory, and a drain that crowds out new work
+
+A deleted row is now freed at once ([state-machine-cost.md](state-machine-cost.md)), the cache is 96 MB, memtables are 16 MB, and a checkpoint's batch is made at its full size. With mail alone and a
+120 s outage, the last three took the rise from 469 MB to 345. The report now has it as `rss_rise_mb`. Two full runs followed, on one 32-core VM:
+
+```sh
+(sed 's/"120s"/"780s"/' workloads/tidewater.toml; printf '[[fault]]\nat = "60s"\ndo = "outage"\ntarget = "email"\nfor = "600s"\n') > outage.toml
+bin/sluice bench outage.toml
+```
+
+| commit | seed | the machine, in the drain | violations, in doubt | most that a process rose, MB | commits/s in the drain | failed as `OVERLOADED` |
+| --- | --- | --- | --- | --- | --- | --- |
+| e620df0 | 918965931 | shared with a second cluster at full rate | 0, 0 | 2,474 | 1,000 to 2,500 | 113,061 |
+| 8fc2ea0 | 3704176778 | shared with about two cores of other work | 0, 0 | **656** | 2,200 to 3,600 | **15,261** |
+
+**Nothing was lost, and the aim is still missed.** In the second run the replicas rose by 341 to 368 MB while the service was down, and by 632 to 656 in the drain. The first run's leader
+had a bug of its own ([bugs.md](bugs.md#a-leader-that-was-never-idle-never-finished-a-checkpoint)). The second run had both the fix and a quieter machine, so it does not prove the fix.
+
+**The failures are new.** The drain goes as fast as `concurrency` allows, 11,000 mails a second, each with several reads of Pebble on the state machine's thread. In the first round that only raised the wait.
+Now [admission](overload.md) sees the delay and refuses new workflows, and the drain does not yield. The smaller cache may have made those reads dearer; that was not measured.
+Next to try: let a queue go out only a set number a second faster than it fills, which would also mean fewer changed rows for each checkpoint. Until then, a lower `concurrency` should do the same.
