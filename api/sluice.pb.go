@@ -457,6 +457,7 @@ func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
 // The worker sends the 8 bytes "sluice/1", and from then on both ends send frames: a
 // message's length in 4 bytes, big-endian, and the message. First come a Hello of at most
 // 4 KiB and a Welcome, and then WorkRequests and WorkResponses of at most 16 MiB.
+// The gateway hangs up on a worker that keeps it from writing for one to two leases.
 type Hello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Authorization string                 `protobuf:"bytes,1,opt,name=authorization,proto3" json:"authorization,omitempty"` // as in the header of this name

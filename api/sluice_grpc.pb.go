@@ -46,6 +46,13 @@ type SluiceClient interface {
 	// The unary forms need no lease. Their try lives on the gateway that began it
 	// until it is decided or its deadline passes. A call that fails, or that comes
 	// after the commit, is an error here rather than an answer.
+	//
+	// A try that others wait for aborts once its caller has shown no sign of life for
+	// `idle`, unless it is sealed. A Begin, Call or Commit is one for as long as the
+	// caller waits for the answer. After hanging up, ask again within a quarter of `idle`.
+	// An HTTP answer that took longer than that has "Connection: close". Close the
+	// connection once you have read it, as HTTP libraries do: a caller that has not done so
+	// within `repair_budget` counts as silent since it asked. gRPC callers must answer pings.
 	Begin(ctx context.Context, in *BeginRequest, opts ...grpc.CallOption) (*BeginResponse, error)
 	Call(ctx context.Context, in *CallRequest, opts ...grpc.CallOption) (*CallResponse, error)
 	Commit(ctx context.Context, in *CommitRequest, opts ...grpc.CallOption) (*CommitResponse, error)
@@ -148,6 +155,13 @@ type SluiceServer interface {
 	// The unary forms need no lease. Their try lives on the gateway that began it
 	// until it is decided or its deadline passes. A call that fails, or that comes
 	// after the commit, is an error here rather than an answer.
+	//
+	// A try that others wait for aborts once its caller has shown no sign of life for
+	// `idle`, unless it is sealed. A Begin, Call or Commit is one for as long as the
+	// caller waits for the answer. After hanging up, ask again within a quarter of `idle`.
+	// An HTTP answer that took longer than that has "Connection: close". Close the
+	// connection once you have read it, as HTTP libraries do: a caller that has not done so
+	// within `repair_budget` counts as silent since it asked. gRPC callers must answer pings.
 	Begin(context.Context, *BeginRequest) (*BeginResponse, error)
 	Call(context.Context, *CallRequest) (*CallResponse, error)
 	Commit(context.Context, *CommitRequest) (*CommitResponse, error)

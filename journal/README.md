@@ -12,7 +12,7 @@ measurement or a counter-example overturned it, the entry says so.
 | [hand-over](hand-over.md) | why the hot record fell off a cliff, and its ceiling |
 | [accounts](accounts.md) | exact balances while entries are always pending |
 | [exactly-once](exactly-once.md) | keys, versions, lookups, and services with none |
-| [leases](leases.md) | a clock that stops without a leader |
+| [leases](leases.md) | a clock that stops without a leader; for HTTP callers, silence that is theirs and not their tries' |
 
 | the cluster | |
 | --- | --- |

@@ -326,12 +326,30 @@ Each was read by someone who had not made the change. [The audit](../docs/audit.
 
 Found by the audit (F10). A gateway that was cut off with the old leader listed a request for approval for 0.27 s after the new leader had taken its yes. The list now goes through the log.
 
+## A dead HTTP client's tries expired one after another
+
+Found by the audit (F4). The answer to a wait counted as a sign of life, so each queued try got an `idle` of its own. Silence is now the caller's:
+[leases.md](leases.md#callers-without-a-lease). Idle tries that stood behind each other also cost a sweep of 100 ms each, and now go in one.
+Tests: `TestADeadCallersQueuedTriesDoNotEachGetTheIdleLimit`, and the scripts `absent_callers` and `idlers_go_in_one_sweep`.
+
+## After a restore, a record that was to be refused showed its old value
+
+- **Symptom.** The audit's probe timed out (F11). A test on a real cluster showed that nothing hung, but that the read was not refused either. It
+  returned the backup's value, and only the commit was refused, with `FOREIGN_WRITE`. So the probe waited for the effect of an aborted workflow.
+- **Cause.** Only reads through the log looked at whether a record was foreign, and most reads are queries. Nothing could commit on the old value, but an agent could see it.
+- **Fix.** A query for a foreign record sends its gateway through the log. Test: `TestARestoredRecordWithAWriteOwedIsRefusedUntilThatIsSettled`.
+- **A test changed with it.** `TestAForeignWriteIsShownAndStopsOnlyItsRecord` made a call on a parked record, and expected the commit to be refused. It now
+  makes that call before the write is parked, with the same expectation, and also expects a later call to fail.
+
+## A peer that never read kept its stream for ever
+
+Plain frames had no write deadline after the greeting. A write now has one to two leases. Test: `TestAPeerThatNeverReadsIsHungUpOn`.
+
 ## Known, and not fixed
 
 None of these is known to lose data or to give a wrong answer.
 
-- **Under `claims = "begin"`, a dead HTTP client stalls everyone** for several times `idle`. In the last audit that passed its limit of 30 s. [F4](../docs/audit.md#findings)
-- **The audit's probe of a restore timed out once**, when the backup held an owed write. By the code, the probe's own workflow read that record and was aborted, as operations.md says. Its record cannot rule out a hang. [F11](../docs/audit.md#findings)
+- **A dead HTTP client can still cost an `idle` for each queued try** if its gateway dies with it, or a proxy hides its death. A paused one costs a fraction of a second for each. [leases.md](leases.md#what-is-not-covered)
 - **Workflows can starve each other.** `sluice sim --seed 585077320448` does not settle, one of the last 70,000 fresh seeds. Two dozen tries wait on one account, with opaque reads and
   compensations among them, and 885 abort while 19 commit. None is older than 3 s, so they seem to meet their deadlines in the queue and begin again without seniority. The cause has not been confirmed.
 - **A gateway can collapse** when it is offered twice its capacity at once: on a 4-core VM commits fell to 27 a second, and 56,954 workflows lost their leases. [scaling.md](scaling.md#too-much)

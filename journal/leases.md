@@ -47,8 +47,40 @@ names the grant under which the job was given out, and an old grant is ignored.
 
 [fault-runs.md](fault-runs.md) has the slowest expiry of each run. The independent audit saw 2.97 to 3.17 s.
 
+## Callers without a lease
+
+**The problem.** A client that uses plain HTTP has only a deadline and the idle limit. Under `claims = "begin"` one that died held everyone up
+for 13 to over 30 s with `idle = "6s"` ([the audit](../docs/audit.md), F4). Its tries were queued behind each other, and the answer to each one's wait
+started its `idle` anew. Declared scopes, reversible calls and repairs build the same queue under `"lazy"`.
+
+The difficulty is that a live client that waits its turn is silent too, and may think for long once it is answered.
+
+| option | why not |
+| --- | --- |
+| a try that is slow after a wait loses its claim, and stays open | breaks guarantee 4, and frees nothing that its reversible calls hold |
+| waiting counts as silence, with a short time to act on the answer | aborts a live agent that calls its model next |
+| all tries of a token or an address fall together | many clients share each |
+| answer long waits with "ask again", or a redirect | would find all the dead at once, but ends the tries of clients that do not know it, curl among them |
+| **the gateway watches the caller, and logs when it is absent** | chosen |
+
+Only the last was built. A request is a sign of life while its connection is open. After `idle` without one, the gateway logs that the try's caller is
+absent, and from then on the try aborts as soon as another waits for it, even while it waits itself. A seal is left to finish. A dead client's tries
+all fell silent at the same moment, so they all go together. It costs no command while callers live (`front/presence.go`).
+
+| the caller is | it shows by |
+| --- | --- |
+| killed | its connection closing |
+| cut off | TCP's keep-alive, or gRPC's pings |
+| paused, over gRPC | pings |
+| paused, over HTTP | not closing its connection after an answer that says `Connection: close`. Its kernel does all else for it |
+
+**Measured.** The audit's `edges` plan with seed 200993, one run of each binary: the slowest recovery under `"begin"` was 27.58 s before and 6.08 s after.
+With 30 queued tries, `idle = "4s"` and `repair_budget = "50ms"`, a whole case of the test in `node/presence_test.go` took 4.3 s for a killed caller,
+8.4 s for one that was paused, over HTTP or gRPC, and 7.3 and 7.5 s with lazy scopes and with repairs. No test cuts a caller off beneath TCP.
+
 ## What is not covered
 
-A client that uses plain HTTP has no lease, only a deadline and the idle limit. Under `claims = "begin"`
-one such client that died held everyone up for 6 to 20 s with `idle = "6s"`, and for under 0.7 s with
-`"lazy"` ([the audit](../docs/audit.md)).
+- **A paused HTTP caller is found out one answer at a time.** Until a request is answered, nothing tells it from a live one. Each try
+  that gets a turn costs `repair_budget`, a sweep, and its call and undo, where it used to cost `idle`.
+- **A proxy** that keeps a dead caller's connection open and takes its answers makes it look alive.
+- **If the gateway dies with the caller**, nobody reports the absence, and each queued try gets its `idle` as before.

@@ -30,8 +30,9 @@ type tryKey struct {
 
 type openTry struct {
 	*gateway.Try
-	refresh *time.Timer
-	seen    activity.Try
+	refresh  *time.Timer
+	seen     activity.Try
+	presence *presence // nil on a stream
 }
 
 func (s *server) newDesk(ctx context.Context, c *caller) *desk {
@@ -98,6 +99,9 @@ func (d *desk) add(key tryKey, open *openTry, resumed bool) error {
 	}
 	d.removeLocked(key)
 	open.refresh = time.AfterFunc(d.gateway.RefreshEvery(), func() { d.tend(key, open) })
+	if d == d.caller.unary {
+		open.presence = newPresence(open.Try, d.gateway.Catalog.Runtime.Idle)
+	}
 	d.tries[key] = open
 	d.open.Add(1)
 	d.caller.countTries(+1)
@@ -135,7 +139,9 @@ func (d *desk) remove(key tryKey) {
 
 func (d *desk) removeLocked(key tryKey) {
 	if t := d.tries[key]; t != nil {
-		t.refresh.Stop()
+		if t.refresh.Stop(); t.presence != nil {
+			t.presence.stop()
+		}
 		delete(d.tries, key)
 		d.open.Add(-1)
 		d.caller.countTries(-1)

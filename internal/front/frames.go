@@ -15,15 +15,23 @@ import (
 // framed is a transport without gRPC: see api.Hello.
 type framed struct {
 	*codec.Frames
+	conn   net.Conn
 	hangUp context.CancelFunc
+	// A write has between one and two leases. A worker that reads nothing for that long has no use for its stream.
+	lease   time.Duration
+	renewed time.Time // when the write deadline was last moved
 }
 
-func (f framed) Recv() (*api.WorkRequest, error) {
+func (f *framed) Recv() (*api.WorkRequest, error) {
 	batch := &api.WorkRequest{}
 	return batch, f.Read(batch)
 }
 
-func (f framed) Send(batch *api.WorkResponse) error {
+func (f *framed) Send(batch *api.WorkResponse) error {
+	if time.Since(f.renewed) > f.lease {
+		f.renewed = time.Now()
+		_ = f.conn.SetWriteDeadline(f.renewed.Add(2 * f.lease)) // fails only if it is closed
+	}
 	err := f.Write(batch)
 	if err != nil {
 		f.hangUp()
@@ -48,7 +56,7 @@ func (s *server) serveFramed(conn net.Conn) {
 	ctx, hangUp := context.WithCancel(s.life)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { conn.Close() })
-	f := framed{codec.NewFrames(conn), hangUp}
+	f := &framed{Frames: codec.NewFrames(conn), conn: conn, hangUp: hangUp, lease: s.gateway.Catalog.Runtime.Lease}
 	_ = conn.SetDeadline(time.Now().Add(greetingTimeout)) // fails only if it is closed
 	hello, err := f.ReadHello()
 	if err != nil {

@@ -63,7 +63,7 @@ func Serve(stop context.Context, g *gateway.Gateway, listener net.Listener, conf
 		drained()
 	})()
 
-	rpc := grpc.NewServer(append(codec.ServerOptions(), grpc.InTapHandle(s.admitRPC), grpc.UnaryInterceptor(codec.StatusInterceptor))...)
+	rpc := grpc.NewServer(append(codec.ServerOptions(), pingCallers(g.Catalog.Runtime), grpc.InTapHandle(s.admitRPC), grpc.UnaryInterceptor(codec.StatusInterceptor))...)
 	s.register(rpc)
 	web := &http.Server{Handler: s.routes(), ReadHeaderTimeout: greetingTimeout}
 
@@ -98,7 +98,7 @@ func (s *server) routes() http.Handler {
 	json := httpjson.New()
 	s.register(json)
 	routes := http.NewServeMux()
-	routes.Handle("/v1/", s.admitHTTP(json))
+	routes.Handle("/v1/", s.admitHTTP(awaitPickups(json, s.gateway.Catalog.Runtime.Budget)))
 	routes.Handle("GET /metrics", s.admitHTTP(s.metrics()))
 	routes.Handle("GET "+console.Path, console.Handler())
 	routes.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))

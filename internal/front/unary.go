@@ -19,10 +19,12 @@ func (s *server) Begin(ctx context.Context, r *api.BeginRequest) (*api.BeginResp
 	if header := metadata.ValueFromIncomingContext(ctx, "traceparent"); len(header) > 0 && r.Traceparent == "" {
 		r.Traceparent = header[0]
 	}
+	defer attend(ctx, r.Workflow, r.Try)() // if it is a repeat
 	return typed(callerOf(ctx).unary.begin(r))
 }
 
 func (s *server) Call(ctx context.Context, r *api.CallRequest) (response *api.CallResponse, err error) {
+	defer attend(ctx, r.Workflow, r.Try)()
 	d, responded := callerOf(ctx).unary, make(chan struct{})
 	if t := d.find(tryKey{d.caller.Workflow(r.Workflow), r.Try}); t != nil {
 		t.Peek(ctx)
@@ -45,6 +47,7 @@ func (s *server) Call(ctx context.Context, r *api.CallRequest) (response *api.Ca
 }
 
 func (s *server) Commit(ctx context.Context, r *api.CommitRequest) (*api.CommitResponse, error) {
+	defer attend(ctx, r.Workflow, r.Try)()
 	return typed(callerOf(ctx).unary.commit(r))
 }
 
@@ -60,6 +63,15 @@ func (s *server) GetOutcome(ctx context.Context, r *api.GetOutcomeRequest) (*api
 func (s *server) ListTools(ctx context.Context, _ *api.ListToolsRequest) (*api.ListToolsResponse, error) {
 	hidden := func(tool *api.Tool) bool { return callerOf(ctx).tools[tool.Name] == nil }
 	return &api.ListToolsResponse{Tools: slices.DeleteFunc(s.gateway.Catalog.List(), hidden)}, nil
+}
+
+// attend counts a request as a sign of life for its try, if that is open here.
+func attend(ctx context.Context, workflow string, try uint32) (answered func()) {
+	c := callerOf(ctx)
+	if t := c.unary.find(tryKey{c.Workflow(workflow), try}); t != nil {
+		return t.presence.attend(ctx)
+	}
+	return func() {}
 }
 
 func typed[T any](response *T, err error) (*T, error) {

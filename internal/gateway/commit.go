@@ -39,7 +39,9 @@ func (t *Try) Commit(ctx context.Context, r *api.CommitRequest) (*api.CommitResp
 			return nil, err
 		}
 	}
-	t.sealed = t.outcome != nil
+	if t.sealed = t.outcome != nil; t.absent {
+		t.reportAbsence() // nobody will make the repair
+	}
 	return t.commitResponse(), nil
 }
 

@@ -78,6 +78,8 @@ func (t *Try) loadAtOnce(ctx context.Context, c *Call, position uint64) error {
 	switch {
 	case err != nil:
 		return err
+	case reply.Bases[0].State == wire.Base_UNSETTLED:
+		return t.loadFirm(ctx, c, nil)
 	case reply.Bases[0].State == wire.Base_KNOWN:
 		t.gateway.guesses.learn(c.Resources[0])
 		loaded = reply.Bases[0]

@@ -47,11 +47,30 @@ func (t *Try) peek(ctx context.Context) {
 	}
 }
 
+// SetAbsent says whether the try's caller has shown no sign of life for the idle limit.
+// If so, it aborts as soon as another waits for it, unless it is sealed and can finish alone.
+func (t *Try) SetAbsent(absent bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.absent = absent
+	t.reportAbsence()
+}
+
+func (t *Try) reportAbsence() {
+	if t.logged && !t.sealed && t.outcome == nil {
+		t.gateway.Uplink.Send(&wire.Command{Try: t.id, Body: t.touchBody()})
+	}
+}
+
 func (t *Try) touch() {
 	if t.logged && t.unheard {
 		t.unheard = false
-		t.gateway.Uplink.Send(&wire.Command{Try: t.id, Body: &wire.Command_Touch{Touch: &wire.Touch{}}})
+		t.gateway.Uplink.Send(&wire.Command{Try: t.id, Body: t.touchBody()})
 	}
+}
+
+func (t *Try) touchBody() *wire.Command_Touch {
+	return &wire.Command_Touch{Touch: &wire.Touch{Absent: t.absent && !t.sealed}}
 }
 
 func (t *Try) refreshLooks(ctx context.Context) {

@@ -48,6 +48,7 @@ type Try struct {
 	outcome  *api.Outcome
 	logged   bool // txn knows of it
 	unheard  bool // it has made calls since txn last heard of it
+	absent   bool // its caller is
 }
 
 // errDecided unwinds a call or a commit once Try.outcome is set.
@@ -201,7 +202,7 @@ func (t *Try) Expire(ctx context.Context) *api.Outcome {
 }
 
 func (t *Try) expire(ctx context.Context) {
-	_, _ = t.log(ctx, &wire.Command{Body: &wire.Command_Touch{Touch: &wire.Touch{}}})
+	_, _ = t.log(ctx, &wire.Command{Body: t.touchBody()})
 }
 
 // log sends a command on the try's behalf, and waits for its reply.

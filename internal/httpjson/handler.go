@@ -147,7 +147,9 @@ func classify(err error) (*api.Error, int) {
 }
 
 func write(w http.ResponseWriter, code int, m proto.Message) {
+	body := append(Marshal(m), '\n')
 	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(body))) // so that a flush completes the answer
 	w.WriteHeader(code)
-	_, _ = w.Write(append(Marshal(m), '\n')) // fails only if the caller has gone
+	_, _ = w.Write(body) // fails only if the caller has gone
 }

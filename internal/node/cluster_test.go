@@ -163,7 +163,7 @@ func (c *cluster) curlAt(gateway int, method, body string) response {
 	if secure := c.clientTLS(); secure != nil { // offering HTTP/2, as curl does
 		web.Transport, scheme = &http.Transport{TLSClientConfig: secure, ForceAttemptHTTP2: true, DisableKeepAlives: true}, "https://"
 	}
-	request, err := http.NewRequest(http.MethodPost, scheme+c.gateways[gateway]+"/v1/"+method, strings.NewReader(strings.ReplaceAll(body, "'", `"`)))
+	request, err := http.NewRequest(http.MethodPost, scheme+c.gateways[gateway]+"/v1/"+method, strings.NewReader(doubleQuotes(body)))
 	must(c.t, err)
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	r, err := web.Do(request)
@@ -173,6 +173,8 @@ func (c *cluster) curlAt(gateway int, method, body string) response {
 	must(c.t, err)
 	return response{gjson.ParseBytes(text), c.t, r.StatusCode, r.Header}
 }
+
+func doubleQuotes(text string) string { return strings.ReplaceAll(text, "'", `"`) }
 
 // has takes paths, each followed by the value that must be there.
 func (r response) has(pairs ...string) response {

@@ -3,7 +3,12 @@ package node_test
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc/codes"
@@ -63,5 +68,26 @@ func TestANotedCallIsShownAndDeliveredAndABadOneFailsAtOnce(t *testing.T) {
 	c.drain()
 	if seen, _ := c.shop.seen(); len(seen) != 1 || result.Repairs > 0 {
 		t.Errorf("the shop saw %q after %d repairs", seen, result.Repairs)
+	}
+}
+
+func TestAPeerThatNeverReadsIsHungUpOn(t *testing.T) {
+	t.Parallel()
+	c := prepare(t)
+	c.configure("\nlease = '1m'", "\nlease = '1s'")
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	conn, err := net.Dial("tcp", c.gateways[0])
+	must(t, err)
+	defer conn.Close()
+	must(t, conn.SetDeadline(time.Now().Add(patience)))
+	frames := codec.NewFrames(conn)
+	must(t, frames.WriteHello(""))
+	must(t, frames.Read(&api.Welcome{}))
+	empty := &api.WorkRequest{Requests: slices.Repeat([]*api.Request{{Id: 1}}, 1000)} // each gets an error
+	for err == nil {
+		err = frames.Write(empty)
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the gateway still waits to write")
 	}
 }

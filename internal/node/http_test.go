@@ -172,6 +172,8 @@ func TestAForeignWriteIsShownAndStopsOnlyItsRecord(t *testing.T) {
 	c := start(t)
 	w := c.begin("w")
 	w.call("put", "{'key':'a','n':1}")
+	next := c.begin("next")
+	next.call("take", "{'key':'a','n':1}")
 	c.shop.mu.Lock()
 	c.shop.records["a"] = versioned{Key: "a", Value: new(7), Version: 50}
 	c.shop.mu.Unlock()
@@ -179,9 +181,8 @@ func TestAForeignWriteIsShownAndStopsOnlyItsRecord(t *testing.T) {
 	c.await("it is parked", func() bool { return c.status().Get("parked").Int() == 1 })
 	parked := c.curl("ListParked", "{}").has("parked.0.arguments.writes.0.resource", "stock/a")
 
-	next := c.begin("next")
-	next.call("take", "{'key':'a','n':1}")
 	next.commit().has("outcome.error.code", "FOREIGN_WRITE")
+	c.begin("late").call("take", "{'key':'a','n':1}").fails(http.StatusConflict, "FOREIGN_WRITE", "stock/a")
 	c.once("other", "take", "{'key':'b','n':1}")
 	c.curl("Resolve", "{'action':'GIVE_UP','effect':"+parked.Get("parked.0.effect").Raw+"}")
 	c.once("after", "take", "{'key':'a','n':1}")

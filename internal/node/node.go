@@ -97,7 +97,8 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	jobs.start(ctx, g, pool)
 	go followWrites(ctx, g)
 	slog.Info("gateway joined", "cluster", g.Identity.Cluster, "listen", config.Listener.Addr())
-	return front.Serve(stop, g, access.ForClients(socket.Listener(config.Listener), config.TLS), config.Config, watch)
+	listener := socket.Listener(front.KeepAlive(config.Listener, g.Catalog.Runtime))
+	return front.Serve(stop, g, access.ForClients(listener, config.TLS), config.Config, watch)
 }
 
 func dial(id uint64, config GatewayConfig, jobs *jobFeed) *uplink.Link {

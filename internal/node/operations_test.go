@@ -210,3 +210,44 @@ func TestARestoreRepeatsNoEffectAndReusesNoKey(t *testing.T) {
 	}
 	c.delivered(append(before, "note 2")...)
 }
+
+func TestARestoredRecordWithAWriteOwedIsRefusedUntilThatIsSettled(t *testing.T) {
+	t.Parallel()
+	c, limits := prepare(t), core.DefaultLimits()
+	limits.CheckpointTime = 100 * time.Millisecond
+	stopReplicas := c.launch(replica.Config{Found: true, Limits: limits}, vfs.NewMem())
+	c.shop.fail("/writes", http.StatusServiceUnavailable)
+	c.once("owed", "put", "{'key':'a','n':1}")
+	backup := c.backUp()
+	c.shop.fail("/writes", 0)
+	c.once("moved on", "put", "{'key':'a','n':2}")
+	c.delivered("a=1", "a=2")
+	for _, stop := range slices.Concat(c.stops, stopReplicas) {
+		stop()
+	}
+	disk := replica.Config{ID: 1, Dir: "data", FS: vfs.NewMem(), CacheBytes: 1 << 20}
+	must(t, node.Restore(disk, bytes.NewReader(backup)))
+	c.shop.fail("/writes", http.StatusServiceUnavailable)
+	c.launch(replica.Config{}, disk.FS)
+
+	refused := func(workflow string) {
+		t.Helper()
+		w := c.begin(workflow)
+		w.call("get", "{'key':'a'}").fails(http.StatusConflict, "FOREIGN_WRITE", "stock/a")
+		w.call("put", "{'key':'a','n':9}").fails(http.StatusConflict, "FOREIGN_WRITE", "stock/a")
+		w.call("get", "{'key':'b'}").has("answer.value", "10")
+		w.commit().has("outcome.state", "COMMITTED")
+	}
+	refused("while it is resent")
+	c.shop.fail("/writes", 0)
+	c.await("it is parked", func() bool { return c.status().Get("parked").Int() == 1 })
+	refused("while it is parked")
+
+	effect := c.curl("ListParked", "{}").has("parked.0.workflow", "owed").Get("parked.0.effect").String()
+	c.curl("Resolve", "{'effect':"+effect+",'action':'DONE'}")
+	w := c.begin("settled")
+	w.call("get", "{'key':'a'}").has("answer.value", "2")
+	w.call("put", "{'key':'a','n':3}")
+	w.commit().has("outcome.state", "COMMITTED")
+	c.delivered("a=1", "a=2", "a=3")
+}

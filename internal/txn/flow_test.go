@@ -94,8 +94,8 @@ func (f *flow) step(verb string, a arguments) {
 	case "seal":
 		f.run.Ask = f.ask(a)
 		f.seal(f.duration(a.named["budget"]))
-	case "touch":
-		f.do(&wire.Command{Body: &wire.Command_Touch{Touch: &wire.Touch{}}}, func(*wire.Reply) {})
+	case "touch", "is-absent":
+		f.do(&wire.Command{Body: &wire.Command_Touch{Touch: &wire.Touch{Absent: verb != "touch"}}}, func(*wire.Reply) {})
 	case "abort":
 		f.do(&wire.Command{Body: &wire.Command_Abort{Abort: &wire.Abort{Reason: api.Errorf(api.Error_REQUESTED, "on request")}}}, nil)
 	case "loses-the-next-reply":

@@ -29,7 +29,7 @@ var (
 		"$flow: entry $account -$n", "$flow: entry $account $n", "$flow: balance $account", "$flow: balance $account refused=-$n",
 		"$flow: call lock $doc", "$flow: call pin $doc commutes=pin", "$flow: accept-refusal", "$flow: undo $effect",
 		"$flow: look $any", "$flow: hold $doc is=$is", "$flow: hold mail/$n lane=$n is=$is",
-		"$flow: seal", "$flow: seal", "$flow: seal", "$flow: seal", "$flow: seal", "$flow: abort", "$flow: touch", "$flow: duplicate",
+		"$flow: seal", "$flow: seal", "$flow: seal", "$flow: seal", "$flow: seal", "$flow: abort", "$flow: touch", "$flow: is-absent", "$flow: duplicate",
 		"deliver $job", "deliver $job", "deliver $job", "land $job", "drain", "tick $time", "workflows",
 		"grant w", "heartbeat w", "pause-gateway 2", "start-gateway 2", "limit doc concurrency=$n backlog=$n",
 	}

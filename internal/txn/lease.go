@@ -82,16 +82,40 @@ func leaseLost(lease uint64) *api.Error {
 	return api.Errorf(api.Error_LEASE_LOST, "the worker's lease %d has expired", lease)
 }
 
-// abortIdlers ends tries that hang in a live worker while others wait for them.
+// maxIdleWork bounds the waits that one sweep looks at or wakes, so that it cannot hold up the log.
+const maxIdleWork = 50_000
+
+// abortIdlers ends tries that others wait for, if they hang in a live worker or their caller is absent.
+//
+// A wait names one holder, and the next idler shows only when that one has gone.
+// To leave it to the next sweep would make a long queue of them cost a sweep each.
 func (m *Machine) abortIdlers() {
-	var idlers []*try
-	for key := range m.waiters {
-		if t := m.tries.Get(key.holder); t != nil && len(t.Waits) == 0 && t.ActiveUs+m.settings().IdleUs <= m.now() {
-			idlers = append(idlers, t)
+	for work := 0; work < maxIdleWork; m.settle() {
+		var idlers []*try
+		for key, waits := range m.waiters {
+			if t := m.tries.Get(key.holder); t != nil && m.idles(t, waits) {
+				idlers, work = append(idlers, t), work+len(waits)
+			}
+		}
+		if work += len(m.waiters); len(idlers) == 0 {
+			return
+		}
+		slices.SortFunc(idlers, byBirth)
+		for _, t := range idlers {
+			m.abort(t, api.Errorf(api.Error_DEADLINE, "workflow %q was idle for over %d ms while others waited for it", t.Id.Workflow, m.settings().IdleUs/1000))
 		}
 	}
-	slices.SortFunc(idlers, byBirth)
-	for _, t := range idlers {
-		m.abort(t, api.Errorf(api.Error_DEADLINE, "workflow %q was idle for %d ms while others waited for it", t.Id.Workflow, (m.now()-t.ActiveUs)/1000))
+}
+
+// idles reports whether a try has had its time, given the waits that name it. Being
+// kept waiting excuses it, unless its caller is absent. A seal needs no caller.
+func (m *Machine) idles(t *try, waits map[*wire.Wait]*try) bool {
+	if t.Absent && t.seal() == nil {
+		for _, waiter := range waits {
+			if waiter != t {
+				return true
+			}
+		}
 	}
+	return len(t.Waits) == 0 && t.ActiveUs+m.settings().IdleUs <= m.now()
 }

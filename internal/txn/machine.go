@@ -162,8 +162,8 @@ func (m *Machine) passTime() {
 	m.cluster.SweptUs = m.now()
 	m.outbox.Expire(m.now())
 	m.expireLeases()
-	m.abortIdlers()
 	m.settle()
+	m.abortIdlers()
 	m.shelve()
 	m.forgetResources()
 }

@@ -24,7 +24,7 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 		r = m.peek(body.Peek)
 	case *wire.Query_Probe:
 		for _, had := range body.Probe.Bases {
-			r.Bases = append(r.Bases, m.base(had))
+			r.Bases = append(r.Bases, m.probe(had))
 		}
 		r.Bases = cut(r.Bases)
 	case *wire.Query_WrittenAfter:

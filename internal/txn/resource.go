@@ -79,6 +79,15 @@ func (m *Machine) base(had *wire.Base) *wire.Base {
 	return b
 }
 
+// probe is base for a query. What is remembered of a foreign record is not what its service
+// holds, so the asker is sent through the log, where it is refused.
+func (m *Machine) probe(had *wire.Base) *wire.Base {
+	if r := m.resources.Get(had.GetResource()); r != nil && r.Foreign {
+		return &wire.Base{Resource: r.Name, State: wire.Base_UNSETTLED, Position: m.cluster.Position}
+	}
+	return m.base(had)
+}
+
 // committed returns what is remembered of a record, given its row or nil.
 func (m *Machine) committed(name string, r *resource) shelved {
 	if r == nil {

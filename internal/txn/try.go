@@ -94,6 +94,7 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 	case *wire.Command_Query: // true only while the try is open, since an abort undoes what it has seen
 		return m.Query(body.Query)
 	case *wire.Command_Touch:
+		t.Absent = body.Touch.Absent
 		return &wire.Reply{}
 	default:
 		return m.submit(t, &wire.Wait{Gateway: gateway, Command: command, SinceUs: m.now()})
@@ -173,7 +174,7 @@ func tooLate(t *try) *api.Error {
 // commit a run that the worker has long since repaired and replaced.
 func (m *Machine) follow(t *try, hop uint32) bool {
 	if hop > t.Hop {
-		t.Hop, t.NextSeal = hop, 0
+		t.Hop, t.NextSeal, t.Absent = hop, 0, false
 		m.endWaits(t, moved(t))
 	}
 	return hop == t.Hop

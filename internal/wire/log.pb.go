@@ -29,7 +29,7 @@ type Base_State int32
 const (
 	Base_KNOWN       Base_State = 0
 	Base_ASK_SERVICE Base_State = 1 // nothing is owed to it as of position, so its service knows
-	Base_UNSETTLED   Base_State = 2 // an account whose balance cannot be worked out yet
+	Base_UNSETTLED   Base_State = 2 // an account whose balance cannot be worked out yet, or a foreign record: a Read must ask
 )
 
 // Enum value maps for Base_State.
@@ -2227,9 +2227,10 @@ func (x *Stale) GetUndone() bool {
 	return false
 }
 
-// Touch says that a try is making calls that need no logging.
+// Touch says that a try is making calls that need no logging, or that its unary caller has gone or is back.
 type Touch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Absent        bool                   `protobuf:"varint,1,opt,name=absent,proto3" json:"absent,omitempty"` // the caller has shown no sign of life for the idle limit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2262,6 +2263,13 @@ func (x *Touch) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Touch.ProtoReflect.Descriptor instead.
 func (*Touch) Descriptor() ([]byte, []int) {
 	return file_internal_wire_log_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Touch) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
+	}
+	return false
 }
 
 type Abort struct {
@@ -3882,8 +3890,9 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x06atomic\x18\t \x01(\bR\x06atomic\"5\n" +
 	"\x05Stale\x12\x14\n" +
 	"\x05looks\x18\x01 \x03(\rR\x05looks\x12\x16\n" +
-	"\x06undone\x18\x02 \x01(\bR\x06undone\"\a\n" +
-	"\x05Touch\"1\n" +
+	"\x06undone\x18\x02 \x01(\bR\x06undone\"\x1f\n" +
+	"\x05Touch\x12\x16\n" +
+	"\x06absent\x18\x01 \x01(\bR\x06absent\"1\n" +
 	"\x05Abort\x12(\n" +
 	"\x06reason\x18\x01 \x01(\v2\x10.sluice.v1.ErrorR\x06reason\"l\n" +
 	"\x04Join\x121\n" +

@@ -265,6 +265,7 @@ type TryRow struct {
 	Question       *Question              `protobuf:"bytes,20,opt,name=question,proto3" json:"question,omitempty"`                                     // while that has no answer
 	Yes            *api.Verdict           `protobuf:"bytes,21,opt,name=yes,proto3" json:"yes,omitempty"`                                               // to its last question
 	UnansweredUs   int64                  `protobuf:"varint,22,opt,name=unanswered_us,json=unansweredUs,proto3" json:"unanswered_us,omitempty"`        // how long the questions that it has withdrawn since its last yes were open
+	Absent         bool                   `protobuf:"varint,23,opt,name=absent,proto3" json:"absent,omitempty"`                                        // as the last Touch said
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -451,6 +452,13 @@ func (x *TryRow) GetUnansweredUs() int64 {
 		return x.UnansweredUs
 	}
 	return 0
+}
+
+func (x *TryRow) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
+	}
+	return false
 }
 
 // Question is an Ask that has been put. Until it is closed, its try's deadline is when it expires.
@@ -1313,7 +1321,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xf0\x05\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\"\x88\x06\n" +
 	"\x06TryRow\x12 \n" +
 	"\x02id\x18\x01 \x01(\v2\x10.sluice.wire.TryR\x02id\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x04R\x04born\x12\x17\n" +
@@ -1338,7 +1346,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x0frefused_command\x18\x13 \x01(\x04R\x0erefusedCommand\x121\n" +
 	"\bquestion\x18\x14 \x01(\v2\x15.sluice.wire.QuestionR\bquestion\x12$\n" +
 	"\x03yes\x18\x15 \x01(\v2\x12.sluice.v1.VerdictR\x03yes\x12#\n" +
-	"\runanswered_us\x18\x16 \x01(\x03R\funansweredUs\"\x86\x01\n" +
+	"\runanswered_us\x18\x16 \x01(\x03R\funansweredUs\x12\x16\n" +
+	"\x06absent\x18\x17 \x01(\bR\x06absent\"\x86\x01\n" +
 	"\bQuestion\x12\"\n" +
 	"\x03ask\x18\x01 \x01(\v2\x10.sluice.wire.AskR\x03ask\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +

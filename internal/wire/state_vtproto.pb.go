@@ -267,6 +267,18 @@ func (m *TryRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Absent {
+		i--
+		if m.Absent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.UnansweredUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnansweredUs))
 		i--
@@ -1390,6 +1402,9 @@ func (m *TryRow) SizeVT() (n int) {
 	}
 	if m.UnansweredUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnansweredUs))
+	}
+	if m.Absent {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2845,6 +2860,26 @@ func (m *TryRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Absent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Absent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

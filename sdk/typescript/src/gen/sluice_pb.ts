@@ -23,6 +23,7 @@ export const file_sluice: GenFile = /*@__PURE__*/
  * The worker sends the 8 bytes "sluice/1", and from then on both ends send frames: a
  * message's length in 4 bytes, big-endian, and the message. First come a Hello of at most
  * 4 KiB and a Welcome, and then WorkRequests and WorkResponses of at most 16 MiB.
+ * The gateway hangs up on a worker that keeps it from writing for one to two leases.
  *
  * @generated from message sluice.v1.Hello
  */
@@ -2625,6 +2626,13 @@ export const Sluice: GenService<{
    * The unary forms need no lease. Their try lives on the gateway that began it
    * until it is decided or its deadline passes. A call that fails, or that comes
    * after the commit, is an error here rather than an answer.
+   *
+   * A try that others wait for aborts once its caller has shown no sign of life for
+   * `idle`, unless it is sealed. A Begin, Call or Commit is one for as long as the
+   * caller waits for the answer. After hanging up, ask again within a quarter of `idle`.
+   * An HTTP answer that took longer than that has "Connection: close". Close the
+   * connection once you have read it, as HTTP libraries do: a caller that has not done so
+   * within `repair_budget` counts as silent since it asked. gRPC callers must answer pings.
    *
    * @generated from rpc sluice.v1.Sluice.Begin
    */

@@ -1,0 +1,156 @@
+package node_test
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"sluice/api"
+	"sluice/internal/replica"
+)
+
+// queued is how many tries a dead caller leaves. At an idle limit each, they would outlast a test's patience.
+const queued = 30
+
+// unread sends a request on a connection of its own, and never looks at the answer.
+func (t try) unread(method, more string) net.Conn {
+	conn, err := net.Dial("tcp", t.gateways[t.gateway])
+	must(t.t, err)
+	t.t.Cleanup(func() { conn.Close() })
+	body := doubleQuotes("{" + t.id + more + "}")
+	_, err = fmt.Fprintf(conn, "POST /v1/%s HTTP/1.1\r\nHost: sluice\r\nContent-Length: %d\r\n\r\n%s", method, len(body), body)
+	must(t.t, err)
+	return conn
+}
+
+// pausable returns an address that leads to the first gateway, until pause. Its connections stay open.
+func (c *cluster) pausable() (address string, pause func()) {
+	listener := c.listen()
+	c.t.Cleanup(func() { listener.Close() })
+	var paused atomic.Bool
+	pipe := func(to, from net.Conn) {
+		defer to.Close()
+		for !paused.Load() {
+			if _, err := io.CopyN(to, from, 1); err != nil {
+				return
+			}
+		}
+		<-c.t.Context().Done()
+	}
+	go func() {
+		for in, err := listener.Accept(); err == nil; in, err = listener.Accept() {
+			if out, err := net.Dial("tcp", c.gateways[0]); err == nil {
+				go pipe(in, out)
+				go pipe(out, in)
+			}
+		}
+	}()
+	return listener.Addr().String(), func() { paused.Store(true) }
+}
+
+// awaitWaiting keeps a holder from being idle until n tries wait.
+func (t try) awaitWaiting(n int64) {
+	t.await("they wait", func() bool {
+		t.call("mail", "{'key':'still here'}")
+		time.Sleep(250 * time.Millisecond)
+		return t.status().Get("waiting").Int() == n
+	})
+}
+
+func TestADeadCallersQueuedTriesDoNotEachGetTheIdleLimit(t *testing.T) {
+	t.Parallel()
+	const sit, seat = ",'tool':'sit','arguments':{'key':'1'}", "{'key':'1'}"
+	// Each queues a request of w behind the holder, and returns what is done to its caller later.
+	for name, test := range map[string]struct {
+		claims, scope string
+		queue         func(w try, workflow string) (die func())
+	}{
+		"killed": {"begin", "", func(w try, _ string) func() {
+			conn := w.unread("Call", sit)
+			return func() { conn.Close() }
+		}},
+		"paused":                  {"begin", "", func(w try, _ string) func() { w.unread("Call", sit); return func() {} }},
+		"paused with lazy scopes": {"lazy", "'scope':['seat']", func(w try, _ string) func() { w.unread("Call", sit); return func() {} }},
+		"paused before its repairs": {"lazy", "'scope':['seat','stock/a']", func(w try, _ string) func() {
+			w.call("get", "{'key':'a'}")
+			w.unread("Commit", "")
+			return func() {}
+		}},
+		"paused over gRPC": {"begin", "", func(w try, workflow string) func() {
+			address, pause := w.pausable()
+			caller := api.NewSluiceClient(w.connect(address))
+			go caller.Call(w.t.Context(), &api.CallRequest{Workflow: workflow, Try: 1, Tool: "sit", ArgumentsJson: doubleQuotes(seat)})
+			return pause
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := prepare(t, "idle = '4s'", "repair_budget = '50ms'")
+			c.configure("'lazy'", "'"+test.claims+"'")
+			c.launch(replica.Config{Found: true}, vfs.NewMem())
+			begin := func(workflow string) try {
+				w := try{cluster: c, id: "'workflow':'" + workflow + "','try':1"}
+				w.send("Begin", test.scope).has("outcome.state", "OPEN")
+				return w
+			}
+			holder := begin("holder")
+			holder.call("sit", seat)
+			holder.call("put", "{'key':'a','n':1}")
+			var deaths []func()
+			for i := range queued {
+				workflow := fmt.Sprint("dead", i)
+				deaths = append(deaths, test.queue(begin(workflow), workflow))
+				holder.call("mail", "{'key':'still here'}")
+			}
+			holder.awaitWaiting(queued)
+			for _, die := range deaths {
+				die()
+			}
+			if name == "paused before its repairs" {
+				holder.commit().has("outcome.state", "COMMITTED") // which makes them all stale
+			}
+			live := begin("live")
+			live.call("note", "{'key':'2'}")
+			live.commit().has("outcome.state", "COMMITTED")
+			c.curl("GetOutcome", fmt.Sprintf("{'workflow':'dead%d'}", queued-1)).has("state", "ABORTED", "error.code", "DEADLINE")
+		})
+	}
+}
+
+func TestALiveCallerMayWaitLongerThanTheIdleLimitAndThenThink(t *testing.T) {
+	t.Parallel()
+	const idle = 4 * time.Second
+	c := start(t, "idle = '4s'", "repair_budget = '1m'")
+	holder, patient := c.begin("holder"), try{cluster: c, id: "'workflow':'patient','try':1"}
+	holder.call("sit", "{'key':'1'}")
+	patient.send("Begin", "'scope':['stock/a']")
+	seated := make(chan response, 1)
+	go func() { seated <- patient.call("sit", "{'key':'1'}") }()
+
+	// This one gives up on its commit's answer. Its seal needs nobody, though others wait for it.
+	hasty := try{cluster: c, id: "'workflow':'hasty','try':1"}
+	hasty.send("Begin", "'scope':['stock']")
+	hasty.call("put", "{'key':'a','n':1}")
+	conn := hasty.unread("Commit", "")
+	last := c.begin("last")
+	last.call("put", "{'key':'b','n':2}")
+	committed := make(chan response, 1)
+	go func() { committed <- last.commit() }()
+	holder.awaitWaiting(3)
+	conn.Close()
+	for start := time.Now(); time.Since(start) < idle+time.Second; {
+		holder.awaitWaiting(3)
+	}
+
+	holder.send("Abort", "")
+	(<-seated).has("answer.kind", "OK")
+	time.Sleep(idle / 8)
+	patient.commit().has("outcome.state", "COMMITTED")
+	(<-committed).has("outcome.state", "COMMITTED")
+	c.delivered("sit 1", "stand 1", "sit 1", "a=1", "b=2")
+}
