@@ -91,6 +91,7 @@ func (m *Machine) admit(t *try, p *wire.Posting) *obstacle {
 		// Whoever claimed a look at a resource that t holds is waiting for t already.
 		// Holding a part of it is not enough: the claim may be on another part.
 		if o := m.blocker(t, resource, frontier.Post); o != nil && !t.holdsAll(resource) {
+			m.takeTicket(t) // or claims that overlap in time could keep it out for ever
 			return o
 		}
 		if p.Account {

@@ -77,6 +77,7 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 	if t == nil {
 		t = m.open(command.Try)
 		reason = m.unwelcome(t)
+		m.inherit(t, command.GetBegin().GetScope())
 	}
 	m.tries.Edit(t.Born)
 	if abort := command.GetAbort(); abort != nil || reason != nil {

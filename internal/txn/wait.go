@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"sluice/api"
-	"sluice/internal/frontier"
 	"sluice/internal/wire"
 )
 
@@ -129,47 +128,7 @@ func (m *Machine) block(t *try, w *wire.Wait, o *obstacle) {
 		m.yield(o.holder)
 		return
 	}
-	// Waits at the gate all point from younger to older, so alone they close no cycle.
-	if m.holdWaits == 0 || o.holder == nil || o.holder == t {
-		return
-	}
-	for !t.decided && !o.holder.decided {
-		cycle := m.path(o.holder, t, map[*try]bool{})
-		if cycle == nil && !o.atGate && t.outranks(o.holder) {
-			cycle = []*try{t, o.holder}
-		}
-		if cycle == nil {
-			return
-		}
-		victim := slices.MaxFunc(cycle, byBirth)
-		m.abort(victim, api.Errorf(api.Error_DEADLOCK, "workflow %q was the youngest in a deadlock over %s", victim.Id.Workflow, o.resource))
-	}
-}
-
-// outranks reports whether t's scope will stop another try at the gate because of its
-// postings. If t waits for that try, they are in a deadlock that has merely not closed
-// yet, and sitting it out lets the next wave of holders in behind.
-func (t *try) outranks(other *try) bool {
-	return t.ticket() < other.ticket() && slices.ContainsFunc(t.Scope, func(c *wire.Claim) bool {
-		return frontier.Mode(c.Mode) == frontier.Write && other.holds(c.Resource, nil)
-	})
-}
-
-// path returns the tries on a chain of waits between two tries, or nil.
-func (m *Machine) path(from, to *try, seen map[*try]bool) []*try {
-	if from == to {
-		return []*try{to}
-	}
-	if from == nil || seen[from] {
-		return nil
-	}
-	seen[from] = true
-	for _, w := range from.Waits {
-		if rest := m.path(m.tries.Get(w.Holder), to, seen); rest != nil {
-			return append(rest, from)
-		}
-	}
-	return nil
+	m.breakDeadlocks(t, o)
 }
 
 func (m *Machine) indexWait(t *try, w *wire.Wait) {

@@ -2648,6 +2648,7 @@ type ServiceLimits struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Concurrency   uint32                 `protobuf:"varint,2,opt,name=concurrency,proto3" json:"concurrency,omitempty"`
 	MaxBacklog    uint64                 `protobuf:"varint,3,opt,name=max_backlog,json=maxBacklog,proto3" json:"max_backlog,omitempty"`
+	DrainRate     uint32                 `protobuf:"varint,4,opt,name=drain_rate,json=drainRate,proto3" json:"drain_rate,omitempty"` // 0 for no limit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2699,6 +2700,13 @@ func (x *ServiceLimits) GetConcurrency() uint32 {
 func (x *ServiceLimits) GetMaxBacklog() uint64 {
 	if x != nil {
 		return x.MaxBacklog
+	}
+	return 0
+}
+
+func (x *ServiceLimits) GetDrainRate() uint32 {
+	if x != nil {
+		return x.DrainRate
 	}
 	return 0
 }
@@ -3918,12 +3926,14 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x04Duty\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\tR\arecords\x12\x14\n" +
-	"\x05terms\x18\x03 \x01(\tR\x05terms\"f\n" +
+	"\x05terms\x18\x03 \x01(\tR\x05terms\"\x85\x01\n" +
 	"\rServiceLimits\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\x12\x1f\n" +
 	"\vmax_backlog\x18\x03 \x01(\x04R\n" +
-	"maxBacklog\"T\n" +
+	"maxBacklog\x12\x1d\n" +
+	"\n" +
+	"drain_rate\x18\x04 \x01(\rR\tdrainRate\"T\n" +
 	"\x05Pulse\x12\x16\n" +
 	"\x06leases\x18\x01 \x03(\x04R\x06leases\x12\x1b\n" +
 	"\tclocks_us\x18\x02 \x03(\x03R\bclocksUs\x12\x16\n" +

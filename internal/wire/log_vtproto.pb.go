@@ -2816,6 +2816,11 @@ func (m *ServiceLimits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DrainRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainRate))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.MaxBacklog != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBacklog))
 		i--
@@ -5027,6 +5032,9 @@ func (m *ServiceLimits) SizeVT() (n int) {
 	}
 	if m.MaxBacklog != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBacklog))
+	}
+	if m.DrainRate != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DrainRate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11862,6 +11870,25 @@ func (m *ServiceLimits) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxBacklog |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainRate", wireType)
+			}
+			m.DrainRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DrainRate |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -266,6 +266,7 @@ type TryRow struct {
 	Yes            *api.Verdict           `protobuf:"bytes,21,opt,name=yes,proto3" json:"yes,omitempty"`                                               // to its last question
 	UnansweredUs   int64                  `protobuf:"varint,22,opt,name=unanswered_us,json=unansweredUs,proto3" json:"unanswered_us,omitempty"`        // how long the questions that it has withdrawn since its last yes were open
 	Absent         bool                   `protobuf:"varint,23,opt,name=absent,proto3" json:"absent,omitempty"`                                        // as the last Touch said
+	Since          uint64                 `protobuf:"varint,24,opt,name=since,proto3" json:"since,omitempty"`                                          // the birth of an earlier try whose seniority in a deadlock it has, or 0
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -461,6 +462,66 @@ func (x *TryRow) GetAbsent() bool {
 	return false
 }
 
+func (x *TryRow) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+// Setback is what a try that lost a deadlock leaves to the next try of its id.
+type Setback struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`      // the birth of the first try in an unbroken row of such
+	Resource      string                 `protobuf:"bytes,2,opt,name=resource,proto3" json:"resource,omitempty"` // what it was waiting for
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Setback) Reset() {
+	*x = Setback{}
+	mi := &file_internal_wire_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Setback) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Setback) ProtoMessage() {}
+
+func (x *Setback) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Setback.ProtoReflect.Descriptor instead.
+func (*Setback) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Setback) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Setback) GetResource() string {
+	if x != nil {
+		return x.Resource
+	}
+	return ""
+}
+
 // Question is an Ask that has been put. Until it is closed, its try's deadline is when it expires.
 type Question struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -474,7 +535,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_wire_state_proto_msgTypes[3]
+	mi := &file_internal_wire_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +547,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[3]
+	mi := &file_internal_wire_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +560,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Question) GetAsk() *Ask {
@@ -540,7 +601,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_wire_state_proto_msgTypes[4]
+	mi := &file_internal_wire_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +613,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[4]
+	mi := &file_internal_wire_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +626,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Claim) GetResource() string {
@@ -598,7 +659,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_internal_wire_state_proto_msgTypes[5]
+	mi := &file_internal_wire_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +671,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[5]
+	mi := &file_internal_wire_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +684,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Wait) GetGateway() uint64 {
@@ -695,7 +756,7 @@ type ResourceRow struct {
 
 func (x *ResourceRow) Reset() {
 	*x = ResourceRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[6]
+	mi := &file_internal_wire_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +768,7 @@ func (x *ResourceRow) String() string {
 func (*ResourceRow) ProtoMessage() {}
 
 func (x *ResourceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[6]
+	mi := &file_internal_wire_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +781,7 @@ func (x *ResourceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceRow.ProtoReflect.Descriptor instead.
 func (*ResourceRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ResourceRow) GetName() string {
@@ -822,7 +883,7 @@ type PageRow struct {
 
 func (x *PageRow) Reset() {
 	*x = PageRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[7]
+	mi := &file_internal_wire_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +895,7 @@ func (x *PageRow) String() string {
 func (*PageRow) ProtoMessage() {}
 
 func (x *PageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[7]
+	mi := &file_internal_wire_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +908,7 @@ func (x *PageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRow.ProtoReflect.Descriptor instead.
 func (*PageRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PageRow) GetNumber() uint64 {
@@ -906,7 +967,7 @@ type Reckoning struct {
 
 func (x *Reckoning) Reset() {
 	*x = Reckoning{}
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +979,7 @@ func (x *Reckoning) String() string {
 func (*Reckoning) ProtoMessage() {}
 
 func (x *Reckoning) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +992,7 @@ func (x *Reckoning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reckoning.ProtoReflect.Descriptor instead.
 func (*Reckoning) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reckoning) GetCommitted() int64 {
@@ -974,13 +1035,14 @@ type OutcomeRow struct {
 	Outcome       *api.Outcome           `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	ExpiresUs     int64                  `protobuf:"varint,3,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
+	Setback       *Setback               `protobuf:"bytes,4,opt,name=setback,proto3" json:"setback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutcomeRow) Reset() {
 	*x = OutcomeRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1054,7 @@ func (x *OutcomeRow) String() string {
 func (*OutcomeRow) ProtoMessage() {}
 
 func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1067,7 @@ func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRow.ProtoReflect.Descriptor instead.
 func (*OutcomeRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OutcomeRow) GetOutcome() *api.Outcome {
@@ -1029,6 +1091,13 @@ func (x *OutcomeRow) GetExpiresUs() int64 {
 	return 0
 }
 
+func (x *OutcomeRow) GetSetback() *Setback {
+	if x != nil {
+		return x.Setback
+	}
+	return nil
+}
+
 // Pointer names an effect: a lane's last, one in a service's queue, or a parked one.
 type Pointer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1039,7 +1108,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1120,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1133,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pointer) GetEffect() uint64 {
@@ -1081,13 +1150,14 @@ type ServiceRow struct {
 	Tail          uint64                 `protobuf:"varint,3,opt,name=tail,proto3" json:"tail,omitempty"`
 	Owed          uint64                 `protobuf:"varint,4,opt,name=owed,proto3" json:"owed,omitempty"`
 	Grants        uint64                 `protobuf:"varint,5,opt,name=grants,proto3" json:"grants,omitempty"`
+	PacedUs       int64                  `protobuf:"varint,6,opt,name=paced_us,json=pacedUs,proto3" json:"paced_us,omitempty"` // by the log's clock, when the drain will have earned all that it has sent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceRow) Reset() {
 	*x = ServiceRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1169,7 @@ func (x *ServiceRow) String() string {
 func (*ServiceRow) ProtoMessage() {}
 
 func (x *ServiceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1182,7 @@ func (x *ServiceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRow.ProtoReflect.Descriptor instead.
 func (*ServiceRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ServiceRow) GetName() string {
@@ -1150,6 +1220,13 @@ func (x *ServiceRow) GetGrants() uint64 {
 	return 0
 }
 
+func (x *ServiceRow) GetPacedUs() int64 {
+	if x != nil {
+		return x.PacedUs
+	}
+	return 0
+}
+
 type JobRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Effect        uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"`
@@ -1164,7 +1241,7 @@ type JobRow struct {
 
 func (x *JobRow) Reset() {
 	*x = JobRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1253,7 @@ func (x *JobRow) String() string {
 func (*JobRow) ProtoMessage() {}
 
 func (x *JobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1266,7 @@ func (x *JobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRow.ProtoReflect.Descriptor instead.
 func (*JobRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JobRow) GetEffect() uint64 {
@@ -1245,7 +1322,7 @@ type CourierRow struct {
 
 func (x *CourierRow) Reset() {
 	*x = CourierRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1334,7 @@ func (x *CourierRow) String() string {
 func (*CourierRow) ProtoMessage() {}
 
 func (x *CourierRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1347,7 @@ func (x *CourierRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CourierRow.ProtoReflect.Descriptor instead.
 func (*CourierRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CourierRow) GetGateway() uint64 {
@@ -1321,7 +1398,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\"\x88\x06\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\"\x9e\x06\n" +
 	"\x06TryRow\x12 \n" +
 	"\x02id\x18\x01 \x01(\v2\x10.sluice.wire.TryR\x02id\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x04R\x04born\x12\x17\n" +
@@ -1347,7 +1424,11 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\bquestion\x18\x14 \x01(\v2\x15.sluice.wire.QuestionR\bquestion\x12$\n" +
 	"\x03yes\x18\x15 \x01(\v2\x12.sluice.v1.VerdictR\x03yes\x12#\n" +
 	"\runanswered_us\x18\x16 \x01(\x03R\funansweredUs\x12\x16\n" +
-	"\x06absent\x18\x17 \x01(\bR\x06absent\"\x86\x01\n" +
+	"\x06absent\x18\x17 \x01(\bR\x06absent\x12\x14\n" +
+	"\x05since\x18\x18 \x01(\x04R\x05since\";\n" +
+	"\aSetback\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1a\n" +
+	"\bresource\x18\x02 \x01(\tR\bresource\"\x86\x01\n" +
 	"\bQuestion\x12\"\n" +
 	"\x03ask\x18\x01 \x01(\v2\x10.sluice.wire.AskR\x03ask\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +
@@ -1395,22 +1476,24 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"unanswered\x12\x1a\n" +
 	"\banchored\x18\x03 \x01(\bR\banchored\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x18\n" +
-	"\aopening\x18\x05 \x01(\x12R\aopening\"q\n" +
+	"\aopening\x18\x05 \x01(\x12R\aopening\"\xa1\x01\n" +
 	"\n" +
 	"OutcomeRow\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1d\n" +
 	"\n" +
-	"expires_us\x18\x03 \x01(\x03R\texpiresUs\"!\n" +
+	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12.\n" +
+	"\asetback\x18\x04 \x01(\v2\x14.sluice.wire.SetbackR\asetback\"!\n" +
 	"\aPointer\x12\x16\n" +
-	"\x06effect\x18\x01 \x01(\x04R\x06effect\"t\n" +
+	"\x06effect\x18\x01 \x01(\x04R\x06effect\"\x8f\x01\n" +
 	"\n" +
 	"ServiceRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x12\n" +
 	"\x04tail\x18\x03 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04owed\x18\x04 \x01(\x04R\x04owed\x12\x16\n" +
-	"\x06grants\x18\x05 \x01(\x04R\x06grants\"\x9c\x01\n" +
+	"\x06grants\x18\x05 \x01(\x04R\x06grants\x12\x19\n" +
+	"\bpaced_us\x18\x06 \x01(\x03R\apacedUs\"\x9c\x01\n" +
 	"\x06JobRow\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\x04R\x05grant\x12\x18\n" +
@@ -1437,53 +1520,55 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*ClusterRow)(nil),     // 0: sluice.wire.ClusterRow
 	(*LeaseRow)(nil),       // 1: sluice.wire.LeaseRow
 	(*TryRow)(nil),         // 2: sluice.wire.TryRow
-	(*Question)(nil),       // 3: sluice.wire.Question
-	(*Claim)(nil),          // 4: sluice.wire.Claim
-	(*Wait)(nil),           // 5: sluice.wire.Wait
-	(*ResourceRow)(nil),    // 6: sluice.wire.ResourceRow
-	(*PageRow)(nil),        // 7: sluice.wire.PageRow
-	(*Reckoning)(nil),      // 8: sluice.wire.Reckoning
-	(*OutcomeRow)(nil),     // 9: sluice.wire.OutcomeRow
-	(*Pointer)(nil),        // 10: sluice.wire.Pointer
-	(*ServiceRow)(nil),     // 11: sluice.wire.ServiceRow
-	(*JobRow)(nil),         // 12: sluice.wire.JobRow
-	(*CourierRow)(nil),     // 13: sluice.wire.CourierRow
-	(*Identity)(nil),       // 14: sluice.wire.Identity
-	(*Settings)(nil),       // 15: sluice.wire.Settings
-	(*api.Resolution)(nil), // 16: sluice.v1.Resolution
-	(*api.Verdict)(nil),    // 17: sluice.v1.Verdict
-	(*Try)(nil),            // 18: sluice.wire.Try
-	(*Posting)(nil),        // 19: sluice.wire.Posting
-	(*Ask)(nil),            // 20: sluice.wire.Ask
-	(*Command)(nil),        // 21: sluice.wire.Command
-	(*api.Outcome)(nil),    // 22: sluice.v1.Outcome
+	(*Setback)(nil),        // 3: sluice.wire.Setback
+	(*Question)(nil),       // 4: sluice.wire.Question
+	(*Claim)(nil),          // 5: sluice.wire.Claim
+	(*Wait)(nil),           // 6: sluice.wire.Wait
+	(*ResourceRow)(nil),    // 7: sluice.wire.ResourceRow
+	(*PageRow)(nil),        // 8: sluice.wire.PageRow
+	(*Reckoning)(nil),      // 9: sluice.wire.Reckoning
+	(*OutcomeRow)(nil),     // 10: sluice.wire.OutcomeRow
+	(*Pointer)(nil),        // 11: sluice.wire.Pointer
+	(*ServiceRow)(nil),     // 12: sluice.wire.ServiceRow
+	(*JobRow)(nil),         // 13: sluice.wire.JobRow
+	(*CourierRow)(nil),     // 14: sluice.wire.CourierRow
+	(*Identity)(nil),       // 15: sluice.wire.Identity
+	(*Settings)(nil),       // 16: sluice.wire.Settings
+	(*api.Resolution)(nil), // 17: sluice.v1.Resolution
+	(*api.Verdict)(nil),    // 18: sluice.v1.Verdict
+	(*Try)(nil),            // 19: sluice.wire.Try
+	(*Posting)(nil),        // 20: sluice.wire.Posting
+	(*Ask)(nil),            // 21: sluice.wire.Ask
+	(*Command)(nil),        // 22: sluice.wire.Command
+	(*api.Outcome)(nil),    // 23: sluice.v1.Outcome
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
-	14, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	15, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	16, // 2: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	17, // 3: sluice.wire.ClusterRow.verdicts:type_name -> sluice.v1.Verdict
-	18, // 4: sluice.wire.TryRow.id:type_name -> sluice.wire.Try
-	4,  // 5: sluice.wire.TryRow.scope:type_name -> sluice.wire.Claim
-	4,  // 6: sluice.wire.TryRow.claims:type_name -> sluice.wire.Claim
-	19, // 7: sluice.wire.TryRow.postings:type_name -> sluice.wire.Posting
-	5,  // 8: sluice.wire.TryRow.waits:type_name -> sluice.wire.Wait
-	3,  // 9: sluice.wire.TryRow.question:type_name -> sluice.wire.Question
-	17, // 10: sluice.wire.TryRow.yes:type_name -> sluice.v1.Verdict
-	20, // 11: sluice.wire.Question.ask:type_name -> sluice.wire.Ask
-	21, // 12: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	8,  // 13: sluice.wire.ResourceRow.reckoning:type_name -> sluice.wire.Reckoning
-	22, // 14: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	16, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	17, // 2: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	18, // 3: sluice.wire.ClusterRow.verdicts:type_name -> sluice.v1.Verdict
+	19, // 4: sluice.wire.TryRow.id:type_name -> sluice.wire.Try
+	5,  // 5: sluice.wire.TryRow.scope:type_name -> sluice.wire.Claim
+	5,  // 6: sluice.wire.TryRow.claims:type_name -> sluice.wire.Claim
+	20, // 7: sluice.wire.TryRow.postings:type_name -> sluice.wire.Posting
+	6,  // 8: sluice.wire.TryRow.waits:type_name -> sluice.wire.Wait
+	4,  // 9: sluice.wire.TryRow.question:type_name -> sluice.wire.Question
+	18, // 10: sluice.wire.TryRow.yes:type_name -> sluice.v1.Verdict
+	21, // 11: sluice.wire.Question.ask:type_name -> sluice.wire.Ask
+	22, // 12: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	9,  // 13: sluice.wire.ResourceRow.reckoning:type_name -> sluice.wire.Reckoning
+	23, // 14: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	3,  // 15: sluice.wire.OutcomeRow.setback:type_name -> sluice.wire.Setback
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -1498,7 +1583,7 @@ func file_internal_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
