@@ -54,6 +54,7 @@ type Service struct {
 	Atomic      bool
 	Concurrency int // jobs in flight, in the whole cluster
 	MaxBacklog  int // effects owed
+	DrainRate   int // how many jobs a second its queue may send beyond the effects that arrive
 
 	Timeout      time.Duration // of one request
 	ReadPatience time.Duration // how long a read is retried
@@ -185,6 +186,7 @@ func (c *Catalog) Settings() *wire.Settings {
 			Name:        service.Name,
 			Concurrency: uint32(service.Concurrency),
 			MaxBacklog:  uint64(service.MaxBacklog),
+			DrainRate:   uint32(service.DrainRate),
 		})
 	}
 	return settings

@@ -40,7 +40,7 @@ func (o *Outbox) Dispatch() {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(o.stirred)) {
-		for s := o.service(name); s.Head < s.Tail && o.hasRoom(s); s.Head++ {
+		for s := o.service(name); s.Head < s.Tail && o.hasRoom(s) && o.spend(s); s.Head++ {
 			key := queueKey(name, s.Head)
 			id := o.queues.Get(key).Effect
 			o.queues.Delete(key)
@@ -54,6 +54,7 @@ func (o *Outbox) Dispatch() {
 }
 
 // Stir makes the next Dispatch look at every service, as after a change of limits.
+// Call it as time passes too, for a queue that only its pace holds back.
 func (o *Outbox) Stir() {
 	for s := range o.services.All() {
 		o.stirred[s.Name] = true

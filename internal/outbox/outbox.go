@@ -3,8 +3,8 @@
 //
 // Effects form a graph: each waits for the one before it in its lanes, and for
 // whatever it was told to follow. An effect with nothing to wait for joins its
-// service's queue, and leaves it as a job when the service has room. Only the
-// jobs are sure to be in memory, so a backlog costs disk and nothing else.
+// service's queue, and leaves it as a job when the service has room and the pace allows.
+// Only the jobs are sure to be in memory, so a backlog costs disk and nothing else.
 //
 // Like txn, of which it is a part, it has no I/O, clock or goroutine.
 package outbox
@@ -32,6 +32,8 @@ type Owner interface {
 	Limits(service string) *wire.ServiceLimits
 	// WallMs is the leader's time of day.
 	WallMs() int64
+	// ClockUs is the log's time, which never goes back.
+	ClockUs() int64
 }
 
 // Outbox is every effect, compensation and reversible call that is not known to be delivered.
@@ -112,6 +114,7 @@ func (o *Outbox) New(id uint64, service string) *wire.Effect {
 // of which may have been delivered. It inherits the quotes of ancestor, if that
 // is not 0, and follows it too.
 func (o *Outbox) Add(e *wire.Effect, ancestor uint64, after ...uint64) {
+	o.earn(o.service(e.Service))
 	if first := o.follow(e, ancestor); first != nil {
 		first.Links.Heir = e.Id
 	}

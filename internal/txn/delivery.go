@@ -13,6 +13,8 @@ type courierDesk struct{ *Machine }
 
 func (m courierDesk) WallMs() int64 { return m.wallMs }
 
+func (m courierDesk) ClockUs() int64 { return m.now() }
+
 func (m courierDesk) Limits(service string) *wire.ServiceLimits { return m.limits(service) }
 
 func (m courierDesk) Push(gateway uint64, job *wire.Job) {

@@ -161,6 +161,7 @@ func (m *Machine) passTime() {
 	}
 	m.cluster.SweptUs = m.now()
 	m.outbox.Expire(m.now())
+	m.outbox.Stir()
 	m.expireLeases()
 	m.settle()
 	m.abortIdlers()

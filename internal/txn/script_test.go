@@ -99,6 +99,7 @@ func (w *world) limit(a arguments) {
 			Name:        a.words[0],
 			Concurrency: cmp.Or(uint32(w.number(a.named["concurrency"])), 100),
 			MaxBacklog:  cmp.Or(uint64(w.number(a.named["backlog"])), 100),
+			DrainRate:   uint32(w.number(a.named["drain"])),
 		}}
 	}
 	w.join(1)
