@@ -345,13 +345,17 @@ Tests: `TestADeadCallersQueuedTriesDoNotEachGetTheIdleLimit`, and the scripts `a
 
 Plain frames had no write deadline after the greeting. A write now has one to two leases. Test: `TestAPeerThatNeverReadsIsHungUpOn`.
 
+## Two ways to starve
+
+Found by one seed of the simulator in 70,000. The retry of a try that lost a deadlock was the youngest again, and could lose for ever. And a reversible call that waited behind a look
+took no ticket, so later looks could keep it out for ever. [deadlocks.md](deadlocks.md)
+
 ## Known, and not fixed
 
 None of these is known to lose data or to give a wrong answer.
 
 - **A dead HTTP client can still cost an `idle` for each queued try** if its gateway dies with it, or a proxy hides its death. A paused one costs a fraction of a second for each. [leases.md](leases.md#what-is-not-covered)
-- **Workflows can starve each other.** `sluice sim --seed 585077320448` does not settle, one of the last 70,000 fresh seeds. Two dozen tries wait on one account, with opaque reads and
-  compensations among them, and 885 abort while 19 commit. None is older than 3 s, so they seem to meet their deadlines in the queue and begin again without seniority. The cause has not been confirmed.
+- **One seed of the simulator settles too late**: `sluice sim --seed 585077320448` takes 153 s, where it is allowed 122. Nobody starves in it any more, but its work is all in series. [deadlocks.md](deadlocks.md#that-seed-still-fails)
 - **A gateway can collapse** when it is offered twice its capacity at once: on a 4-core VM commits fell to 27 a second, and 56,954 workflows lost their leases. [scaling.md](scaling.md#too-much)
 - **A restarted replica does not catch up at 8,000 workflows a second**, and work is refused meanwhile. [scaling.md](scaling.md#the-leader-loses-power)
 - **A backlog's drain does not yield to new work.** If it saturates the state machine, it is new workflows that are refused. [outage.md](outage.md)
