@@ -224,26 +224,37 @@ class Check:
     def newest_first(self, attempt, order, effects):
         """A sealed run's stale tally is read again, after an undo of what the run then did to that key. So for each
         tally that it sealed and that another try disturbed, there may be one earlier round of undos: after the seal, and
-        of exactly those calls."""
-        for seal in (e for e in self.of["seal"] if name(e) == attempt):
+        of exactly those calls. No repair begins after the abort, so both the seal and that write must be able to precede it."""
+        decided = self.decided_by(attempt)
+        for seal in (e for e in self.of["seal"] if name(e) == attempt and e["t"] < decided):
             for i, read in enumerate(seal["calls"]):
                 later = {c["args"]["memo"] for c in seal["calls"][i:] if read["tool"] == "tally" and
                          c["tool"] in ("swap", "bump") and c["args"]["key"] == read["args"]["key"]}
                 cleared = [e for e in reversed(effects) if e["args"]["memo"] in later and e["tool"] in ("swap", "bump") and e in order]
                 if cleared and order[:len(cleared)] == cleared and (undo := self.undone[cleared[0]["id"]][0]) > seal["t"]:
                     sent = [e["sent"] for e in self.of["call"] if name(e) == attempt][i]
-                    if self.disturbed(attempt, read["args"]["key"], sent, undo):
+                    if self.disturbed(attempt, read["args"]["key"], sent, undo, decided):
                         order = order[len(cleared):]
         return order == [e for e in reversed(effects) if e in order]
 
-    def disturbed(self, attempt, key, start, end):
-        """Whether another try's write to a tally was sent before the end, and not yet committed or undone at the start."""
+    def decided_by(self, attempt):
+        """When a try had surely been aborted: once it heard so, or once anyone heard of a commit with a later epoch."""
+        heard = self.heard.get(attempt)
+        if not heard or not (epoch := heard["outcome"]["epoch"]):
+            return heard["t"] if heard else math.inf
+        return min([heard["t"]] + [t for workflow, t in self.acked.items() if self.final[workflow]["epoch"] > epoch])
+
+    def disturbed(self, attempt, key, start, end, decided):
+        """Whether another try's write to a tally was sent before the end and the decision, and not yet committed or undone
+        at the start."""
         for e in self.of["effect"]:
             if e["tool"] in ("swap", "bump") and e["args"]["key"] == key and (rival := owner(e["args"]["memo"])) != attempt:
                 settled = self.undone[e["id"]][0] if e["id"] in self.undone else self.acked.get(rival[0], math.inf)
                 sent = (c["sent"] for c in self.of["call"] if c["args"] == e["args"] and c["t"] > e["t"])
                 if settled > start and min(e["arrived"], next(sent, math.inf)) < end:
-                    return True
+                    asked = (c["sent"] for c in self.of["call"] if c["args"] == e["args"] and c["run"] == 1)
+                    if next(asked, self.begin.get(rival, {"t": 0})["t"]) < decided:  # an unanswered call is not recorded
+                        return True
         return False
 
     def cut_short_repairs(self):

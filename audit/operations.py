@@ -10,7 +10,8 @@ from asyncio import create_task, sleep
 import aiohttp
 import sluice_pb2 as pb
 
-from client import Http, HttpTry, Rejected, Stream, Unanswered
+import record
+from client import Decided, Http, HttpTry, Rejected, Stream, Unanswered
 from cluster import GATEWAYS, REPLICAS, free_port
 from probes import Probes, end
 from record import now
@@ -19,6 +20,8 @@ TOKENS = {"ann": ["worker", "--tools", "*"], "bob": ["worker", "--tools", "get,p
           "eye": ["viewer"], "few": ["worker", "--tools", "*", "--max-open", "2"]}
 ADMIN = ["GetStatus", "GetActivity", "ListLeases", "ListWorkflows", "ListParked", "ListResolutions"]
 PAGE = 'page = { service = "pager", request = { path = "/page" } }\n'
+CHECKPOINT_S = 12  # a backup is "a few seconds old"
+REFUSAL_S, NEVER_S = 2, 1000
 
 
 async def served(request):
@@ -32,6 +35,7 @@ async def served(request):
 
 class Operations(Probes):
     """Workflows run as ann unless a probe says otherwise."""
+    staged = False  # set by a probe that leaves the services as the next one needs them
 
     async def boot(self):
         c, self.tokens = self.c, {}
@@ -49,7 +53,9 @@ class Operations(Probes):
         for name in set(REPLICAS + GATEWAYS) - set(self.c.processes):
             self.c.start(name)
         await self.ready()
-        await super().tidy()
+        if not self.staged:
+            await super().tidy()
+        self.staged = False
 
     async def page(self, gateway, path, who=None):
         """The status and the text of a GET."""
@@ -309,18 +315,71 @@ class Operations(Probes):
         seen.append(await self.landed("stranded"))
         return seen == ["COMMITTED", "started", "started", ["stranded"]], seen
 
+    async def stored(self, key, value):
+        while (await self.c.services())["items"].get(key) != value:
+            await sleep(0.1)
+
+    async def back_up(self, file):
+        """Waits for a checkpoint, with commits that owe nothing, and copies it."""
+        start = now()
+        while now() - start < CHECKPOINT_S:
+            await self.once("get", key="backup")
+            await sleep(0.2)
+        return await self.c.cli("backup", self.replica("r2"), self.c.folder / file, "--certs", self.certs)
+
+    async def restore(self, file, old):
+        c = self.c
+        c.kill(*set(REPLICAS + GATEWAYS) & set(c.processes))
+        for name in REPLICAS:
+            (c.folder / name).rename(c.folder / f"{old}-{name}")
+        self.restored, code = now(), (await c.cli("restore", c.folder / file, "--id", 1, "--data", c.folder / "r1"))[0]
+        for name in REPLICAS + GATEWAYS:
+            c.start(name)
+        await self.ready()
+        return code
+
+    def since_restore(self, ev):
+        return [e for e in record.read(self.c.folder) if e["ev"] == ev and e["t"] > self.restored]
+
+    async def refused(self, tool, key, **args):
+        """Whether the call is refused on each gateway, within REFUSAL_S and by an error that names the record.
+
+        Notes what came instead, and what then became of the commit."""
+        verdicts = []
+        for gateway in (0, 1):
+            attempt, error = await self.open(gateway=gateway), None
+            start = now()
+            try:
+                told = await attempt.call(tool, key=key, **args)
+                error = told.get("error") if told["kind"] in ("REFUSED", "FAILED") else None
+            except (Decided, Rejected) as reply:
+                error = (told := reply.args[0]).get("error", told)
+            except Unanswered:
+                told = "UNANSWERED"
+            took = now() - start
+            verdicts.append(bool(error) and key in error["message"] and took < REFUSAL_S)
+            self.seen.append({"call": [tool, key], "told": told, "s": round(took, 3), "refused": verdicts[-1],
+                              "commit": None if error else await end(attempt.commit())})
+            await self.http.insist("Abort", **attempt.name)
+        return all(verdicts)
+
     async def probe_a_backup_is_taken_while_effects_are_owed(self):
-        """Sets the scene for the next probe."""
+        """Sets the scene for the next probe. No record write is owed, but the backup remembers a record's old value."""
+        self.c.kill(*GATEWAYS)
+        self.c.edit(('record_memory = "2s"', 'record_memory = "10m"'))
+        await self.tidy()
+        await self.once("put", key="backup", value=0)
+        await self.stored("backup", 0)
+        while sum(s["owed"] for s in (await self.by["ops"].insist("GetStatus"))["services"]):
+            await sleep(0.1)
         await self.c.services(down=["pager", "fax"])
         kept, undecided = await self.open(workflow="kept"), await self.open()
         await kept.call("page", memo="owed at backup")
         await kept.call("fax", memo="fax at backup")
         await undecided.call("debit", key="backup", n=1, memo="open at backup")
-        seen, start = [await end(kept.commit())], now()
-        while now() - start < 12:  # "a few seconds old"
-            await self.once("put", key="backup", value=0)
-            await sleep(0.2)
-        seen.append(await self.c.cli("backup", self.replica("r2"), self.c.folder / "backup", "--certs", self.certs))
+        seen, loads = self.seen, (await self.c.services())["reads"].get("backup")
+        seen += [await end(kept.commit()), await self.back_up("backup")]
+        remembered = (await self.c.services())["reads"].get("backup") == loads
         seen.append(await end(undecided.commit()))
         await self.c.services(down=[])
         seen.append(await self.landed("owed at backup", "fax at backup"))
@@ -329,17 +388,11 @@ class Operations(Probes):
         await later.call("page", memo="later")
         seen += [await end(later.commit()), await self.landed("later")]
         self.epoch = (await self.http.insist("GetOutcome", workflow="later"))["epoch"]
-        return seen[0] == seen[2] == seen[4] == "COMMITTED" and seen[1][0] == 0, seen
+        return seen[0] == seen[2] == seen[4] == "COMMITTED" and seen[1][0] == 0 and remembered, [seen, remembered]
 
     async def probe_a_restore_does_what_its_table_says(self):
-        c = self.c
-        c.kill(*REPLICAS, *GATEWAYS)
-        for name in REPLICAS:
-            (c.folder / name).rename(c.folder / f"old-{name}")
-        seen = [(await c.cli("restore", c.folder / "backup", "--id", 1, "--data", c.folder / "r1"))[0]]
-        for name in REPLICAS + GATEWAYS:
-            c.start(name)
-        await self.ready()
+        seen = self.seen
+        seen.append(await self.restore("backup", "old"))
         seen += [(await self.http.insist("GetOutcome", workflow=w))["state"] for w in ("kept", "later")]
         seen.append(sorted((p["service"], p["compensation"], p["in_doubt"]) for p in await self.all_parked(2)))
         again = await self.open(workflow="later")
@@ -348,8 +401,9 @@ class Operations(Probes):
         seen += [await end(again.commit()), await self.landed("again")]
         seen.append((await self.http.insist("GetOutcome", workflow="later"))["epoch"] > self.epoch)
         seen.append(await self.applied("open at backup", "owed at backup", "fax at backup"))
+        seen.append(self.since_restore("store"))
         return seen == [0, "COMMITTED", "UNKNOWN", [("bank", True, True), ("fax", False, True)], "later", "COMMITTED",
-                        ["again"], True, ["open at backup", "owed at backup", "fax at backup"]], seen
+                        ["again"], True, ["open at backup", "owed at backup", "fax at backup"], []], seen
 
     async def probe_a_disk_of_the_old_cluster_is_refused(self):
         c = self.c
@@ -362,3 +416,76 @@ class Operations(Probes):
         await c.exited("r3", 0)
         shutil.rmtree(c.folder / "r3")
         return seen[0][0] != 0 and seen[1] == "COMMITTED", seen
+
+    async def probe_a_balance_with_a_parked_undo_is_refused(self):
+        return await self.refused("balance", "backup"), self.seen
+
+    async def probe_giving_up_a_restored_undo_keeps_the_call(self):
+        for parked in await self.all_parked(2):
+            await self.by["ops"].ask(0, "Resolve", effect=parked["effect"], action="GIVE_UP" if parked["compensation"] else "DONE")
+        await sleep(1)
+        a, seen = await self.open(), self.seen
+        seen += [(await a.call("balance", key="backup"))["value"], await end(a.commit())]
+        seen += [await self.applied("open at backup", "fax at backup"), await self.all_parked(0)]
+        return seen == [record.FIRST_BALANCE - 1, "COMMITTED", ["open at backup", "fax at backup"], []], seen
+
+    async def probe_a_backup_is_taken_while_a_write_and_mails_are_owed(self):
+        """Sets the scene for the rest. After the backup the write and one mail land, and the record moves on."""
+        await self.c.services(delay=dict.fromkeys(["moved", "sent mail", "unsent mail"], NEVER_S))
+        seen = self.seen
+        seen += [await self.once("put", key="moved", value="owed"), await self.once("mail", key="sent", memo="sent mail"),
+                 await self.once("mail", key="unsent", memo="unsent mail"), (await self.back_up("backup2"))[0]]
+        seen += [(await self.c.services())["items"].get("moved"), await self.applied("sent mail", "unsent mail")]
+        await self.c.services(delay={"unsent mail": NEVER_S})
+        await self.stored("moved", "owed")
+        seen.append(await self.once("put", key="moved", value="later"))
+        await self.stored("moved", "later")
+        await self.landed("sent mail")
+        seen.append(await self.applied("sent mail", "unsent mail"))
+        self.staged = True
+        return seen == 3 * ["COMMITTED"] + [0, None, [], "COMMITTED", ["sent mail"]], seen
+
+    async def probe_a_restored_record_is_refused_while_its_write_is_on_its_way(self):
+        self.c.kill(*REPLICAS, *GATEWAYS)
+        await self.c.services(delay={"moved": NEVER_S})
+        self.seen.append(code := await self.restore("backup2", "older"))
+        while not self.since_restore("store"):
+            await sleep(0.1)
+        return await self.refused("get", "moved") and code == 0, self.seen
+
+    async def probe_a_restored_write_is_parked_if_its_record_moved_on(self):
+        self.seen.append(parked := await self.all_parked(1))
+        self.seen.append(value := (await self.c.services())["items"]["moved"])
+        return [(p["service"], p["compensation"]) for p in parked] == [("shop", False)] and value == "later", self.seen
+
+    async def probe_a_record_with_a_parked_write_is_refused(self):
+        return all([await self.refused("get", "moved"), await self.refused("put", "moved", value="too soon")]), self.seen
+
+    async def probe_other_work_goes_on_beside_a_parked_write(self):
+        a, seen = await self.open(), self.seen
+        seen.append((await a.call("get", key="backup"))["value"])
+        await a.call("put", key="beside", value=1)
+        await a.call("page", memo="beside")
+        seen.append(await end(a.commit()))
+        seen.append(await self.landed("beside"))
+        await self.stored("beside", 1)
+        seen.append("shop" in [p["service"] for p in await self.all_parked(0)])
+        return seen == ["later", "COMMITTED", ["beside"], True], seen
+
+    async def probe_a_record_works_once_its_parked_write_is_done(self):
+        await self.by["ops"].ask(0, "Resolve", effect=(await self.all_parked(1))[0]["effect"], action="DONE")
+        a, seen = await self.open(gateway=1), self.seen
+        seen.append((await a.call("get", key="moved"))["value"])
+        await a.call("put", key="moved", value="settled")
+        seen.append(await end(a.commit()))
+        await self.stored("moved", "settled")
+        seen += [await self.value("moved"), await self.all_parked(0),
+                 [e["value"] for e in self.since_restore("write") if e["key"] == "moved"]]
+        return seen == ["later", "COMMITTED", "settled", [], ["settled"]], seen
+
+    async def probe_restored_lookup_effects_appear_once(self):
+        await self.landed("sent mail", "unsent mail")
+        await sleep(2)  # beyond another attempt's deadline
+        seen = [await self.applied("sent mail", "unsent mail"), [e["memo"] for e in self.since_restore("request") if e["op"] == "mail"],
+                [p for p in await self.all_parked(0) if p["service"] == "post"]]
+        return seen[0] == ["sent mail", "unsent mail"] and "sent mail" not in seen[1] and not seen[2], seen

@@ -7,6 +7,7 @@ from asyncio import create_task, sleep
 
 import sluice_pb2 as pb
 
+import record
 from client import Decided, HttpTry, Link, Rejected, Stream, StreamTry, Unanswered
 from cluster import SECRET
 from record import FIRST_BALANCE, now
@@ -34,10 +35,11 @@ class Probes:
 
     async def run(self):
         for name in (n for n in vars(type(self)) if n.startswith("probe_")):
+            self.seen = []  # what a probe puts here is recorded even if it does not end
             try:
                 ok, seen = await asyncio.wait_for(getattr(self, name)(), PROBE_S)
             except (asyncio.TimeoutError, Decided, Rejected, Unanswered) as error:
-                ok, seen = False, repr(error)
+                ok, seen = False, [*self.seen, repr(error)]
             self.c.log("probe", name=name[6:].replace("_", " "), ok=bool(ok), seen=seen)
             await self.tidy()
 
@@ -427,3 +429,42 @@ class Probes:
         echo = json.dumps(await a.call("echo", key="k"))
         seen = [await end(a.call("echo", key=key)) for key in ("..", "a/b", "")]
         return SECRET not in echo and "OK" not in seen, [echo, seen]
+
+    async def probe_giving_up_frees_the_followers_and_sends_nothing(self):
+        await self.c.services(refuse=["given up"])
+        a, seen = await self.open(), self.seen
+        await a.call("telex", memo="given up")
+        await a.call("fax", memo="freed")
+        seen.append(await end(a.commit()))
+        parked = await self.parked("telex")
+        await self.c.services(refuse=[])  # so that another copy would land
+        seen.append(await self.applied("given up", "freed"))
+        await self.resolve(parked, "GIVE_UP")
+        seen.append(await end(self.resolve(parked, "RETRY")))
+        await sleep(1)
+        kept = (await self.http.insist("ListResolutions"))["resolutions"]
+        seen += [await self.applied("given up", "freed"), [r["action"] for r in kept if r["effect"] == parked["effect"]],
+                 [p for p in (await self.http.insist("ListParked"))["parked"] if p["effect"] == parked["effect"]]]
+        return seen == ["COMMITTED", [], "NOT_FOUND", ["freed"], ["GIVE_UP"], []], seen
+
+    async def probe_an_abort_before_any_repair_undoes_the_newest_first(self):
+        """The shape that the rule "newest first" must excuse, but held at the gate, so that no repair has begun."""
+        await self.open(["item/unrepaired"])
+        a, memos, seen = await self.open(), ["shape bump", "shape debit", "shape credit"], self.seen
+        await a.call("tally", key="shape")
+        for memo in memos:
+            await a.call(memo.split()[1], key=memo.replace(" ", "-") if memo != memos[0] else "shape", n=1, memo=memo)
+        await a.call("put", key="unrepaired", value=1)
+        seen.append(await self.once("bump", key="shape", n=1, memo="shape rival"))
+        sealed = create_task(end(a.commit()))
+        await sleep(1.5)
+        listed = (await self.http.insist("ListWorkflows", workflow=a.name["workflow"]))["workflows"]
+        seen += [[(w["sealed"], w["repairs"]) for w in listed], await self.applied(*memos)]
+        await self.http.insist("Abort", **a.name)
+        seen.append(await sealed)
+        while await self.applied(*memos):
+            await sleep(0.1)
+        effects = (await self.c.services())["effects"]
+        undone = [effects[e["id"]]["args"]["memo"] for e in record.read(self.c.folder) if e["ev"] == "undo"]
+        seen.append([memo for memo in undone if memo in memos])
+        return seen == ["COMMITTED", [(True, 0)], memos, "ABORTED REQUESTED", memos[::-1]], seen

@@ -62,6 +62,27 @@ def undo_the_rest_oldest_first(events, c):
     undo_early(events, undos=(-2, -3, -4))
 
 
+def abort_and_undo_early(events, epoch=2**62, rival_sent=1.5):
+    """The same try after all the others, with its abort heard at 4.5. With these defaults its order of undos is allowed."""
+    added, end = [], events[-1]["t"]
+    undo_early(added)
+    rival = first(added, lambda e: e.get("id") == -1)
+    rival["t"] = rival["arrived"] = rival_sent + 0.1
+    outcome = {"state": "ABORTED", "try": 1, "epoch": epoch, "error": {"code": "DEADLOCK"}}
+    added += [{"ev": "call", "wf": "rival", "try": 1, "run": 1, "args": rival["args"], "sent": rival_sent, "t": rival_sent + 0.2},
+              {"ev": "begin", "wf": "forged", "try": 1, "t": 0, "scope": [], "lease": None},
+              {"ev": "outcome", "wf": "forged", "try": 1, "asked": 0, "t": 4.5, "outcome": outcome, "hops": 1, "gateway": 0}]
+    events += [e | {time: end + e[time] for time in ("t", "sent", "arrived", "asked") if time in e} for e in added]
+
+
+def undo_early_though_aborted_before_the_seal(events, c):
+    abort_and_undo_early(events, epoch=1)
+
+
+def undo_early_though_aborted_before_the_rival(events, c):
+    abort_and_undo_early(events, rival_sent=4.6)
+
+
 def leak_an_aborted_mail(events, c):
     events.append(effect(c, "mail") | {"id": -1, "args": {"memo": "%s:%d:0" % name(c.of["abort"][0]), "key": "k", "n": -1}})
 
@@ -211,6 +232,7 @@ GENERAL = [
     (compensate_twice, "compensated once"), (compensate_oldest_first, "newest first"),
     (undo_early_with_no_read, "newest first"), (undo_early_with_no_rival, "newest first"),
     (undo_early_before_the_seal, "newest first"), (undo_the_rest_oldest_first, "newest first"),
+    (undo_early_though_aborted_before_the_seal, "newest first"), (undo_early_though_aborted_before_the_rival, "newest first"),
     (release_early, "not released early"), (forget_a_commit, "commit stays"),
     (answer_from_the_past, "outcome is not stale"), (read_a_stale_value, "answers match replay"),
     (lose_a_coin, "final state"), (write_an_uncommitted_value, "only committed writes, in order"),
