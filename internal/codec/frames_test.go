@@ -72,9 +72,18 @@ func FuzzFrames(f *testing.F) {
 		}
 		for batch := new(api.WorkRequest); in.Read(batch) == nil; batch = new(api.WorkRequest) {
 			echo, again := codec.NewFrames(new(bytes.Buffer)), new(api.WorkRequest)
-			if echo.Write(batch) != nil || echo.Read(again) != nil || again.String() != batch.String() {
-				t.Errorf("%v came back as %v", batch, again)
+			if echo.Write(batch) != nil || echo.Read(again) != nil || !bytes.Equal(encoded(t, again), encoded(t, batch)) {
+				t.Errorf("%x came back as %x", encoded(t, batch), encoded(t, again))
 			}
 		}
 	})
+}
+
+// encoded stands in for String, which panics on an unknown field that is malformed.
+func encoded(t *testing.T, batch *api.WorkRequest) []byte {
+	data, err := batch.MarshalVT()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return data
 }

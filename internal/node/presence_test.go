@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -62,64 +63,82 @@ func (t try) awaitWaiting(n int64) {
 	})
 }
 
+// deadCaller is a way to leave tries queued behind the holder of a seat.
+type deadCaller struct {
+	claims, scope string
+	stale         bool // the holder commits, and they need repairs. Otherwise it falls silent too
+	// queue sends a request of w that waits, and returns what befalls its caller.
+	queue func(w try, workflow string) (die func())
+}
+
+const sit = ",'tool':'sit','arguments':{'key':'1'}"
+
+func killedInACall(w try, _ string) func() {
+	conn := w.unread("Call", sit)
+	return func() { conn.Close() }
+}
+
+func pausedInACall(w try, _ string) func() {
+	w.unread("Call", sit)
+	return func() {}
+}
+
+func pausedInACommit(w try, _ string) func() {
+	w.call("get", "{'key':'a'}")
+	w.unread("Commit", "")
+	return func() {}
+}
+
+func pausedInAnRPC(w try, workflow string) func() {
+	address, pause := w.pausable()
+	go api.NewSluiceClient(w.connect(address)).Call(w.t.Context(), &api.CallRequest{Workflow: workflow, Try: 1, Tool: "sit", ArgumentsJson: `{"key":"1"}`})
+	return pause
+}
+
 func TestADeadCallersQueuedTriesDoNotEachGetTheIdleLimit(t *testing.T) {
 	t.Parallel()
-	const sit, seat = ",'tool':'sit','arguments':{'key':'1'}", "{'key':'1'}"
-	// Each queues a request of w behind the holder, and returns what is done to its caller later.
-	for name, test := range map[string]struct {
-		claims, scope string
-		queue         func(w try, workflow string) (die func())
-	}{
-		"killed": {"begin", "", func(w try, _ string) func() {
-			conn := w.unread("Call", sit)
-			return func() { conn.Close() }
-		}},
-		"paused":                  {"begin", "", func(w try, _ string) func() { w.unread("Call", sit); return func() {} }},
-		"paused with lazy scopes": {"lazy", "'scope':['seat']", func(w try, _ string) func() { w.unread("Call", sit); return func() {} }},
-		"paused before its repairs": {"lazy", "'scope':['seat','stock/a']", func(w try, _ string) func() {
-			w.call("get", "{'key':'a'}")
-			w.unread("Commit", "")
-			return func() {}
-		}},
-		"paused over gRPC": {"begin", "", func(w try, workflow string) func() {
-			address, pause := w.pausable()
-			caller := api.NewSluiceClient(w.connect(address))
-			go caller.Call(w.t.Context(), &api.CallRequest{Workflow: workflow, Try: 1, Tool: "sit", ArgumentsJson: doubleQuotes(seat)})
-			return pause
-		}},
+	var cases sync.WaitGroup // they mostly sleep, so all run at once however few the cores
+	defer cases.Wait()
+	for name, caller := range map[string]deadCaller{
+		"killed":                    {claims: "begin", queue: killedInACall},
+		"paused":                    {claims: "begin", queue: pausedInACall},
+		"paused over gRPC":          {claims: "begin", queue: pausedInAnRPC},
+		"paused with lazy scopes":   {claims: "lazy", scope: "'scope':['seat']", queue: pausedInACall},
+		"paused before its repairs": {claims: "lazy", scope: "'scope':['seat','stock/a']", stale: true, queue: pausedInACommit},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := prepare(t, "idle = '4s'", "repair_budget = '50ms'")
-			c.configure("'lazy'", "'"+test.claims+"'")
-			c.launch(replica.Config{Found: true}, vfs.NewMem())
-			begin := func(workflow string) try {
-				w := try{cluster: c, id: "'workflow':'" + workflow + "','try':1"}
-				w.send("Begin", test.scope).has("outcome.state", "OPEN")
-				return w
-			}
-			holder := begin("holder")
-			holder.call("sit", seat)
-			holder.call("put", "{'key':'a','n':1}")
-			var deaths []func()
-			for i := range queued {
-				workflow := fmt.Sprint("dead", i)
-				deaths = append(deaths, test.queue(begin(workflow), workflow))
-				holder.call("mail", "{'key':'still here'}")
-			}
-			holder.awaitWaiting(queued)
-			for _, die := range deaths {
-				die()
-			}
-			if name == "paused before its repairs" {
-				holder.commit().has("outcome.state", "COMMITTED") // which makes them all stale
-			}
-			live := begin("live")
-			live.call("note", "{'key':'2'}")
-			live.commit().has("outcome.state", "COMMITTED")
-			c.curl("GetOutcome", fmt.Sprintf("{'workflow':'dead%d'}", queued-1)).has("state", "ABORTED", "error.code", "DEADLINE")
-		})
+		cases.Go(func() { t.Run(name, caller.letsOthersCommit) })
 	}
+}
+
+func (d deadCaller) letsOthersCommit(t *testing.T) {
+	c := prepare(t, "idle = '4s'", "repair_budget = '50ms'")
+	c.configure("'lazy'", "'"+d.claims+"'")
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	begin := func(workflow string) try {
+		w := try{cluster: c, id: "'workflow':'" + workflow + "','try':1"}
+		w.send("Begin", d.scope).has("outcome.state", "OPEN")
+		return w
+	}
+	holder := begin("holder")
+	holder.call("sit", "{'key':'1'}")
+	holder.call("put", "{'key':'a','n':1}")
+	var deaths []func()
+	for i := range queued {
+		workflow := fmt.Sprint("dead", i)
+		deaths = append(deaths, d.queue(begin(workflow), workflow))
+		holder.call("mail", "{'key':'still here'}")
+	}
+	holder.awaitWaiting(queued)
+	for _, die := range deaths {
+		die()
+	}
+	if d.stale {
+		holder.commit().has("outcome.state", "COMMITTED")
+	}
+	live := begin("live")
+	live.call("note", "{'key':'2'}")
+	live.commit().has("outcome.state", "COMMITTED")
+	c.curl("GetOutcome", fmt.Sprintf("{'workflow':'dead%d'}", queued-1)).has("state", "ABORTED", "error.code", "DEADLINE")
 }
 
 func TestALiveCallerMayWaitLongerThanTheIdleLimitAndThenThink(t *testing.T) {
