@@ -69,10 +69,13 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 }
 
 func prepareHeap(cmd *cobra.Command) (ballast [][]byte) {
-	if cmd.Name() == "serve" && cmd.Flags().Changed("id") {
+	switch {
+	case cmd.Name() != "serve":
+		return heap.Prepare()
+	case cmd.Flags().Changed("id"):
 		return heap.PrepareReplica()
 	}
-	return heap.Prepare()
+	return heap.PrepareGateway()
 }
 
 // fitThreads is for a gateway, which waits only for the network. A stub keeps its
