@@ -10,6 +10,9 @@ import (
 	"sluice/internal/wire"
 )
 
+// decodeAheadBytes is a Task that only a follower that is catching up has. For less, a second thread does not pay.
+const decodeAheadBytes = 256 << 10
+
 // runner runs the machine. It has a goroutine, but while that is idle another
 // may hold the machine for a moment, which is cheaper than waking it.
 type runner struct {
@@ -103,6 +106,9 @@ func (r *runner) run(task *core.Task) error {
 		if err := r.install(); err != nil {
 			return err
 		}
+	}
+	if !task.Leading && sizeOf(task) >= decodeAheadBytes {
+		go task.Decoder()()
 	}
 	at := r.apply(task)
 	r.flush()

@@ -24,6 +24,7 @@ type peer struct {
 	id   uint64
 	conn atomic.Pointer[link.Conn] // nil while there is none
 	due  atomic.Bool               // something is queued that should not wait
+	fed  atomic.Bool               // it was sent committed entries, since its reader last looked
 
 	// Only a turn uses these.
 	news   core.Message // of a commit, which any later append repeats
@@ -96,10 +97,14 @@ func (c *pacer) queue(m core.Message, leading bool, now time.Duration) {
 	}
 	p.news = core.Message{}
 	p.put(m)
-	if catchingUp := m.Raft.GetIndex() < m.Raft.GetCommit(); appends && !catchingUp {
-		p.held = true
-	} else {
+	switch catchingUp := m.Raft.GetIndex() < m.Raft.GetCommit(); {
+	case !appends:
 		p.hurry(now)
+	case catchingUp:
+		p.fed.Store(true)
+		p.hurry(now)
+	default:
+		p.held = true
 	}
 }
 

@@ -33,11 +33,15 @@ func newPaced(t *testing.T, followers ...uint64) *paced {
 func (c *paced) propose(want ...uint64) {
 	c.t.Helper()
 	for _, p := range c.ranked {
-		m := &raftpb.Message{Type: raftpb.MsgApp.Enum(), Index: new(c.last), Commit: new(c.commit), Entries: []*raftpb.Entry{{}}}
-		c.queue(core.Message{Envelope: core.Envelope{To: p.id}, Raft: m}, true, c.now)
+		c.appendAfter(p.id, c.last)
 	}
 	c.last++
 	c.after(0, want...)
+}
+
+func (c *paced) appendAfter(to, index uint64) {
+	m := &raftpb.Message{Type: raftpb.MsgApp.Enum(), Index: new(index), Commit: new(c.commit), Entries: []*raftpb.Entry{{}}}
+	c.queue(core.Message{Envelope: core.Envelope{To: to}, Raft: m}, true, c.now)
 }
 
 func (c *paced) ack(id uint64) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"time"
 
 	"sluice/internal/replica/core"
@@ -82,8 +83,9 @@ func readMessage(conn *link.Conn) (m core.Message, ok bool) {
 	return m, err == nil
 }
 
-// hearPeer steps a peer's messages, those that arrived together in one turn.
+// hearPeer steps a peer's messages, those that arrived together in one turn, unless it is being fed.
 func (s *server) hearPeer(conn *link.Conn, id uint64) error {
+	feeder := feeder{peer: s.peer(id)}
 	var messages []core.Message
 	step := func() {
 		for _, m := range messages {
@@ -99,15 +101,27 @@ func (s *server) hearPeer(conn *link.Conn, id uint64) error {
 			s.post(func() { step(); s.node.Lost(id); s.pacer.lost(id) })
 			return nil
 		}
-		if messages = append(messages, m); conn.Ready() && len(messages) < maxGathered {
+		if messages = append(messages, m); conn.Ready() && len(messages) < maxGathered && !feeder.feeding {
 			continue
 		}
+		began := time.Now()
 		if goOn, err := s.help(step, standIn); !goOn {
 			return err
+		}
+		if rest := feeder.rest(began, time.Now()); rest > 0 {
+			pause(s.ctx, rest)
 		}
 		clear(messages)
 		messages = messages[:0]
 	}
+}
+
+// peer returns one that is never sent anything, if the id is a stranger's.
+func (s *server) peer(id uint64) *peer {
+	if i := slices.IndexFunc(s.peers, func(p *peer) bool { return p.id == id }); i >= 0 {
+		return s.peers[i]
+	}
+	return &peer{id: id}
 }
 
 func (s *server) dial(id uint64, role link.Role) (*link.Conn, error) {

@@ -92,12 +92,13 @@ func (s *server) help(event func(), standIn func() error) (goOn bool, err error)
 	}
 }
 
-func isSmall(task *core.Task) bool {
-	size := 0
+func isSmall(task *core.Task) bool { return sizeOf(task) <= maxErrandBytes && !task.Install }
+
+func sizeOf(task *core.Task) (size int) {
 	for _, e := range task.Entries {
 		size += len(e.Data)
 	}
-	return size <= maxErrandBytes && !task.Install
+	return size
 }
 
 func (s *server) writeLog() error {

@@ -83,7 +83,7 @@ func (a *Applier) Apply(task *Task, reply func(gateway uint64, r *wire.Reply)) P
 		a.at = PositionOf(e)
 		a.bytes += uint64(len(e.Data)) + entryOverhead
 		if len(e.Data) > 0 { // Raft logs an empty one for each new leader
-			entry := decodeEntry(e.Data)
+			entry := task.decode(e.Data)
 			a.elapsed += time.Duration(entry.ElapsedUs) * time.Microsecond
 			a.machine.Apply(entry, reply)
 		}

@@ -69,3 +69,24 @@ func decodeEntry(data []byte) *wire.Entry {
 	}
 	return e
 }
+
+// Decoder returns a function that decodes the task's entries, for another goroutine
+// to run while they are applied. The Applier then waits for it.
+func (t *Task) Decoder() func() {
+	t.decoded = make(chan *wire.Entry, len(t.Entries))
+	return func() {
+		for _, e := range t.Entries {
+			if len(e.Data) > 0 {
+				t.decoded <- decodeEntry(e.Data)
+			}
+		}
+	}
+}
+
+// decode is called for each of the task's entries that is not empty, in order.
+func (t *Task) decode(data []byte) *wire.Entry {
+	if t.decoded == nil {
+		return decodeEntry(data)
+	}
+	return <-t.decoded
+}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"sluice/internal/wire"
@@ -25,6 +26,16 @@ func TestSplicedEntryDecodesWithoutItsBadBatch(t *testing.T) {
 	}}
 	if !proto.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestDecodingAheadChangesNothing(t *testing.T) {
+	task := &Task{Entries: []*pb.Entry{{Data: encodeEntry(0, 1, nil)}, {}, {Data: encodeEntry(0, 2, nil)}}}
+	go task.Decoder()()
+	for _, i := range []int{0, 2} {
+		if got, want := task.decode(task.Entries[i].Data), decodeEntry(task.Entries[i].Data); !proto.Equal(got, want) {
+			t.Errorf("entry %d is %v, want %v", i, got, want)
+		}
 	}
 }
 

@@ -31,6 +31,7 @@ type Hello struct {
 	Last            Position
 	Applied         uint64   // how far its machine has come
 	Stuck           bool     // its disk or its machine is
+	Lags            bool     // its machine is far behind its log
 	Found           bool     // the sender may found a cluster
 	Borrow          bool     // the sender asks for what follows Last, or else
 	Cursor, Commit  Position // one of these

@@ -15,9 +15,10 @@ import (
 // maxHeld bounds the answers that wait for the disk.
 const maxHeld = 1 << 14
 
-// messagesInFlight is how many full appends a follower may have unacknowledged. For one that is
-// catching up they are read from the disk in one go, while commits wait: see journal/age.md.
-const messagesInFlight = 4
+// A follower may have messagesInFlight times Limits.Message unacknowledged. For one that is catching
+// up, that is read from the disk while commits wait. So it goes in bites, each acknowledged by itself,
+// and an acknowledgement makes room for only one more: see journal/scaling.md.
+const messagesInFlight, bitesPerMessage = 4, 8
 
 // Config describes a Node.
 type Config struct {
@@ -103,7 +104,7 @@ func (n *Node) startRaft() {
 		Storage:                   &n.log,
 		Applied:                   n.log.checkpoint.Index,
 		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             n.cfg.Limits.Message,
+		MaxSizePerMsg:             n.cfg.Limits.Message / bitesPerMessage,
 		MaxCommittedSizePerReady:  2 * n.cfg.Limits.Message,
 		MaxInflightMsgs:           4096,
 		MaxInflightBytes:          messagesInFlight * n.cfg.Limits.Message,
@@ -178,7 +179,23 @@ func (n *Node) hasRoomFor(m *pb.Message) bool {
 	if len(n.held)+len(n.heldNext) >= maxHeld {
 		return false
 	}
-	return len(m.Entries) == 0 || !n.diskLags() && n.log.bytes(n.applied.Index, n.commit) < n.cfg.Limits.Lag
+	return len(m.Entries) == 0 || !n.diskLags() && !n.machineIsHopeless()
+}
+
+// machineIsHopeless is false for a machine that is far behind and working. Its replica saves the log all
+// the same, and reads it back itself. So it counts for a majority at once, and the leader is done with it.
+func (n *Node) machineIsHopeless() bool {
+	return n.lags() && (n.machineStuck() || n.log.bytes(n.applied.Index, n.commit) >= n.cfg.Limits.MaxTail)
+}
+
+// lags reports whether the machine is far behind the log.
+func (n *Node) lags() bool { return n.log.bytes(n.applied.Index, n.commit) >= n.cfg.Limits.Lag }
+
+// outrunsAll reports whether every follower is there and lags. The further that
+// went, the longer one of them would take to succeed this leader.
+func (n *Node) outrunsAll() bool {
+	keepsUpOrIsGone := func(p *peer) bool { return !n.isAlive(p) || !p.hello.Lags }
+	return len(n.peers) > 0 && !slices.ContainsFunc(n.peers, keepsUpOrIsGone)
 }
 
 func (n *Node) diskLags() bool {
@@ -383,7 +400,7 @@ func (n *Node) Status() Status {
 		Term:     n.log.promise.Term,
 		Applied:  n.applied.Index,
 		Leading:  n.leading(),
-		CaughtUp: n.voter && n.state.Lead != raft.None && n.applied.Index >= n.missed && n.applied.Term == n.log.promise.Term,
+		CaughtUp: n.voter && n.state.Lead != raft.None && n.applied.Index >= n.missed && n.applied.Term == n.log.promise.Term && !n.lags(),
 		Waiting:  n.waiting,
 	}
 }
@@ -395,7 +412,7 @@ func (n *Node) Room(urgent bool) bool {
 	if urgent {
 		limit += n.cfg.Limits.Lag / 2
 	}
-	return n.log.bytesAfter(n.applied.Index) < limit && !n.diskLags()
+	return n.log.bytesAfter(n.applied.Index) < limit && !n.diskLags() && (urgent || !n.outrunsAll())
 }
 
 // Committed returns the index of the last entry that is known to be committed.

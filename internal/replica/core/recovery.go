@@ -72,7 +72,7 @@ func (n *Node) hello(p *peer) *Hello {
 	h := &Hello{
 		Challenge: p.challenge, Echo: p.echo,
 		Term: n.log.promise.Term, Leader: n.state.Lead, Last: n.log.last(), Found: n.cfg.Found,
-		Applied: n.applied.Index, Stuck: n.stuck(),
+		Applied: n.applied.Index, Stuck: n.stuck(), Lags: n.lags(),
 	}
 	if n.mayBorrow() && p == n.lender() {
 		h.Borrow, h.Cursor, h.Commit = true, n.cursor, n.log.at(n.commit)

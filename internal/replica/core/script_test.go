@@ -17,7 +17,7 @@ import (
 //	start IDS [found] [trust]    crash IDS    stop ID (hand over)    lost ID (its sockets close)
 //	wipe ID    backup ID    restore ID
 //	isolate ID    cut FROM TO    heal    delay ID (hold what it sends)    release
-//	stick-disk ID    stick-machine ID    unstick ID
+//	stick-disk ID    stick-machine ID    slow-machine ID    unstick ID
 //	run MS    propose COUNT    clock ID    lead ID
 //
 // and the output is the state of each replica afterwards.
@@ -97,8 +97,10 @@ func (w *world) doTo(m *member, verb string, flags map[string]bool) {
 		m.diskStuck = true
 	case "stick-machine":
 		m.machineStuck = true
+	case "slow-machine":
+		m.machineSlow = true
 	case "unstick":
-		m.diskStuck, m.machineStuck = false, false
+		m.diskStuck, m.machineStuck, m.machineSlow = false, false, false
 	default:
 		w.t.Fatalf("unknown command %q", verb)
 	}

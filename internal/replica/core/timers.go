@@ -66,7 +66,7 @@ func (n *Node) tickLeader(now Time, beat bool) {
 		n.raft.Tick()
 		n.drain()
 	}
-	if n.stopping && n.clock >= n.handoverEnd || n.stuck() && n.clock >= n.handoverEnd+stuckAfter {
+	if (n.stopping || n.starting() && !n.stuck()) && n.clock >= n.handoverEnd || n.stuck() && n.clock >= n.handoverEnd+stuckAfter {
 		n.handOver()
 	}
 	// While nothing commits, the log's clock stands still.
@@ -74,6 +74,9 @@ func (n *Node) tickLeader(now Time, beat bool) {
 		_ = n.Propose(now, nil) // no gateway waits for it
 	}
 }
+
+// starting reports whether a leader has yet to apply what was logged before its term.
+func (n *Node) starting() bool { return n.applied.Term != n.log.promise.Term }
 
 func (n *Node) tickFollower() {
 	// Raft ignores candidates while it knows a leader. Forget it a little early,
@@ -161,9 +164,13 @@ func (s successor) beats(other successor) bool {
 	return cmp.Or(cmp.Compare(min(s.applied, s.match), min(other.applied, other.match)), cmp.Compare(s.match, other.match)) > 0
 }
 
-// wouldDoBetter reports whether s has got past what this replica is stuck in.
+// wouldDoBetter reports whether s has got past what this replica is stuck in, or has
+// applied much that this one, elected for its log alone, has yet to.
 // When every replica is slow, a change of leader only makes things worse.
 func (n *Node) wouldDoBetter(s successor) bool {
+	if !n.stuck() {
+		return !s.stuck && n.log.bytes(n.applied.Index, min(s.applied, s.match)) >= n.cfg.Limits.Unapplied
+	}
 	if s.stuck || n.writing != nil && s.match <= n.log.written {
 		return false
 	}
@@ -184,7 +191,7 @@ func (n *Node) handOver() bool {
 	if best.id == raft.None || !n.stopping && !n.wouldDoBetter(best) {
 		return false
 	}
-	n.cfg.Logger.Info("handing over leadership", "to", best.id, "stuck", !n.stopping)
+	n.cfg.Logger.Info("handing over leadership", "to", best.id, "stuck", n.stuck(), "stopping", n.stopping)
 	n.handoverEnd = n.clock + electionTimeout + 2*heartbeat // by when Raft has given up
 	n.raft.TransferLeader(best.id)
 	n.drain()

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"sluice/internal/wire"
 )
 
 // ErrDamaged marks a disk whose contents cannot be used, and must be rebuilt from peers.
@@ -96,6 +98,8 @@ type Task struct {
 	Install bool
 	Entries []*pb.Entry
 	Leading bool // replies are wanted
+
+	decoded chan *wire.Entry // nil unless it has a Decoder
 }
 
 // Work is what a Node needs done.
@@ -120,11 +124,11 @@ type Status struct {
 // Limits bound a replica's memory and disk. Sizes are bytes of log.
 type Limits struct {
 	Unapplied       uint64        // proposed and not applied, at the leader
-	Lag             uint64        // not written, or committed and not applied
+	Lag             uint64        // not written; or committed and not applied, by a stuck machine or by every follower
 	Hot             uint64        // kept in memory
 	Tail            uint64        // kept on disk before the checkpoint
-	MaxTail         uint64        // kept for a follower that is catching up
-	Message         uint64        // in one append, unless it is a single entry
+	MaxTail         uint64        // kept for a follower that is catching up, by the leader or by itself
+	Message         uint64        // in an entry or a loan, unless it is a single batch or entry
 	CheckpointBytes uint64        // between checkpoints, and
 	CheckpointTime  time.Duration // by the log's own clock
 }

@@ -19,7 +19,7 @@ import (
 	"sluice/internal/wire"
 )
 
-const step = 5 * time.Millisecond
+const step, slowTask = 5 * time.Millisecond, 500 * time.Millisecond
 
 // disk is a replica's durable state, in memory.
 type disk struct {
@@ -69,6 +69,7 @@ type member struct {
 	snapshots    int
 	diskStuck    bool
 	machineStuck bool
+	machineSlow  bool // it finishes a task only every slowTask
 }
 
 type packet struct {
@@ -176,7 +177,7 @@ func (w *world) work(m *member) {
 		m.write = nil
 		m.node.Written()
 	}
-	if m.task != nil && !m.machineStuck && !w.sometimes(30) {
+	if m.task != nil && !m.machineStuck && (!m.machineSlow || w.now%slowTask == 0) && !w.sometimes(30) {
 		w.apply(m)
 	}
 	if w.now%core.TickEvery == 0 {

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	version     = 2
+	version     = 3
 	maxGreeting = 4 << 10
 )
 

@@ -23,7 +23,7 @@ func TestAnyFlippedBitIsNoticed(t *testing.T) {
 
 func TestGreetingIsChecked(t *testing.T) {
 	for want, g := range map[string]Greeting{
-		"speaks version 2, not 1":  {Version: 1},
+		"speaks version 3, not 1":  {Version: 1},
 		"this is replica 1, not 3": {Version: version, To: 3},
 	} {
 		near, far := net.Pipe()
