@@ -47,31 +47,43 @@ func (s *server) newDesk(ctx context.Context, c *caller) *desk {
 	return d
 }
 
-func (d *desk) begin(r *api.BeginRequest) (_ *api.BeginResponse, err error) {
+// admit refuses a Begin without blocking, or returns what carries it out. That must be called.
+func (d *desk) admit(r *api.BeginRequest) (begin func() (*api.BeginResponse, error), err error) {
 	asked := d.Recorder.Now()
-	defer func() {
-		if err != nil {
-			d.Recorder.Refused(asError(err))
-		}
-	}()
 	r.Workflow = d.caller.Workflow(r.Workflow)
 	if r.Try == 0 {
 		r.Try = 1 + rand.Uint32N(math.MaxInt32)
 	}
-	if limit := d.gateway.Catalog.Runtime.MaxOpen; d.open.Load() >= int64(limit) && r.Hop == 0 {
-		return nil, api.Errorf(api.Error_OVERLOADED, "this gateway has %d workflows open already", limit)
-	}
-	if r.Hop == 0 {
-		if err := d.door.admit(r.Workflow, d.open.Load()); err != nil {
-			return nil, err
-		}
-	}
-	if err := d.caller.reserveTry(r.Hop > 0); err != nil {
+	if err := d.reserve(r); err != nil {
+		d.Recorder.Refused(asError(err))
 		return nil, err
 	}
-	defer d.caller.countTries(-1)
 	d.open.Add(1)
-	defer d.open.Add(-1)
+	return func() (*api.BeginResponse, error) {
+		defer d.caller.countTries(-1)
+		defer d.open.Add(-1)
+		response, err := d.begin(r, asked)
+		if err != nil {
+			d.Recorder.Refused(asError(err))
+		}
+		return response, err
+	}, nil
+}
+
+func (d *desk) reserve(r *api.BeginRequest) error {
+	if r.Hop > 0 {
+		return d.caller.reserveTry(true)
+	}
+	if limit := d.gateway.Catalog.Runtime.MaxOpen; d.open.Load() >= int64(limit) {
+		return api.Errorf(api.Error_OVERLOADED, "this gateway has %d workflows open already", limit)
+	}
+	if err := d.door.admit(r.Workflow, d.open.Load()); err != nil {
+		return err
+	}
+	return d.caller.reserveTry(false)
+}
+
+func (d *desk) begin(r *api.BeginRequest, asked time.Duration) (*api.BeginResponse, error) {
 	t, outcome, err := d.gateway.Begin(d.ctx, r, d.caller.tools)
 	if err != nil {
 		return nil, err

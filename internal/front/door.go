@@ -9,6 +9,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/admission"
+	"sluice/internal/socket"
 	"sluice/internal/wire"
 )
 
@@ -60,13 +61,17 @@ func (d *door) observe(delay time.Duration, open int64) {
 }
 
 // probe times a command that does nothing. It waits wherever a seal would: for this
-// process's cores, the line to the leader, the log and the state machine. But it never
-// waits for a record or a service, so neither can be taken for an overload.
+// process's cores and files, the line to the leader, the log and the state machine. But it
+// never waits for a record or a service, so neither can be taken for an overload.
 func (s *server) probe(ctx context.Context) error {
 	for {
 		due := time.Now().Add(probeEvery)
 		time.Sleep(probeEvery)
 		runtime.Gosched() // a timer jumps the scheduler's queue, where a worker's request stands at the back
+		s.turns.Pass()
+		if socket.Outgoing.Enter(ctx, time.Second) == nil {
+			socket.Outgoing.Leave()
+		}
 		if _, err := s.gateway.Confirm(ctx, &wire.Query{Body: &wire.Query_Probe{Probe: &wire.Probe{}}}); err != nil {
 			return nil // the gateway is stopping
 		}

@@ -20,6 +20,7 @@ import (
 	"sluice/internal/console"
 	"sluice/internal/gateway"
 	"sluice/internal/httpjson"
+	"sluice/internal/turnstile"
 	"sluice/internal/wire"
 )
 
@@ -42,6 +43,7 @@ type server struct {
 	life    context.Context
 	pulse   *pulse
 	door    *door
+	turns   *turnstile.Turnstile // for all that a workflow asks, and never for a heartbeat or a refusal
 	callers map[*access.Caller]*caller
 	open    atomic.Int64 // tries on all desks
 
@@ -53,8 +55,13 @@ func Serve(stop context.Context, g *gateway.Gateway, listener net.Listener, conf
 	ctx, drained := context.WithCancel(context.WithoutCancel(stop))
 	defer drained()
 	group, ctx := errgroup.WithContext(ctx)
+	turns, err := turnstile.New()
+	if err != nil {
+		return err
+	}
+	defer turns.Close()
 	door := &door{started: time.Now()}
-	s := &server{Config: config, Watch: watch, gateway: g, life: ctx, door: door, pulse: &pulse{gateway: g, door: door}}
+	s := &server{Config: config, Watch: watch, gateway: g, life: ctx, turns: turns, door: door, pulse: &pulse{gateway: g, door: door}}
 	s.addCallers()
 	defer context.AfterFunc(stop, func() {
 		if s.Drain > 0 {

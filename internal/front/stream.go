@@ -3,6 +3,7 @@ package front
 import (
 	"context"
 	"sync"
+	"time"
 
 	"sluice/api"
 	"sluice/internal/codec"
@@ -10,6 +11,9 @@ import (
 
 // maxUnanswered bounds a stream's requests that are being served or whose responses are not written yet.
 const maxUnanswered = 1 << 16
+
+// holdFor is the longest that a response waits to share a write, in an overload.
+const holdFor = 50 * time.Millisecond
 
 // transport carries a stream's messages, by gRPC or in plain frames. One goroutine at a time may call each method.
 type transport interface {
@@ -26,6 +30,7 @@ type stream struct {
 	out     sync.Mutex
 	ready   []*api.Response
 	sending bool
+	held    *time.Timer // nil unless a response waits for company
 }
 
 // Work implements api.SluiceServer.
@@ -78,24 +83,35 @@ func (st *stream) serve(request *api.Request) {
 		if instant {
 			answer()
 		} else {
-			go answer()
+			st.turns.Go(answer)
 		}
 	case *api.Request_Note:
 		st.note(body.Note)
 		<-st.room
-	case *api.Request_Begin, *api.Request_Commit, *api.Request_Abort, *api.Request_Outcome:
-		go func() { st.respond(st.await(request)) }()
+	case *api.Request_Begin:
+		st.serveBegin(id, body.Begin)
+	case *api.Request_Commit, *api.Request_Abort, *api.Request_Outcome:
+		st.turns.Go(func() { st.respond(st.await(request)) })
 	default:
 		st.respond(&api.Response{Id: id}, api.Errorf(api.Error_INVALID, "request %d has no body", id))
 	}
 }
 
+func (st *stream) serveBegin(id uint64, r *api.BeginRequest) {
+	begin, err := st.admit(r)
+	if err != nil {
+		st.hold(&api.Response{Id: id, Body: &api.Response_Error{Error: asError(err)}})
+		return
+	}
+	st.turns.Go(func() {
+		response, err := begin()
+		st.respond(&api.Response{Id: id, Body: &api.Response_Begin{Begin: response}}, err)
+	})
+}
+
 // await serves a request that waits for the leader.
 func (st *stream) await(request *api.Request) (*api.Response, error) {
 	switch body := request.Body.(type) {
-	case *api.Request_Begin:
-		response, err := st.begin(body.Begin)
-		return &api.Response{Id: request.Id, Body: &api.Response_Begin{Begin: response}}, err
 	case *api.Request_Commit:
 		response, err := st.commit(body.Commit)
 		return &api.Response{Id: request.Id, Body: &api.Response_Commit{Commit: response}}, err
@@ -113,9 +129,35 @@ func (st *stream) respond(response *api.Response, err error) {
 	if err != nil {
 		response.Body = &api.Response_Error{Error: asError(err)}
 	}
+	if response.GetLease() == nil && st.turns.Crowded() {
+		st.hold(response)
+		return
+	}
 	st.out.Lock()
 	defer st.out.Unlock()
 	st.ready = append(st.ready, response)
+	st.flushLocked()
+}
+
+// hold has a response wait for company. A write is most of what a refusal costs, and a fifth of all the work.
+func (st *stream) hold(response *api.Response) {
+	st.out.Lock()
+	defer st.out.Unlock()
+	st.ready = append(st.ready, response)
+	if st.held == nil {
+		st.held = time.AfterFunc(holdFor, func() {
+			st.out.Lock()
+			defer st.out.Unlock()
+			st.flushLocked()
+		})
+	}
+}
+
+func (st *stream) flushLocked() {
+	if st.held != nil {
+		st.held.Stop()
+		st.held = nil
+	}
 	if st.sending {
 		return
 	}

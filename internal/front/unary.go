@@ -20,11 +20,17 @@ func (s *server) Begin(ctx context.Context, r *api.BeginRequest) (*api.BeginResp
 		r.Traceparent = header[0]
 	}
 	defer attend(ctx, r.Workflow, r.Try)() // if it is a repeat
-	return typed(callerOf(ctx).unary.begin(r))
+	begin, err := callerOf(ctx).unary.admit(r)
+	if err != nil {
+		return nil, asError(err)
+	}
+	s.turns.Pass()
+	return typed(begin())
 }
 
 func (s *server) Call(ctx context.Context, r *api.CallRequest) (response *api.CallResponse, err error) {
 	defer attend(ctx, r.Workflow, r.Try)()
+	s.turns.Pass()
 	d, responded := callerOf(ctx).unary, make(chan struct{})
 	if t := d.find(tryKey{d.caller.Workflow(r.Workflow), r.Try}); t != nil {
 		t.Peek(ctx)
@@ -48,6 +54,7 @@ func (s *server) Call(ctx context.Context, r *api.CallRequest) (response *api.Ca
 
 func (s *server) Commit(ctx context.Context, r *api.CommitRequest) (*api.CommitResponse, error) {
 	defer attend(ctx, r.Workflow, r.Try)()
+	s.turns.Pass()
 	return typed(callerOf(ctx).unary.commit(r))
 }
 

@@ -3,10 +3,15 @@
 package socket
 
 import (
+	"errors"
 	"net"
 	"sync"
 	"syscall"
+	"time"
 )
+
+// acceptPause follows an Accept that found no file. cmux asks again at once, which would take a whole core.
+const acceptPause = 10 * time.Millisecond
 
 // Listener applies [Quiet] to what it accepts.
 func Listener(l net.Listener) net.Listener { return listener{l} }
@@ -15,6 +20,9 @@ type listener struct{ net.Listener }
 
 func (l listener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		time.Sleep(acceptPause)
+	}
 	if err != nil {
 		return nil, err
 	}

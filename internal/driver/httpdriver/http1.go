@@ -29,25 +29,32 @@ type http1 struct {
 	tls           *tls.Config // nil for plain HTTP
 	maxBody       int
 	maxIdle       int
+	pools         *pools
 
 	mu     sync.Mutex
 	idle   []*connection // the most recently used last
 	closed bool
 }
 
-func newHTTP1(service *catalog.Service) *http1 {
+func newHTTP1(service *catalog.Service, pools *pools) *http1 {
 	url := service.HTTP.URL
-	t := &http1{host: url.Host, maxBody: service.MaxAnswer, maxIdle: service.Concurrency}
+	t := &http1{host: url.Host, maxBody: service.MaxAnswer, maxIdle: service.Concurrency, pools: pools}
 	port := "80"
 	if url.Scheme == "https" {
 		port = "443"
 		t.tls = &tls.Config{ServerName: url.Hostname(), ClientSessionCache: tls.NewLRUClientSessionCache(0)}
 	}
 	t.address = net.JoinHostPort(url.Hostname(), cmp.Or(url.Port(), port))
+	pools.add(t)
 	return t
 }
 
 func (t *http1) roundTrip(ctx context.Context, deadline time.Time, r *request) (response, error) {
+	// One that left much later would time out at the service, and its connection would be lost too.
+	if err := t.pools.Enter(ctx, time.Until(deadline)/8); err != nil {
+		return response{}, errors.Join(errNotSent, err)
+	}
+	defer t.pools.Leave()
 	c, err := t.connect(ctx, deadline)
 	if err != nil {
 		return response{}, errors.Join(errNotSent, err)
@@ -103,13 +110,21 @@ func (t *http1) connect(ctx context.Context, deadline time.Time) (*connection, e
 		}
 		c.close()
 	}
+	return t.dial(ctx, deadline)
+}
+
+func (t *http1) dial(ctx context.Context, deadline time.Time) (*connection, error) {
+	if t.pools.Opening() {
+		t.pools.evict()
+	}
 	dialer := net.Dialer{Deadline: deadline, KeepAlive: -1}
 	tcp, err := dialer.DialContext(ctx, "tcp", t.address)
 	if err != nil {
+		t.pools.Closed()
 		return nil, err
 	}
 	tcp = socket.Quiet(tcp)
-	c := &connection{conn: tcp, tcp: tcp}
+	c := &connection{conn: tcp, tcp: tcp, budget: t.pools.Budget}
 	err = tcp.SetDeadline(deadline)
 	if err == nil && t.tls != nil {
 		secure := tls.Client(tcp, t.tls)
@@ -150,7 +165,14 @@ func (t *http1) keep(c *connection) {
 	}
 }
 
+func (t *http1) idlers() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.idle)
+}
+
 func (t *http1) close() {
+	t.pools.remove(t)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, c := range t.idle {
@@ -164,6 +186,7 @@ func (t *http1) close() {
 type connection struct {
 	conn      net.Conn
 	tcp       net.Conn // under conn, or the same
+	budget    *socket.Budget
 	idleSince time.Time
 	first     [512]byte
 	unread    []byte // of first
@@ -171,7 +194,11 @@ type connection struct {
 
 var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 32<<10) }}
 
-func (c *connection) close() { _ = c.tcp.Close() }
+func (c *connection) close() {
+	if !errors.Is(c.tcp.Close(), net.ErrClosed) {
+		c.budget.Closed()
+	}
+}
 
 // alive reports whether the service has left an idle connection open. Without
 // this look, a call to a service that cannot deduplicate would end in doubt

@@ -55,7 +55,7 @@ func New(service *catalog.Service) *Driver {
 	if service.HTTP.HTTP2 {
 		d.transport = newHTTP2(service)
 	} else {
-		d.transport = newHTTP1(service)
+		d.transport = newHTTP1(service, processPools)
 	}
 	return d
 }
