@@ -19,11 +19,21 @@ const (
 	// may only use the upper half, or those would crowd out newcomers long after the overload.
 	burst      = 200 * time.Millisecond
 	leastBurst = 20
+	// spareBelow is the share of the limit up to which such a workflow is let in without an appointment.
+	spareBelow = 0.7
+	// Nor is it for a quarter of an overload's length after its end, and this long at most: what was let in must end first.
+	maxSettle = 5 * time.Second
 
-	// A workflow's first hint grows with the age of the overload, and doubles with each refusal.
+	// bookedShare of the rate is given out as appointments, which go before newcomers. With none,
+	// the same few wait for ever. With all of it, a long overload's backlog would keep newcomers out for minutes.
+	bookedShare = 0.2
+	// bookAhead is how far off an appointment may be, for each time that its workflow has been refused.
+	bookAhead = 1500 * time.Millisecond
+
+	// Without an appointment, a workflow's first hint grows with the age of the overload, and doubles with each refusal.
 	// A short overload then costs it little, and a long one costs the gateway few refusals.
 	leastHint    = 250 * time.Millisecond
-	maxFirstHint = 2 * time.Second
+	maxFirstHint = 4 * time.Second
 	maxHint      = 8 * time.Second
 	maxDoublings = 5
 
@@ -42,11 +52,17 @@ type Door struct {
 	filled  time.Duration
 	since   time.Duration // it was set
 	needed  time.Duration // when it last refused anybody, or the queue was over the target
+	settled time.Duration // from when there is anything to spare
+	booked  time.Duration // the last appointment
 	refused demand        // since the last probe
-	known   []slot        // by the hash of a workflow's id; a collision forgets the older
+	known   []slot        // by the hash of a workflow's id
 }
 
-type slot struct{ check, refusals uint16 }
+// slot is what is known of a workflow that was refused.
+type slot struct {
+	check, refusals uint16
+	due             time.Duration // its appointment, if it has one
+}
 
 var hashTable = crc64.MakeTable(crc64.ECMA)
 
@@ -84,32 +100,55 @@ func (d *Door) Admit(now time.Duration, workflow string, open int) (retryAfter t
 }
 
 func (d *Door) ration(now time.Duration, workflow string, open float64) (retryAfter time.Duration) {
-	rate := d.limit.tries / d.flow.lifetime() * d.limit.share(open)
+	usual := d.limit.tries / d.flow.lifetime()
+	rate := usual * d.limit.share(open)
 	full := max(leastBurst, rate*burst.Seconds())
 	d.permits, d.filled = min(full, d.permits+rate*(now-d.filled).Seconds()), now
 
-	s, check := d.slotOf(workflow)
-	who, reserved := newcomers, 0.0
-	if s.check == check && s.refusals > 0 {
-		who, reserved = returners, full/2
+	s, who := d.slotOf(workflow), returners
+	if s.refusals == 0 {
+		who = newcomers
 	}
-	if d.permits >= reserved+1 {
-		d.permits--
+	spare := d.permits >= full/2+1 && open < spareBelow*d.limit.tries && now >= d.settled
+	if s.due != 0 && now >= s.due || spare || who == newcomers && d.permits >= 1 {
+		d.permits, *s = max(d.permits-1, -full), slot{}
 		return 0
 	}
-	if who == newcomers {
-		*s = slot{check: check}
-	}
-	s.refusals = min(s.refusals, maxDoublings) + 1
 	d.needed, d.refused = now, max(d.refused, who)
-	first := min(max((now-d.since)/4, leastHint), maxFirstHint)
+	if who == newcomers {
+		d.settled = now + min((now-d.since)/4, maxSettle)
+	}
+	if s.due == 0 {
+		s.refusals = min(s.refusals, maxDoublings) + 1
+		s.due = d.book(now, s.refusals, usual)
+	}
+	if s.due != 0 {
+		return (s.due - now).Truncate(time.Millisecond) + time.Millisecond
+	}
+	first := min(max((now-d.since)/2, leastHint), maxFirstHint)
 	return min(first<<(s.refusals-1), maxHint)
 }
 
-func (d *Door) slotOf(workflow string) (s *slot, check uint16) {
+// book returns the next free appointment, or 0 if that is too far off. One who has been
+// refused more often may book further ahead, and so finds a place that the others cannot take.
+func (d *Door) book(now time.Duration, refusals uint16, rate float64) time.Duration {
+	due := max(d.booked+time.Duration(float64(time.Second)/(bookedShare*rate)), now+leastHint)
+	if due-now > time.Duration(refusals)*bookAhead {
+		return 0
+	}
+	d.booked = due
+	return due
+}
+
+// slotOf forgets any other workflow that had the same slot.
+func (d *Door) slotOf(workflow string) *slot {
 	if d.known == nil {
 		d.known = make([]slot, slots)
 	}
 	hash := crc64.Checksum([]byte(workflow), hashTable)
-	return &d.known[hash%slots], uint16(hash >> 48)
+	s, check := &d.known[hash%slots], uint16(hash>>48)
+	if s.check != check {
+		*s = slot{check: check}
+	}
+	return s
 }

@@ -66,6 +66,68 @@ func TestPatientRetriesCrowdOutNoNewcomer(t *testing.T) {
 	}
 }
 
+func TestAClusterThatIsJustTooSmallKeepsNobodyOutForLong(t *testing.T) {
+	t.Parallel()
+	m := newModel(surge(1.1, 15*second, 55*second))
+	m.run(1)
+	if all := m.over(0, 100); all.refusals == 0 || all.kept > 20*second {
+		t.Errorf("there were %d refusals, and one workflow was kept out for %v", all.refusals, all.kept)
+	}
+}
+
+func TestRetriesAloneFillTheCapacity(t *testing.T) {
+	t.Parallel()
+	m := newModel(func(now time.Duration) float64 {
+		if now < 10*second {
+			return 6
+		}
+		return 0.001
+	})
+	m.length = 50 * second
+	m.run(1)
+	if share := m.share(25, 50); share < 0.9 {
+		t.Errorf("committed %.2f of the capacity", share)
+	}
+}
+
+func TestAStallDoesNotExcuseASurge(t *testing.T) {
+	t.Parallel()
+	m := newModel(surge(3, 20*second, 40*second))
+	m.length, m.stalled = 30*second, between(20*second, 22*second)
+	m.run(1)
+	if m.over(22, 25).refusals == 0 {
+		t.Error("nothing was refused in the 3 s after it")
+	}
+}
+
+func TestAnAppointmentGoesBeforeNewcomers(t *testing.T) {
+	d, now := overloaded()
+	for i := 0; ; i++ {
+		hint, ok := d.Admit(now, strconv.Itoa(i), 5000)
+		if ok {
+			continue
+		}
+		if _, ok := d.Admit(now+hint/2, strconv.Itoa(i), 5000); ok {
+			t.Error("it was let in early")
+		}
+		if _, ok := d.Admit(now+hint, "newcomer", 5000); ok {
+			t.Error("a newcomer was let in")
+		}
+		if _, ok := d.Admit(now+hint, strconv.Itoa(i), 5000); !ok {
+			t.Error("it was refused at its appointment")
+		}
+		return
+	}
+}
+
+func overloaded() (d *Door, now time.Duration) {
+	for d = new(Door); d.Limit() == 0; now += 50 * ms {
+		d.flow.begun += 5 // and as many end
+		d.Observe(now, ms+now/10, 1000)
+	}
+	return d, now
+}
+
 func TestNothingIsRefusedWithoutAnOverload(t *testing.T) {
 	for name, adjust := range map[string]func(*model){
 		"nearly full":       func(m *model) { m.offered = steady(0.9) },
@@ -116,11 +178,8 @@ func TestADelayThatRefusalsDoNotShortenIsAccepted(t *testing.T) {
 }
 
 func TestAWorkflowsHintDoubles(t *testing.T) {
-	var d Door
-	now := time.Duration(0)
-	for ; d.Limit() == 0; now += 50 * ms {
-		d.Observe(now, ms+now/10, 1000)
-	}
+	d, now := overloaded()
+	d.booked = now + time.Minute // so that it gets no appointment
 	for i := range 2 * leastBurst {
 		d.Admit(now, strconv.Itoa(i), 5000)
 	}

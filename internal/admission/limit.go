@@ -7,7 +7,7 @@ import (
 
 const (
 	// leastTarget is the queueing that a limit aims for, unless a round trip takes longer at rest.
-	leastTarget = 50 * time.Millisecond
+	leastTarget = 100 * time.Millisecond
 	// standFor is how long a surge must keep the queue at the target before there is a limit. A longer
 	// queue needs less time. Without a surge, one of over twice the target must stand for twice as long.
 	standFor = time.Second
@@ -15,6 +15,9 @@ const (
 	maxStep = 250 * time.Millisecond
 	// maxExcuse bounds the time that is allowed for catching up after a stall.
 	maxExcuse = 10 * time.Second
+
+	// longLifetime, in seconds, is the longest that an excuse assumes. A load that has just started seems to last for ever.
+	longLifetime = 5
 
 	leastLimit = 256
 	// gain is the share by which the limit moves in a try's lifetime, for a delay that is off by
@@ -51,6 +54,8 @@ type limit struct {
 	recent   [3]time.Duration // delays, the latest first
 	rest     time.Duration    // the part of a delay that is not queueing
 	excused  time.Duration    // until when a queue is put down to a stall
+	ceiling  float64          // the most open tries that the stall explains
+	open     float64          // at the last probe
 	pressure float64          // seconds over the target, less those under it
 	calm     float64          // the open tries when that was last 0
 	load     float64          // the standing queue, as a multiple of the target
@@ -126,6 +131,10 @@ func (l *limit) standing(p probe) time.Duration {
 	// A queue grows from one probe to the next. An election or a pause comes all at once, and its backlog clears.
 	if l.tries == 0 && l.pressure == 0 && p.delay > maxStep && p.delay > 8*l.recent[0] {
 		l.excused = max(l.excused, p.at+min(3*p.delay, maxExcuse))
+		l.ceiling = max(l.open, leastLimit) * (surgeFrom + 2*p.delay.Seconds()/min(p.lifetime, longLifetime))
+	}
+	if l.open = p.open; p.open > l.ceiling {
+		l.excused = 0 // a surge has come as well
 	}
 	l.recent = [...]time.Duration{p.delay, l.recent[0], l.recent[1]}
 	sorted := l.recent
@@ -138,10 +147,13 @@ func (l *limit) growth(load, open float64, refused demand) float64 {
 	if refused != newcomers {
 		load *= 2 // working off old refusals is not worth making everyone wait
 	}
+	if refused == returners {
+		open /= spareBelow
+	}
 	switch {
 	case load > 1 && l.tries > open*(1-slack):
 		return -gain * min(load-1, maxError)
-	case load < 0.3 && l.tries < open*(1+3*slack):
+	case load < 0.3 && l.tries < open*(1+3*slack) && refused != returners:
 		return idleGain
 	case load > 1 || l.tries > open*(1+slack):
 		return 0

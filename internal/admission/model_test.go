@@ -45,6 +45,7 @@ type trip struct {
 type tally struct {
 	committed, refusals, newcomersRefused int
 	delay                                 time.Duration // of its slowest probe
+	kept                                  time.Duration // the longest that one who was let in had been kept out
 }
 
 func newModel(offered func(time.Duration) float64) *model {
@@ -107,6 +108,7 @@ func (m *model) begin(g int, id string, arrived time.Duration) {
 	hint, ok := m.doors[g].Admit(m.now, id, m.open[g])
 	if ok {
 		m.open[g]++
+		m.tally().kept = max(m.tally().kept, m.now-arrived)
 		m.step(g, m.pauses)
 		return
 	}
@@ -139,7 +141,7 @@ func (m *model) drawPause() time.Duration {
 // over sums the seconds of a span, and takes their worst delay.
 func (m *model) over(from, to int) (sum tally) {
 	for _, s := range m.seconds[from:to] {
-		sum = tally{sum.committed + s.committed, sum.refusals + s.refusals, sum.newcomersRefused + s.newcomersRefused, max(sum.delay, s.delay)}
+		sum = tally{sum.committed + s.committed, sum.refusals + s.refusals, sum.newcomersRefused + s.newcomersRefused, max(sum.delay, s.delay), max(sum.kept, s.kept)}
 	}
 	return sum
 }
