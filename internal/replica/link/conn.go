@@ -5,6 +5,7 @@ package link
 
 import (
 	"bufio"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -28,7 +29,7 @@ const (
 	refusal       // text
 	Status        // a core.Status, as JSON
 	Message       // a core.Message
-	Chunk         // a core.Chunk of a snapshot
+	Chunk         // a core.Chunk of a snapshot or a backup
 	End           // of a snapshot; sent back once it is installed
 	Commands      // core.Batch.Commands
 	Taken         // empty: the leader has taken one more Commands frame
@@ -110,12 +111,21 @@ type Conn struct {
 	spare   []byte
 }
 
-func newConn(spool *socket.Spool, stream net.Conn) *Conn {
+// newConn returns a connection that is closed when ctx ends.
+func newConn(ctx context.Context, spool *socket.Spool, stream net.Conn) *Conn {
 	c := &Conn{spool: spool, stream: stream, wake: make(chan struct{}, 1), closed: make(chan struct{})}
 	c.reader = bufio.NewReaderSize(&impatient{Conn: stream}, 64<<10)
+	go func() {
+		select {
+		case <-ctx.Done():
+			c.Close()
+		case <-c.closed:
+		}
+	}()
 	return c
 }
 
+// impatient fails a read after silentAfter without a byte.
 type impatient struct {
 	net.Conn
 	deadline time.Time
@@ -159,7 +169,7 @@ func (c *Conn) Drain() {
 	}
 }
 
-// Put queues a frame, whose payload fill appends, until the next Flush or ping.
+// Put queues a frame, whose payload fill appends, until the next Flush, Send, Push or ping.
 // It never blocks. Rather than skip a frame, it closes a connection whose queue is full.
 func (c *Conn) Put(kind Kind, fill func([]byte) []byte) {
 	c.mu.Lock()

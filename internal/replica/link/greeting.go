@@ -73,7 +73,7 @@ func Dial(ctx context.Context, addr string, secure *tls.Config, g Greeting) (*Co
 		}
 		stream = client
 	}
-	c := start(ctx, spool, stream)
+	c := newConn(ctx, spool, stream)
 	g.Version = version
 	_ = c.Write(greeting, JSON(g)) // a failure shows in the read
 	status, err := c.ReadStatus()
@@ -83,18 +83,6 @@ func Dial(ctx context.Context, addr string, secure *tls.Config, g Greeting) (*Co
 	}
 	c.open()
 	return c, status, nil
-}
-
-func start(ctx context.Context, spool *socket.Spool, stream net.Conn) *Conn {
-	c := newConn(spool, stream)
-	go func() {
-		select {
-		case <-ctx.Done():
-			c.Close()
-		case <-c.closed:
-		}
-	}()
-	return c
 }
 
 // ReadStatus reads a Status frame.
@@ -117,7 +105,7 @@ func Accept(ctx context.Context, tcp net.Conn, secure *tls.Config, id uint64) (*
 	if secure != nil {
 		stream = tls.Server(spool, secure)
 	}
-	c := start(ctx, spool, stream)
+	c := newConn(ctx, spool, stream)
 	var g Greeting
 	_, payload, err := readFrame(c.reader, maxGreeting)
 	if err != nil {

@@ -28,7 +28,7 @@ func TestGreetingIsChecked(t *testing.T) {
 	} {
 		near, far := net.Pipe()
 		go func() { _, _, _ = Accept(t.Context(), far, nil, 1) }()
-		c := start(t.Context(), socket.NewSpool(near), near)
+		c := newConn(t.Context(), socket.NewSpool(near), near)
 		_ = c.Write(greeting, JSON(g))
 		if _, err := c.ReadStatus(); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
@@ -38,7 +38,7 @@ func TestGreetingIsChecked(t *testing.T) {
 
 func TestSlowReaderIsCutOffRatherThanSkipped(t *testing.T) {
 	near, _ := net.Pipe()
-	c := start(t.Context(), socket.NewSpool(near), near)
+	c := newConn(t.Context(), socket.NewSpool(near), near)
 	for range 4 {
 		c.Put(Reply, Bytes(make([]byte, MaxFrame/3)))
 	}
@@ -70,7 +70,7 @@ func TestSendNeverWaitsAndKeepsTheOrder(t *testing.T) {
 		t.Fatal(err)
 	}
 	spool := socket.NewSpool(near)
-	c := start(t.Context(), spool, spool)
+	c := newConn(t.Context(), spool, spool)
 	c.open()
 	const frames = 250 // far more than the kernel holds
 	for i := range frames {
@@ -81,7 +81,7 @@ func TestSendNeverWaitsAndKeepsTheOrder(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	reader := start(t.Context(), socket.NewSpool(far), far)
+	reader := newConn(t.Context(), socket.NewSpool(far), far)
 	for i := range frames {
 		if _, payload, err := reader.Read(); err != nil || payload[0] != byte(i) {
 			t.Fatalf("frame %d starts with %.1x, error %v", i, payload, err)

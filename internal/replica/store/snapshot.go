@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"sluice/internal/replica/core"
-	"sluice/internal/replica/wal"
 )
 
 // ErrInterrupted means that an export was given up, with nothing wrong in the Store.
@@ -87,5 +86,3 @@ func (s *Store) Install() (core.Position, error) {
 	}
 	return s.open()
 }
-
-func (s *Store) syncDir() error { return wal.SyncDir(s.cfg.FS, s.cfg.Dir) }

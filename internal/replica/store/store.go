@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"sluice/internal/replica/core"
+	"sluice/internal/replica/wal"
 )
 
 const (
@@ -81,7 +82,7 @@ func (s *Store) open() (at core.Position, err error) {
 		return at, err
 	}
 	s.db = db
-	if err := s.syncDir(); err != nil {
+	if err := wal.SyncDir(s.cfg.FS, s.cfg.Dir); err != nil {
 		return at, err
 	}
 	names, err := s.cfg.FS.List(s.cfg.Dir)
@@ -104,8 +105,8 @@ func position(r pebble.Reader) (at core.Position, err error) {
 	return at, err
 }
 
-// get is mostly asked for the outcome of a new id, which is absent. Pebble's own Get
-// skips the filters of the last level, where nearly all rows are, and reads the disk every time.
+// get is asked for the outcome of every new id until the first filter is filled. Those are absent, and
+// Pebble's own Get skips the filters of the last level, where nearly all rows are, and reads the disk every time.
 func get(r pebble.Reader, key []byte) (value []byte, err error) {
 	it, err := r.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
@@ -147,7 +148,7 @@ func scan(r pebble.Reader, prefix, from []byte, visit func(key, value []byte) bo
 	return classify(it.Close())
 }
 
-// Get implements core.Store. It panics with a core.ReadFailure rather than call a row absent.
+// Get implements core.Store. If it cannot read, it panics with a core.ReadFailure rather than call a row absent.
 func (s *Store) Get(key []byte) []byte {
 	if s.db.filters.current.Load().lacks(key) {
 		return nil

@@ -119,7 +119,7 @@ func (l *Log) replay(number uint64, found *core.Recovered) error {
 		case !ok && !hasRecordAfter(data, at):
 			return nil
 		case !ok:
-			return fmt.Errorf("%w: bad record at offset %d", core.ErrDamaged, l.end)
+			return badRecord(l.end)
 		case l.sequence != 0 && r.sequence != l.sequence+1:
 			return fmt.Errorf("%w: record %d follows record %d", core.ErrDamaged, r.sequence, l.sequence)
 		}
@@ -128,6 +128,10 @@ func (l *Log) replay(number uint64, found *core.Recovered) error {
 		}
 		l.note(r)
 	}
+}
+
+func badRecord(offset int) error {
+	return fmt.Errorf("%w: bad record at offset %d", core.ErrDamaged, offset)
 }
 
 // note takes in the record at the end of the last segment.
@@ -223,7 +227,7 @@ func (l *Log) Read(index uint64) ([]*pb.Entry, error) {
 		}
 		r, ok := decode(data, place{s.segment.number, s.offset})
 		if !ok {
-			return nil, fmt.Errorf("%s: %w: bad record at offset %d", l.path(s.segment.number), core.ErrDamaged, s.offset)
+			return nil, fmt.Errorf("%s: %w", l.path(s.segment.number), badRecord(s.offset))
 		}
 		l.lastRead = r
 	}
