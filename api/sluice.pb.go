@@ -159,7 +159,7 @@ const (
 	Error_DEADLINE         Error_Code = 11
 	Error_DEADLOCK         Error_Code = 12
 	Error_REQUESTED        Error_Code = 13 // aborted by the caller or an operator
-	Error_FOREIGN_WRITE    Error_Code = 14 // something else wrote to a record
+	Error_FOREIGN_WRITE    Error_Code = 14 // something else wrote to a record, or something is still owed to it after a restore
 	Error_UNAVAILABLE      Error_Code = 15 // this gateway cannot serve the try; resume it on another
 	Error_DENIED           Error_Code = 16 // a person said no, which ends every try of the id
 )
@@ -3709,7 +3709,7 @@ func (x *Workflow) GetApproval() *Approval {
 type Wait struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Resource      string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
-	Holder        string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"` // a workflow id, or empty when waiting for a service
+	Holder        string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"` // a workflow id, or empty when waiting for a service or a person
 	ForMs         int64                  `protobuf:"varint,3,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
 	Frontier      string                 `protobuf:"bytes,4,opt,name=frontier,proto3" json:"frontier,omitempty"` // the workflow with the oldest claim on the resource, if any has one
 	unknownFields protoimpl.UnknownFields

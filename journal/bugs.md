@@ -316,6 +316,20 @@ Each was read by someone who had not made the change. [The audit](../docs/audit.
 | `approval_is_validated_afterwards` expects a copy of the first yes to be refused (91fdcd5) | Right, and stricter: the old expectation contradicted guarantee 7. But it had been the only script with a resend that succeeds, so one was added. `approval_belongs_to_one_try` now shows the price above |
 | `TestThreadsFollowTheLoad` has lower loads (63b750f) | Right. Each step still takes the branch that its story names, and no expectation changed. But it passed with the old threshold for giving a thread up, so a step was added that does not |
 
+Those tightenings, and the tests that changed after them, were read by a third person. None is laxer.
+
+| change | verdict |
+| --- | --- |
+| `checkLapse` skips a caller's own deadline (c267b6f) | Right, and stricter. It fails on the same cases as before, and the person is hurried less often. 600 seeds pass |
+| The two approval scripts (c267b6f) | Right, and they only add. Refusing every resend fails one of them, and accepting a resend while another preview waits fails both |
+| The step added to `TestThreadsFollowTheLoad` (c267b6f) | Right, and it only adds. It fails with the old threshold of 0.7 |
+| The audit's restore probes (5c8be59), read and not run | Right, and stricter: the old one left to chance whether a write was owed, and now each case is made on purpose. No assertion or limit went. `record_memory = "10m"` makes the test harder, as the backup must hold the old value. But that record is now long quiet, so none that was delivered *just* before the backup is tried |
+| The audit's narrower *newest first* (5c8be59), read and not run | Right, and stricter: it only adds conditions to the excuse, and dates an abort no earlier than it happened |
+| `TestAForeignWriteIsShownAndStopsOnlyItsRecord` (c6d4ac2) | Right, and stricter. The old one relied on a read of a parked record being answered, which was the bug. The commit's refusal is still expected, and now the call's too |
+| `drain_rate = 4` for some of the simulator's services (e1e0949) | As strict: it draws no dice, changes no limit, and seed 585077320448 fails with and without it. But it seldom binds: 600 seeds pass even if a paced queue is never woken. Only `backlog_drains_at_its_pace` notices that |
+| The catalog's defaults, the scripts' and the fuzzer's new verb, `doubleQuotes` (c6d4ac2, e1e0949) | They only add |
+| `FuzzFrames` compares bytes, and not text (7647c69) | Right, and as strict: the bytes have every field |
+
 ## A leader that was never idle never finished a checkpoint
 
 - **Symptom.** While 1.8 million mails drained on a crowded machine, the leader grew by 2,474 MB, and gave it back when the drain ended. Its followers did not. [outage.md](outage.md)
@@ -349,6 +363,12 @@ Plain frames had no write deadline after the greeting. A write now has one to tw
 
 Found by one seed of the simulator in 70,000. The retry of a try that lost a deadlock was the youngest again, and could lose for ever. And a reversible call that waited behind a look
 took no ticket, so later looks could keep it out for ever. [deadlocks.md](deadlocks.md)
+
+## A gateway that a live caller had left called it absent
+
+- **Symptom.** Found by reading. A unary caller whose Begin got no answer sent it again to another gateway, without raising `hop`, and worked on there.
+  After `idle` the first gateway logged that the caller was absent, and the try aborted if another was waiting for it. That had worked before there was presence.
+- **Fix.** A try that two gateways have begun at one hop is never absent, and has only the plain idle limit. Test: `TestAGatewayThatALiveCallerHasLeftCannotCallItAbsent`.
 
 ## Known, and not fixed
 

@@ -84,3 +84,4 @@ With 30 queued tries, `idle = "4s"` and `repair_budget = "50ms"`, a whole case o
   that gets a turn costs `repair_budget`, a sweep, and its call and undo, where it used to cost `idle`.
 - **A proxy** that keeps a dead caller's connection open and takes its answers makes it look alive.
 - **If the gateway dies with the caller**, nobody reports the absence, and each queued try gets its `idle` as before.
+  So does a try that was begun on two gateways with one hop, since neither can speak for its caller.

@@ -173,3 +173,22 @@ func TestALiveCallerMayWaitLongerThanTheIdleLimitAndThenThink(t *testing.T) {
 	(<-committed).has("outcome.state", "COMMITTED")
 	c.delivered("sit 1", "stand 1", "sit 1", "a=1", "b=2")
 }
+
+func TestAGatewayThatALiveCallerHasLeftCannotCallItAbsent(t *testing.T) {
+	t.Parallel()
+	const idle = 4 * time.Second
+	c := start(t, "idle = '4s'")
+	w := try{cluster: c, id: "'workflow':'w','try':1"}
+	w.send("Begin", "'scope':['stock/a']")
+	time.Sleep(idle / 4) // the answer is lost, and the same request goes elsewhere
+	w.gateway = 1
+	w.send("Begin", "'scope':['stock/a']").has("outcome.state", "OPEN")
+	next := c.begin("next")
+	next.call("put", "{'key':'a','n':1}")
+	next.unread("Commit", "")
+	w.awaitWaiting(1)
+	for start := time.Now(); time.Since(start) < idle+time.Second; time.Sleep(idle / 16) {
+		w.call("mail", "{'key':'still here'}")
+	}
+	w.commit().has("outcome.state", "COMMITTED")
+}

@@ -90,16 +90,26 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 	t.ActiveUs = m.now()
 	switch body := command.Body.(type) {
 	case *wire.Command_Begin:
+		t.begun(gateway)
 		m.claimScope(t, body.Begin.Scope)
 		return &wire.Reply{Postings: t.briefPostings(), ClockUs: m.now()}
 	case *wire.Command_Query: // true only while the try is open, since an abort undoes what it has seen
 		return m.Query(body.Query)
 	case *wire.Command_Touch:
-		t.Absent = body.Touch.Absent
+		t.Absent = body.Touch.Absent && !t.Astride
 		return &wire.Reply{}
 	default:
 		return m.submit(t, &wire.Wait{Gateway: gateway, Command: command, SinceUs: m.now()})
 	}
+}
+
+// begun notes where a try was begun. A caller that repeats its Begin on another gateway, with the
+// same hop, fences neither. It is silent on one of the two, which must not have it taken for dead.
+func (t *try) begun(gateway uint64) {
+	if t.BegunOn != 0 && t.BegunOn != gateway {
+		t.Astride, t.Absent = true, false
+	}
+	t.BegunOn = gateway
 }
 
 // find returns the try if it is open, or a reply if it may not be.
@@ -175,7 +185,8 @@ func tooLate(t *try) *api.Error {
 // commit a run that the worker has long since repaired and replaced.
 func (m *Machine) follow(t *try, hop uint32) bool {
 	if hop > t.Hop {
-		t.Hop, t.NextSeal, t.Absent = hop, 0, false
+		t.Hop, t.NextSeal = hop, 0
+		t.BegunOn, t.Astride, t.Absent = 0, false, false
 		m.endWaits(t, moved(t))
 	}
 	return hop == t.Hop

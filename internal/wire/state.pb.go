@@ -267,6 +267,8 @@ type TryRow struct {
 	UnansweredUs   int64                  `protobuf:"varint,22,opt,name=unanswered_us,json=unansweredUs,proto3" json:"unanswered_us,omitempty"`        // how long the questions that it has withdrawn since its last yes were open
 	Absent         bool                   `protobuf:"varint,23,opt,name=absent,proto3" json:"absent,omitempty"`                                        // as the last Touch said
 	Since          uint64                 `protobuf:"varint,24,opt,name=since,proto3" json:"since,omitempty"`                                          // the birth of an earlier try whose seniority in a deadlock it has, or 0
+	BegunOn        uint64                 `protobuf:"fixed64,25,opt,name=begun_on,json=begunOn,proto3" json:"begun_on,omitempty"`                      // the gateway of its last Begin at this hop, or 0
+	Astride        bool                   `protobuf:"varint,26,opt,name=astride,proto3" json:"astride,omitempty"`                                      // another gateway has begun it at this hop too, so it is never absent
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -467,6 +469,20 @@ func (x *TryRow) GetSince() uint64 {
 		return x.Since
 	}
 	return 0
+}
+
+func (x *TryRow) GetBegunOn() uint64 {
+	if x != nil {
+		return x.BegunOn
+	}
+	return 0
+}
+
+func (x *TryRow) GetAstride() bool {
+	if x != nil {
+		return x.Astride
+	}
+	return false
 }
 
 // Setback is what a try that lost a deadlock leaves to the next try of its id.
@@ -1398,7 +1414,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\"\x9e\x06\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xd3\x06\n" +
 	"\x06TryRow\x12 \n" +
 	"\x02id\x18\x01 \x01(\v2\x10.sluice.wire.TryR\x02id\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x04R\x04born\x12\x17\n" +
@@ -1425,7 +1441,9 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x03yes\x18\x15 \x01(\v2\x12.sluice.v1.VerdictR\x03yes\x12#\n" +
 	"\runanswered_us\x18\x16 \x01(\x03R\funansweredUs\x12\x16\n" +
 	"\x06absent\x18\x17 \x01(\bR\x06absent\x12\x14\n" +
-	"\x05since\x18\x18 \x01(\x04R\x05since\";\n" +
+	"\x05since\x18\x18 \x01(\x04R\x05since\x12\x19\n" +
+	"\bbegun_on\x18\x19 \x01(\x06R\abegunOn\x12\x18\n" +
+	"\aastride\x18\x1a \x01(\bR\aastride\";\n" +
 	"\aSetback\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\"\x86\x01\n" +

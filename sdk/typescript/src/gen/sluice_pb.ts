@@ -1200,7 +1200,7 @@ export enum Error_Code {
   REQUESTED = 13,
 
   /**
-   * something else wrote to a record
+   * something else wrote to a record, or something is still owed to it after a restore
    *
    * @generated from enum value: FOREIGN_WRITE = 14;
    */
@@ -2030,7 +2030,7 @@ export type Wait = Message<"sluice.v1.Wait"> & {
   resource: string;
 
   /**
-   * a workflow id, or empty when waiting for a service
+   * a workflow id, or empty when waiting for a service or a person
    *
    * @generated from field: string holder = 2;
    */
