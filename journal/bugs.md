@@ -329,6 +329,7 @@ Those tightenings, and the tests that changed after them, were read by a third p
 | `drain_rate = 4` for some of the simulator's services (e1e0949) | As strict: it draws no dice, changes no limit, and seed 585077320448 fails with and without it. But it seldom binds: 600 seeds pass even if a paced queue is never woken. Only `backlog_drains_at_its_pace` notices that |
 | The catalog's defaults, the scripts' and the fuzzer's new verb, `doubleQuotes` (c6d4ac2, e1e0949) | They only add |
 | `FuzzFrames` compares bytes, and not text (7647c69) | Right, and as strict: the bytes have every field |
+| `TestAWorkflowsHintDoubles` leaves no appointment free (593e3ed) | Right. Its expectations are the same, but it now speaks only of a workflow without an appointment. `TestAnAppointmentGoesBeforeNewcomers` has the other kind |
 
 ## A leader that was never idle never finished a checkpoint
 
