@@ -113,6 +113,15 @@ var mutants = []mutant{
 	{name: "leases-never-expire", file: "internal/txn/lease.go", edits: []edit{
 		{"if lease.ExpiresUs <= m.now() {", "if false {"},
 	}},
+	{name: "absence-ignored", file: "internal/txn/lease.go", edits: []edit{
+		{"if t.Absent && t.seal() == nil {", "if false {"},
+	}},
+	{name: "waiting-is-silence", file: "internal/front/presence.go", edits: []edit{
+		{"if p.requests == 0 && !p.absent &&", "if !p.absent &&"},
+	}},
+	{name: "pickup-goes-unheard", file: "internal/front/presence.go", edits: []edit{
+		{"p.heard(true)", "p.heard(false)"},
+	}},
 	{name: "no-fencing-of-leases", file: "internal/txn/try.go", edits: []edit{
 		{"case t.Id.Lease != 0 && !m.mayUse(t.Id.Lease, t.Id.Workflow):", "case false:"},
 	}},
