@@ -54,7 +54,7 @@ a p99 of 500 ms and more, at the same times in all four runs, so that comes from
 - **The snapshot itself is not felt.** It goes in chunks of 256 kB, and is now paced, at 100 MiB a second by default (`--copy-mib`).
   That is about what the receiver could take anyway, so the pace is there for slower networks. The leader's peak
   memory was 1.1 to 1.2 GB against 0.8 GB with an empty store, and the receiver's 0.9 GB.
-- **What followed it was.** The leader read the log that the follower had missed 8 MB at a time, while commits waited. With 1 MB in flight
+- **What followed it was.** The leader read the log that the follower had missed 8 MB at a time, while commits waited. (It now reads 64 kB at a time: [scaling.md](scaling.md#why-and-what-changed).) With 1 MB in flight
   that is gone, and with 2 MB it is smaller. We took 2, to leave room for ten times the rate, where it has not been measured.
 - **The log waits.** It grew by 5.5 MB a second, and the leader kept it past its usual 128 MB, so one snapshot was enough. It keeps
   8 GB at most, which is 25 minutes here. By arithmetic, a day's 260 million take under 4 minutes; at 30,000 a second the 8 GB last
@@ -69,6 +69,24 @@ An outcome is forgotten when its time is up, and a sweep of 100,000 rows with ea
 At a checkpoint every 4 s that round takes 33 minutes, so by arithmetic up to 12% of the rows on disk are expired ones.
 The sweep began anew at every start, and a replica that restarted more often than it went round would never have reached
 its last rows. Its place is now saved with the checkpoint.
+
+## Memory that crept
+
+In half an hour at 3,000 workflows a second the leader grew from 811 MB at three minutes to 978 at 27. We suspected the filter of outcomes, or Pebble's tables. **It was glibc.** Pebble's cache
+is in C's heap, and is filled and emptied by whichever thread runs a goroutine. Each thread has an arena, and what is freed in one is of no use to another. A replica now has one arena (`heap/arena_linux.go`).
+
+A store alone was given the checkpoints of such a run without the waits: 12,000 new outcomes and 25,000 short-lived rows each, fifteen to the minute. One run each, on four cores, in MB:
+
+| "minute" | 3 | 12 | 27 | 54 |
+| --- | --- | --- | --- | --- |
+| resident outside Go's heap, before | 65 | 189 | 213 | 257 |
+| **with one arena** | 37 | 78 | 81 | 82 |
+| the filter | 1 | 3 | 8 | 20 |
+
+So the arenas account for 148 of the 167 MB, and one arena took no longer: 106 s against 99, and 105 when set from the environment. The real half hour has not been run again.
+
+**What still grows is bounded.** The cache fills in some six minutes, and stays within `--cache-mib`. The filter takes 2 to 3 bytes an outcome, in steps, up to 256 MB. While it is renewed there are two, and Go adds a
+quarter: 640 MB at the very most. An open table took 0.5 kB, and 16,384 may be open.
 
 ## What is left
 

@@ -371,6 +371,15 @@ took no ticket, so later looks could keep it out for ever. [deadlocks.md](deadlo
   After `idle` the first gateway logged that the caller was absent, and the try aborted if another was waiting for it. That had worked before there was presence.
 - **Fix.** A try that two gateways have begun at one hop is never absent, and has only the plain idle limit. Test: `TestAGatewayThatALiveCallerHasLeftCannotCallItAbsent`.
 
+## A follower that was far behind held up the leader
+
+It dropped entries once it had 64 MB to apply, and the leader read and sent them again, 2 MB in a turn. It now saves them, and is fed in bites: [scaling.md](scaling.md#why-and-what-changed).
+Tests: `TestFeedingAFollowerTakesAQuarterOfTheTime`, and the scripts `follower_applies_slowly` and `leader_outruns_every_follower`.
+
+## A replica's memory crept upwards
+
+Pebble's cache was spread over an arena for each thread: [age.md](age.md#memory-that-crept). Test: `TestThreadsHaveNoArenasOfTheirOwn`.
+
 ## Known, and not fixed
 
 None of these is known to lose data or to give a wrong answer.
@@ -378,6 +387,6 @@ None of these is known to lose data or to give a wrong answer.
 - **A dead HTTP client can still cost an `idle` for each queued try** if its gateway dies with it, or a proxy hides its death. A paused one costs a fraction of a second for each. [leases.md](leases.md#what-is-not-covered)
 - **One seed of the simulator settles too late**: `sluice sim --seed 585077320448` takes 153 s, where it is allowed 122. Nobody starves in it any more, but its work is all in series. [deadlocks.md](deadlocks.md#that-seed-still-fails)
 - **A gateway can collapse** when it is offered twice its capacity at once: on a 4-core VM commits fell to 27 a second, and 56,954 workflows lost their leases. [scaling.md](scaling.md#too-much)
-- **A restarted replica does not catch up at 8,000 workflows a second**, and work is refused meanwhile. [scaling.md](scaling.md#the-leader-loses-power)
+- **A restarted replica applies the log little faster than a busy leader does.** It votes within seconds, but at 8,000 workflows a second it may need a minute before it could lead. [scaling.md](scaling.md#why-and-what-changed)
 - **A backlog's drain does not yield to new work.** If it saturates the state machine, it is new workflows that are refused. [outage.md](outage.md)
 - **When a cluster is only just too small, the same few workflows are refused again and again**, for up to 47 s. [separate-machines.md](separate-machines.md#the-smallest-cluster)

@@ -59,6 +59,33 @@ less CPU and make every collection longer. That rarer collections would be bette
 counted against Sluice. It now reports the time that it really took, which is what the workloads' README
 subtracts. The baseline commit has the old rule. The workers' late timers still count.
 
+## Marking on few cores
+
+On 4-core VMs much of the tail was collections ([separate-machines.md](separate-machines.md)). Here a gateway and the leader had two cores each, at 800 workflows/s, and were traced.
+
+The leader marked for 26 and 37 ms, with one assist each, and its goroutines waited 1.8 ms at p99. **In the gateway the requests did the marking.** Two collections of 97 and 94 ms had 308 and 462
+assists, both cores were full, and goroutines stood in the run queue for 10 ms at p99, against 0.3 otherwise. Idle workers were not the cause: they hardly ran.
+
+A goroutine that allocates anything during a collection must first mark 64 kB, unless the background has done that much for it. A gateway has a goroutine for each request to a service. So
+its marking is over after some 550 of those, whatever the cores can bear, and however early it starts. But Go counts a large object as marked up to its last pointer, and looks only at the pointers. So 256 MB
+of a server's ballast now has one nil pointer in every 128 kB (`heap/credit.go`), which pays for 4,000 goroutines. The real marking is then done while there is nothing else to do. Workers and stubs are as they were.
+
+A probe asked the gateway's debug port every 2 ms for 40 s. The first two rows were run alternately, on a shared machine.
+
+| | assists in the median collection, ms | the probe's mean wait while marking, ms | its p90 then | the gateway's cores |
+| --- | --- | --- | --- | --- |
+| before | 39, 65, 58 | 2.8, 8.0, 14.3 | 7.0, 22.9, 43.2 | 0.85, 0.91, 0.96 |
+| **with the credit** | 11, 8, 5 | **1.4, 0.8, 1.3** | 4.8, 2.0, 3.8 | 0.89, 0.90, 0.89 |
+| collecting by hand, with a third of the room left | 63, 61 | not measured | | 0.93, 0.84 |
+| that, and the credit | 6, 6 | 1.5, 3.4 | 4.9, 11.2 | 0.91, 0.88 |
+| four threads on the two cores | 36, 71 | 2.6, 3.9 | 7.9, 11.1 | 0.95, 0.95 |
+| that, and the credit | 7, 10 | 1.8, 1.4 | 5.8, 4.3 | 0.89, 0.98 |
+
+Collecting by hand also cost a replica 150 MB, and was dropped. The credit costs a gateway 15 MB, and its first four collections come sooner. One follower of nine peaked 130 MB higher, which we have not explained.
+
+**No gain in a workflow's p99 is shown.** `ship` had 40, 70 and 125 ms before, and 48, 131 and 25 after: the workers and stubs shared four cores, and the machine stalled. The VMs have not been run again, and there
+the marking also competes with the tunnels. The credit leans on how Go 1.26 counts, which a test checks; if that changes, the assists come back and nothing else does.
+
 ## Not built
 
 All three were built later, in some form: [stream.md](stream.md).

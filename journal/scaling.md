@@ -60,6 +60,33 @@ What followed was worse. The old leader was started 10 s later, and **did not ca
 they came. Its process used 1.4 cores, so we suspect the same one thread and not the 2 MB that Raft may have in flight, but did not profile it. Two seconds after it started, all the gateways
 began to refuse work, and went on until the load ended; 8,200 of 320,000 workflows failed as `OVERLOADED`. So **a cluster needs slack to heal**, and 8,000/s leaves too little.
 
+### Why, and what changed
+
+None of this has been run on the VMs again. Their record shows the replica 19.5 s behind by the log's clock when it started, since its checkpoint was 7 s old when it died, and 12.3 s behind
+25 s later. So it did gain, at 1.3 times the rate of the log. The median wait had also passed 1 s before the power loss, so the refusals need not be all its doing. But two things were wrong.
+
+- **The leader fed it in turns of 2 MB**, read from disk and encoded while no commit could move.
+- **It dropped what came once it had 64 MB to apply.** So the leader sent much of the log again and again, and the cluster had only two good copies until the *machine* had caught up.
+
+Now a follower whose machine is at work saves all that it is sent, and reads it back itself. Old entries go in bites of 64 kB, a turn for each, with rests that leave them a quarter of the
+leader's time (`feeder.go`). Two rules take the place of the old limit. A leader takes no ordinary commands while *every* follower is alive and 64 MB behind. And a replica that is elected with 4 MB more to apply than another hands over to it.
+
+Three replica processes on cores of their own took 8,000 commands of 1.9 kB a second, with a machine that spins for 80 µs on each, and 90 on a follower. One was killed for 12 s. The 15 s after its start, in three runs each; the rig is not in the repository:
+
+| | before (cf7810c) | after |
+| --- | --- | --- |
+| it may vote after, s | 8.7, 8.7, 8.8 | 2.1, 1.7, 2.1 |
+| the leader's turns of over 1 ms | 181, 199, 178 | 3, 2, 2 |
+| their sum, ms | 588, 658, 619 | 7, 6, 5 |
+| all that the leader wrote, MB | 1,405, 1,398, 1,411 | 1,060, 1,059, 1,060 |
+| a command's p99 in the first 3 s, ms | 24, 15, 31 | 10, 12, 10 |
+
+The machine was shared, and that p99 was 10 to 41 ms with no replica catching up, so trust the counts.
+
+**Applying is hardly quicker, and a cluster still needs slack to heal.** A real replica that had missed 45 s of 1,200 workflows/s was profiled. We had suspected cold reads of Pebble, and checkpoints: each was about 3% of its
+thread. Decoding was 22%, and now has a second thread when a follower's task is large. That took a replay from 60, 49 and 59 µs a workflow to 56, 46 and 53, and the profiled thread from 3.8 s to 3.3. The rest is the state machine itself.
+A snapshot would be quicker only while the store is young: at 8,000/s it gains 2 GB an hour. One that left out the outcomes that a follower already has would be quick at any age, and is not built.
+
 ## Too much
 
 | | offered | keeps up with | commits/s meanwhile | failed |

@@ -32,6 +32,7 @@ call that the gateway answers alone. In all that is the time of over twenty roun
 **Much of the tail is garbage collection**, and not the links, of which none between the runtime's machines had a round trip over 40 ms in that run. The call that the gateway answers alone took 102 ms at p99.9, in
 bursts about 7 s apart. Traced in a later run, a gateway marked for 43 to 170 ms every 6.5 s, and the leader for 53 to 123 ms every 5 s. On four cores that leaves little for
 the requests, and a workflow lives through several such spells. With no collection that p99.9 fell to 28 ms, but the whole run was worse, as it is on one machine ([latency.md](latency.md)).
+A gateway's requests have since been [spared most of the marking](latency.md#marking-on-few-cores), which has not been tried on the VMs.
 
 ## The smallest cluster
 
