@@ -21,7 +21,7 @@ const (
 	leastBurst = 20
 	// spareBelow is the share of the limit up to which such a workflow is let in without an appointment.
 	spareBelow = 0.7
-	// Nor is it for a quarter of an overload's length after its end, and this long at most: what was let in must end first.
+	// None is let in or given one for a quarter of an overload's length after its end, and this long at most: what was let in must end first.
 	maxSettle = 5 * time.Second
 
 	// bookedShare of the rate is given out as appointments, which go before newcomers. With none,
@@ -52,6 +52,7 @@ type Door struct {
 	filled  time.Duration
 	since   time.Duration // it was set
 	needed  time.Duration // when it last refused anybody, or the queue was over the target
+	full    time.Duration // when it last refused a newcomer
 	settled time.Duration // from when there is anything to spare
 	booked  time.Duration // the last appointment
 	refused demand        // since the last probe
@@ -116,7 +117,7 @@ func (d *Door) ration(now time.Duration, workflow string, open float64) (retryAf
 	}
 	d.needed, d.refused = now, max(d.refused, who)
 	if who == newcomers {
-		d.settled = now + min((now-d.since)/4, maxSettle)
+		d.full, d.settled = now, now+min((now-d.since)/4, maxSettle)
 	}
 	if s.due == 0 {
 		s.refusals = min(s.refusals, maxDoublings) + 1
@@ -133,6 +134,9 @@ func (d *Door) ration(now time.Duration, workflow string, open float64) (retryAf
 // refused more often may book further ahead, and so finds a place that the others cannot take.
 func (d *Door) book(now time.Duration, refusals uint16, rate float64) time.Duration {
 	due := max(d.booked+time.Duration(float64(time.Second)/(bookedShare*rate)), now+leastHint)
+	if now-d.full > leastHint {
+		due = max(due, d.settled)
+	}
 	if due-now > time.Duration(refusals)*bookAhead {
 		return 0
 	}

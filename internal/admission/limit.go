@@ -6,8 +6,10 @@ import (
 )
 
 const (
-	// leastTarget is the queueing that a limit aims for, unless a round trip takes longer at rest.
+	// leastTarget is the most queueing that is acceptable, unless a round trip takes longer at rest.
 	leastTarget = 100 * time.Millisecond
+	// aim is the share of that to which a limit steers. What is queued must be worked off when the overload ends.
+	aim = 0.55
 	// standFor is how long a surge must keep the queue at the target before there is a limit. A longer
 	// queue needs less time. Without a surge, one of over twice the target must stand for twice as long.
 	standFor = time.Second
@@ -144,7 +146,8 @@ func (l *limit) standing(p probe) time.Duration {
 
 // growth is the share by which the limit should rise in a lifetime. load is 1 at the target.
 func (l *limit) growth(load, open float64, refused demand) float64 {
-	if refused != newcomers {
+	idle := load < 0.3 && refused != returners
+	if load /= aim; refused != newcomers {
 		load *= 2 // working off old refusals is not worth making everyone wait
 	}
 	if refused == returners {
@@ -153,7 +156,7 @@ func (l *limit) growth(load, open float64, refused demand) float64 {
 	switch {
 	case load > 1 && l.tries > open*(1-slack):
 		return -gain * min(load-1, maxError)
-	case load < 0.3 && l.tries < open*(1+3*slack) && refused != returners:
+	case idle && load <= 1 && l.tries < open*(1+3*slack):
 		return idleGain
 	case load > 1 || l.tries > open*(1+slack):
 		return 0
