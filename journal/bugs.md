@@ -380,13 +380,23 @@ Tests: `TestFeedingAFollowerTakesAQuarterOfTheTime`, and the scripts `follower_a
 
 Pebble's cache was spread over an arena for each thread: [age.md](age.md#memory-that-crept). Test: `TestThreadsHaveNoArenasOfTheirOwn`.
 
+## A busy gateway lost its workers' leases
+
+- **Symptom.** One gateway, suddenly offered twice its capacity, committed 27 workflows a second, and 56,954 lost their leases. [scaling.md](scaling.md#too-much)
+- **Causes**, in a milder reproduction on one machine. Heartbeats waited behind the whole backlog in Go's scheduler. Connections to services took every file, so a worker
+  that had hung up could not come back. And a stall put off admission, whatever came in meanwhile. [overload.md](overload.md#why-a-gateway-collapsed)
+- **Tests.** `TestAHeartbeatDoesNotWaitForTheBacklog`, `TestServicesShareABudgetOfFiles` and `TestAStallDoesNotExcuseASurge`. The run on separate machines has not been repeated.
+
+## The same few workflows were refused again and again
+
+Newcomers always went first, so a cluster that was only just too small kept some out for up to 47 s. A refusal now carries an appointment. Test: `TestAClusterThatIsJustTooSmallKeepsNobodyOutForLong`.
+**A test changed with it.** `TestAWorkflowsHintDoubles` expects the same hints, but now first fills the book of appointments.
+
 ## Known, and not fixed
 
 None of these is known to lose data or to give a wrong answer.
 
 - **A dead HTTP client can still cost an `idle` for each queued try** if its gateway dies with it, or a proxy hides its death. A paused one costs a fraction of a second for each. [leases.md](leases.md#what-is-not-covered)
 - **One seed of the simulator settles too late**: `sluice sim --seed 585077320448` takes 153 s, where it is allowed 122. Nobody starves in it any more, but its work is all in series. [deadlocks.md](deadlocks.md#that-seed-still-fails)
-- **A gateway can collapse** when it is offered twice its capacity at once: on a 4-core VM commits fell to 27 a second, and 56,954 workflows lost their leases. [scaling.md](scaling.md#too-much)
 - **A restarted replica applies the log little faster than a busy leader does.** It votes within seconds, but at 8,000 workflows a second it may need a minute before it could lead. [scaling.md](scaling.md#why-and-what-changed)
 - **A backlog's drain does not yield to new work.** If it saturates the state machine, it is new workflows that are refused. [outage.md](outage.md)
-- **When a cluster is only just too small, the same few workflows are refused again and again**, for up to 47 s. [separate-machines.md](separate-machines.md#the-smallest-cluster)

@@ -5,23 +5,92 @@ Only a count refused work, and its default was far too high ([scaling.md](scalin
 and nothing refused, 600 to 1,050 workflows/s became **70 to 220 commits/s**: heartbeats were late, workers changed gateway 4,598 times, resuming their
 tries was more work still, and 34,888 workflows failed with their leases.
 
-**The result.** The collapse is gone, and on a quiet machine 89 to 98% of the most that the gateways can do still committed. Refusals of newcomers end within about 5 s, but **waits take 5 to 15 s to
-return to normal, a miss**. That was on one machine. **On separate machines, one gateway at twice its capacity still collapsed** ([scaling.md](scaling.md#too-much)).
+**The result.** A first round ended that collapse, but on separate machines one gateway still had another ([scaling.md](scaling.md#too-much)). A second found two causes, and in our reproductions no lease
+is lost any more. At about twice its capacity a gateway commits all of that capacity, and a leader 86 to 92%. Newcomers are all let in again within 5 s, but **waits take 6 to 12 s to be near normal, a miss**.
+All of this was on one shared machine. **The run on separate machines has not been repeated.**
 
-## The design (`internal/admission`)
+## Why a gateway collapsed
 
-- **The signal** is a logged command that does nothing, sent 50 ms after the last. It waits for the gateway's cores, the line, the log and the state
-  machine, and never for a record or a service. The least delay seen counts as distance. The target is 50 ms above that.
+We gave one gateway one core, 400 workers and 800 workflows/s, and then 3,600/s for 18 s. That alone did not do it. One run each, unless two figures are given:
+
+| besides the surge | failed as `LEASE_LOST`, before | now |
+| --- | --- | --- |
+| nothing (1,100, then 3,800/s); half of the core; or a pause of 1 s | 0 | |
+| few ports, and none reused. This was our first guess, but dialling took under 3% of the core | 0 | |
+| 7,000 open files | 562 | |
+| 7,000 open files, and a pause of 1.5 s | **7,152 and 13,464** | 0 |
+| two cores that it shares with busy loops, 3,800/s, and that pause | 734 | 0 |
+
+The fourth looked like the VM: the core was busy until after the load had ended, and most leases were reported lost only then. But commits fell to 200 to 700 a second, not to 27.
+The VM's logs cannot show which cause was the greater there.
+
+1. **The backlog stood in Go's scheduler and poller**, which have no bound and no priority. A heartbeat crosses them half a dozen times, and a new connection more often. A worker that hears
+   nothing hangs up, which drops its tries and their requests to services, and must then get through the same queues to come back.
+2. **Connections to services took every file.** Each request in flight holds one, idle ones were kept for each service apart, and a surge doubles both. A worker that had hung up could then not be
+   accepted until the load fell. Nothing logged this, and cmux asks again at once when `accept` fails so.
+3. **A stall excused the surge.** A delay that comes all at once was given three times its length to clear, whatever came in meanwhile. In one run refusals began only at 38,161 open tries.
+
+## The design
+
+**The gateway stays responsive whatever it has let in.** Admission is late by nature, so safety must not depend on it.
+
+- **A turnstile** (`internal/turnstile`) starts at most 128 requests while one byte goes through a pipe, and so through the poller and the scheduler. The backlog waits there, in order. Heartbeats, refusals and
+  the answers of services and of the leader do not. In the run with 38,161 tries open, three times what the core can serve, it lost no lease.
+- **A budget of files** (`socket.Budget`): three quarters for HTTP/1.1 requests in flight, and an eighth for idle connections, which one service takes from another. The rest is left to workers.
+- **Writes are shared.** A refusal waits up to 50 ms for another response to the same worker. So does any response but a heartbeat's, while the turnstile is crowded.
+
+**Admission** (`internal/admission`):
+
+- **The signal** is a logged command that does nothing, sent 50 ms after the last. It waits for the turnstile, a file, the line, the log and the state
+  machine, and never for a record or a service. The least delay seen counts as distance. Up to 100 ms above that is accepted, and a limit steers to 55.
 - **Steer the open tries, not the rate.** A workflow that is let in now makes its demands for the next 7 s, but the work asked for now follows what is open now.
   The delay moves a limit, slowly. The rate is that limit over a try's measured lifetime, and less if too many are open or the delay is far too long.
-- **There is no limit until a queue stands**: for a quarter to one second if the open tries have surged, and otherwise for two seconds at over 100 ms. A delay that comes all at
-  once is an election or a pause, and gets three times its length to clear. A delay that refusals do not shorten is a slow disk, and the limit is lifted.
-- **Newcomers go first.** The gateway remembers whom it refused, so retries take only spare capacity, whichever SDK sends them. The hint grows from 0.25 to 8 s.
+- **There is no limit until a queue stands**: for a quarter to one second if the open tries have surged, and otherwise for two seconds at over 200 ms. A delay that comes all at once is an election
+  or a pause, and gets three times its length to clear, unless more tries open than it explains. A delay that refusals do not shorten is a slow disk, and the limit is lifted.
+- **A fifth of the rate is given out as appointments.** The hint is then the time of one, and a workflow that comes back after it goes before newcomers, whichever SDK sends it. Each refusal lets a workflow book 1.5 s further ahead,
+  so those who have waited longest find a place. Without one, the hint grows from 0.25 to 8 s, and a retry takes only spare capacity.
 - **A busy gateway says so** in its answer to a heartbeat, and workers then give it 2 s and not 1. Resumed tries are never refused.
 
-A refusal took about 30 µs of a gateway, most of it the write.
+## The figures
 
-## What failed
+    sluice bench workloads/overload.toml --gateways 1 --pin gateway=0 --html gateway.html
+    sluice bench workloads/overload.toml --scale 1.44 --gateways 2 --pin replica=0 --html leader.html
+
+Everything else had ten other cores, on a machine with a load average of 12 to 25, where **a core's speed varies by a third between runs**.
+
+**Capacity**, from one run each of a rate that rose every 16 s. The gateway kept up with 1,600/s, and committed about 1,600 when offered 1,800. The replicas kept up with 2,100/s, and took 2,400 with a growing wait.
+
+Three runs each of the final code, with 0 violations, no lease lost and no worker changing gateway. Commits are from 10 s into the surge to its end. The waits are medians, in ms, of workflows that were
+let in at once, by when they arrived.
+
+| limit, offered | commits/s | of capacity | worst 5 s | refusing after | wait at first | meanwhile | 0–5 s after | 5–10 s | 10–15 s | newcomers refused, 0–5 s after | 5–10 s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| gateway, 3,200/s | 1,894 | 118% | 1,490 | 4 s | 19 | 1,189 | 900 | 74 | 13 | 11.5% | 0 |
+| | 1,862 | 116% | 1,430 | 4 s | 15 | 836 | 715 | 74 | 14 | 0 | 0 |
+| | 1,690 | 106% | 1,405 | 4 s | 12 | 925 | 455 | 152 | 15 | 0 | 0 |
+| leader, 4,608/s | 2,145 | 89% of 2,400 | 1,549 | 8 s | 17 | 1,422 | 101 | 37 | 23 | 2% | 0 |
+| | 2,204 | 92% | 1,846 | 5 s | 12 | 466 | 277 | 196 | 19 | 0.1% | 0 |
+| | 2,073 | 86% | 1,782 | 7 s | 13 | 1,322 | 81 | 46 | 20 | 0 | 0 |
+
+Over 100% is shared writes and the varying core, so the gateway was offered 1.7 to 1.9 times what it did. Against the 2,100/s that they kept up with, the replicas committed 99 to 105%.
+The median wait was under 50 ms after 12, 11 and 9 s for the gateway, and 6, 10 and 6 s for the leader. What was let in during the surge lives for 7 s, and most of its cost comes last.
+
+**Only just too small.** In the model, offered 1.1 times its capacity for 40 s, the longest that a workflow was kept out fell from 37 s to under 20. More are refused once. A real gateway that was offered 2,200/s for 50 s, 1.4 times what it
+committed, with a patience of 60 s, had a p99 of 37 s and a longest wait of 59 s. So far above its capacity, appointments do not keep waits short.
+
+**No overload.** The first 82 s of `failover.toml` at full rate, with the leader killed and paused and a gateway killed, had no refusal and 0 failed, at a load average of up to 39.
+
+## What failed in the second round
+
+| tried | what happened |
+| --- | --- |
+| the turnstile with the old target of 50 ms (18230bf) | a hiccup before the surge set a limit at 4,889 tries, and commits took 25 s to climb from 660 to 1,700/s |
+| steering to 100 ms, with appointments at all times (593e3ed) | one run each: more commits, 1,949 and 2,424/s, but waits of 340 and 423 ms 5 to 10 s after the surge |
+| raising an idle limit twice as fast | in the model, workflows of a minute swung for ever, with trips of 1.4 s |
+| a floor under the rate during the first wave | changed nothing in the model |
+| limiting the rate's growth by spare CPU | not built. Batching hides it: the replicas' core was 80 to 90% busy at 900/s, and took 2,400 |
+
+## What failed in the first round
 
 | tried | what happened |
 | --- | --- |
@@ -32,9 +101,9 @@ A refusal took about 30 µs of a gateway, most of it the write.
 | a quick start whether or not tries have surged (ffb0301) | a busy host's hiccups drew 9,382 refusals in `failover.toml`, and its p99.9 was 14 s |
 | a target of 30 ms | on a host with a load average of 52, `failover.toml` drew 52,618 refusals. Nothing failed, but its p99 was **31 s** |
 
-The last shows the price of newcomers first: when the cluster is only just short, the same few wait again and again. We have not repeated that run on so busy a host.
+The last shows the price of putting newcomers first, before there were appointments. We have not repeated that run on so busy a host.
 
-## The figures
+## The first round's figures
 
 **Against capacity**, at ffb0301, when the target was 30 ms. Tidewater's mix at a steady rate for 35 s, on a quiet machine, with both gateways or all three replicas on one core.
 Commits/s from second 10 on, in three runs; *italics* had no refusal. All had 0 violations, and no worker changed gateway or lost its lease.
@@ -50,7 +119,7 @@ Commits/s from second 10 on, in three runs; *italics* had no refusal. All had 0 
 At 2,000/s the gateways committed more than at the highest rate that they took whole, and 89%, 98% and 91% of the most that they did at any rate. The worst 5 s, after
 the first wave, had about two thirds of that. Replicas batch better the longer their queue, so they began to refuse well below the most that they can commit.
 
-**A surge and its end**, with the final rule, on a shared machine whose cores' speed varied by a factor of two. One run each, with 0 violations and no lease lost.
+**A surge and its end**, with that round's last rule, on a shared machine whose cores' speed varied by a factor of two. One run each, with 0 violations and no lease lost.
 
     sluice bench workloads/overload.toml --gateways 2 --pin gateway=0 --html gateways.html
     sluice bench workloads/overload.toml --gateways 2 --pin replica=0 --html replicas.html
@@ -67,14 +136,18 @@ We also gave the pinned processes a `nice` of -10. The waits are the median, in 
 
 The last two rows are the file as it is; the others had 100 workers, and 280 to 400/s before and after. In the first, workers changed gateway 51 times.
 **The fourth commits only about three quarters of what the third does**, two minutes apart. Its 6,000 refusals a second would take nearly a fifth of the core, and
-its core was slower: it had refusals at 800/s, before the surge. So 90% is not shown for the final rule.
+its core was slower: it had refusals at 800/s, before the surge. So 90% is not shown for that rule.
 The waits outlast the surge because what was let in lives for 7 s, and retries use the spare capacity for 10.
 
-**No overload**, with the final rule: the first 82 s of `failover.toml` at full rate had no refusal, 0 failed and a p99 of 473 ms. `disaster.toml` at 0.3 had no refusal and 0 failed.
+**No overload**, with that rule: the first 82 s of `failover.toml` at full rate had no refusal, 0 failed and a p99 of 473 ms. `disaster.toml` at 0.3 had no refusal and 0 failed.
 
 ## Limits
 
+- Refusals begin 4 to 8 s into a surge of twice the capacity, and those who came in meanwhile wait for seconds. If the gateway also stalls then, it lets almost nobody in for ten seconds.
 - A load that has just started is a surge, so a hiccup of the host in its first seconds can draw a few seconds of refusals.
-- Each gateway decides alone, and nothing makes their shares of a busy leader fair. Nor are callers kept apart.
+- Each gateway decides alone, and nothing makes their shares of a busy leader fair. Nor are callers kept apart. An appointment holds only at the gateway that gave it.
+- While more is offered than can be done, the backlog of patient callers grows, and so does their wait. Appointments only share it out.
+- A slow service that holds three quarters of a gateway's files counts as an overload. Connections of other drivers than HTTP/1.1 are not in the budget.
+- Three replicas on one core once lost their leader in the first wave, at an earlier rule. No lease was lost.
 - In the model, a disk that turns slow costs refusals for up to 20 s before it is accepted.
 - If a busy gateway dies, its workers take 2 s to leave it.

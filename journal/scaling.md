@@ -97,7 +97,7 @@ A snapshot would be quicker only while the store is young: at 8,000/s it gains 2
 The aims were 90% of the capacity, and to be normal again in 5 s. A busy leader kept 78%. **The one gateway collapsed**, as it did before there was any admission ([overload.md](overload.md)). It began to refuse 2 s into the surge,
 when it had 18,036 tries open and a delay of 1 s. From then on its cores were all busy while the replicas and the stubs were idle. Nothing committed for 8 s after the surge, and commits were back at 90% only after 24 s.
 
-We have not found the cause. The lost leases look like the late heartbeats of that entry. The gateway was also configured for more requests in flight than its 20,000 open files allow, though its log shows no such error.
+The likely causes were found and removed later ([overload.md](overload.md#why-a-gateway-collapsed)), but this run has not been repeated. The lost leases look like the late heartbeats of that entry. The gateway was also configured for more requests in flight than its 20,000 open files allow, though its log shows no such error.
 
 ## Many worker machines
 

@@ -21,7 +21,8 @@ const (
 	leastBurst = 20
 	// spareBelow is the share of the limit up to which such a workflow is let in without an appointment.
 	spareBelow = 0.7
-	// None is let in or given one for a quarter of an overload's length after its end, and this long at most: what was let in must end first.
+	// An overload's end is left to settle for a quarter of its length, and this long at most. Until
+	// then nothing is spare and no new appointment falls due, as what was let in has yet to end.
 	maxSettle = 5 * time.Second
 
 	// bookedShare of the rate is given out as appointments, which go before newcomers. With none,

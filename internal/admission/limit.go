@@ -119,7 +119,7 @@ func (l *limit) watch(p probe) {
 }
 
 // share is how much of its usual rate the door should let in. A queue that is far too long
-// cannot wait for the limit to move: heartbeats are in it too.
+// cannot wait for the limit to move.
 func (l *limit) share(open float64) float64 {
 	crowded := 1 + stiffness*(1-open/l.tries)
 	return max(0, crowded) * min(1, brakeFrom/max(l.load, 1))
