@@ -400,3 +400,4 @@ None of these is known to lose data or to give a wrong answer.
 - **One seed of the simulator settles too late**: `sluice sim --seed 585077320448` takes 153 s, where it is allowed 122. Nobody starves in it any more, but its work is all in series. [deadlocks.md](deadlocks.md#that-seed-still-fails)
 - **A restarted replica applies the log little faster than a busy leader does.** It votes within seconds, but at 8,000 workflows a second it may need a minute before it could lead. [scaling.md](scaling.md#why-and-what-changed)
 - **A backlog's drain does not yield to new work.** If it saturates the state machine, it is new workflows that are refused. [outage.md](outage.md)
+- **In a lasting overload, a patient workflow can still be refused for most of a minute.** Appointments halved the p99, but bound nothing while the backlog grows. [overload.md](overload.md#the-figures)
