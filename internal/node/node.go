@@ -31,7 +31,11 @@ import (
 
 // RunReplica serves as a replica until ctx ends.
 func RunReplica(ctx context.Context, config replica.Config) error {
-	config.Load = func(store replica.Store) replica.Machine { return txn.Load(store) }
+	config.Load = func(store replica.Store) replica.Machine {
+		machine := txn.Load(store)
+		machine.UseThreads(txn.ThreadFrom)
+		return machine
+	}
 	return replica.Run(ctx, config)
 }
 

@@ -98,6 +98,9 @@ func (o *Outbox) get(id uint64) *wire.Effect { return o.effects.Get(id).message(
 
 func (o *Outbox) edit(id uint64) *wire.Effect { return o.effects.Edit(id).message() }
 
+// Has reports whether an effect is in the outbox.
+func (o *Outbox) Has(id uint64) bool { return o.get(id) != nil }
+
 // New starts an effect, which the caller fills in. Then it calls Add, or Take
 // for a reversible call, which the caller's gateway will deliver.
 func (o *Outbox) New(id uint64, service string) *wire.Effect {

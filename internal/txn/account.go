@@ -29,23 +29,22 @@ func (r *resource) expect(effect uint64) {
 }
 
 // reckon takes the answer to an entry.
-func (r *resource) reckon(e *wire.Effect, result *wire.Result) {
-	k := r.Reckoning
-	i := slices.Index(k.GetUnanswered(), e.Id)
+func (r *resource) reckon(n *notice) {
+	k, result := r.Reckoning, n.result
+	i := slices.Index(k.GetUnanswered(), n.effect)
 	if i < 0 {
 		return
 	}
 	k.Unanswered = slices.Delete(k.Unanswered, i, i+1)
-	done := result.Kind == wire.Result_DONE
 	switch {
 	case result.Balance == nil:
 		// An operator's word, or a refusal that says nothing: fine only if it had no effect.
-		r.Foreign = r.Foreign || done
+		r.Foreign = r.Foreign || n.done
 	case !k.Anchored:
 		k.Anchored, k.Version, k.Opening = true, result.Version, *result.Balance
 	}
-	if done && result.Version <= k.Version {
-		k.Opening -= e.Links.Delta
+	if n.done && result.Version <= k.Version {
+		k.Opening -= n.delta
 	}
 	switch {
 	case len(k.Unanswered) > 0:

@@ -39,6 +39,7 @@ var paces = []pace{
 
 var (
 	streams     = flag.String("streams", "", "a directory that keeps recorded streams, which only the same rules can replay")
+	threadFrom  = flag.Int("thread-from", ThreadFrom, "how many commands make an entry worth a second thread")
 	taskEntries = flag.Int("task-entries", 1, "how many entries the leader is given at once")
 )
 
@@ -132,7 +133,9 @@ func newLeader(b *testing.B, p pace) *leader {
 		b.Fatal(err)
 	}
 	b.Cleanup(func() { _ = s.Close() })
-	return &leader{b: b, steps: 4 * p.scale * p.entryMs, store: s, applier: core.NewApplier(Load(s), at, core.DefaultLimits())}
+	machine := Load(s)
+	machine.UseThreads(*threadFrom)
+	return &leader{b: b, steps: 4 * p.scale * p.entryMs, store: s, applier: core.NewApplier(machine, at, core.DefaultLimits())}
 }
 
 func (l *leader) play(stream []moment) {

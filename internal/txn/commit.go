@@ -47,58 +47,43 @@ func (m *Machine) write(t *try, gateway uint64, a *wire.Access) {
 	if !r.Known {
 		r.Known, r.Value, r.Version = true, a.Base.Value, a.Base.Version
 	}
-	e := m.effect(t, gateway, a.Service)
+	memo := m.effect(memoWrite, t, gateway, a.Service, a)
+	memo.from = int32(len(m.sheaf.writes))
 	for _, op := range a.Ops {
 		if record.Writes(op) {
-			write := &wire.Write{Resource: r.Name, Version: r.Version}
-			if a.Atomic {
-				write.Previous = r.Value
-			}
+			w := write{version: r.Version, previous: r.Value}
 			r.Value, _ = record.Apply(r.Value, op)
-			write.Value = r.Value
-			e.Writes = append(e.Writes, write)
+			w.value = r.Value
+			m.sheaf.writes = append(m.sheaf.writes, w)
 			r.Version++
 		}
 	}
-	e.Links.Batched, e.Links.Lanes = true, []string{recordLane + r.Name}
-	if a.Atomic {
-		joinServiceLane(e)
-	}
-	m.owe(e, r)
-	m.outbox.Add(e, 0)
-	m.written.add(e.Id, r.Name)
+	memo.to = int32(len(m.sheaf.writes))
+	m.owe(r, false)
+	m.written.add(memo.effect, r.Name)
 }
 
 // release owes a held effect to its service. chain is the last of the run's chained effects, before and after.
 func (m *Machine) release(t *try, gateway uint64, held *wire.Held, chain uint64) uint64 {
-	e := m.effect(t, gateway, held.Service)
-	e.Payload, e.Links.Index, e.Links.Quoted = held.Payload, held.Index, held.Quoted
+	memo := m.effect(memoRelease, t, gateway, held.Service, held)
+	memo.from = int32(len(m.sheaf.names))
 	for _, resource := range held.Resources {
-		m.owe(e, m.resource(m.asWatched(resource)))
-		if held.Ordered {
-			e.Links.Lanes = append(e.Links.Lanes, resourceLane+resource)
-		}
+		r := m.resource(m.asWatched(resource))
+		m.owe(r, false)
+		m.sheaf.names = append(m.sheaf.names, r.Name)
 	}
-	if held.Lane != "" {
-		e.Links.Lanes = append(e.Links.Lanes, keyLane+held.Lane)
-	}
-	if held.Atomic {
-		joinServiceLane(e)
-	}
+	memo.to = int32(len(m.sheaf.names))
 	if held.Atomic || !held.Chained {
-		m.outbox.Add(e, 0)
 		return chain
 	}
-	m.outbox.Add(e, chain)
-	return e.Id
+	memo.after = chain
+	return memo.effect
 }
 
-func joinServiceLane(e *wire.Effect) {
-	e.Links.Batched, e.Links.Atomic, e.Links.Lanes = true, true, []string{serviceLane + e.Service}
-}
-
-func (m *Machine) effect(t *try, gateway uint64, service string) *wire.Effect {
-	e := m.outbox.New(m.next(), service)
-	e.Workflow, e.Links.Gateway = t.Id.Workflow, gateway
-	return e
+// effect starts the memo for a new effect, which the caller fills in before it writes another.
+func (m *Machine) effect(kind memoKind, t *try, gateway uint64, service string, subject any) *memo {
+	m.bound(service).atMost++
+	memo := m.note(kind, gateway, subject)
+	memo.effect, memo.workflow, memo.born = m.next(), t.Id.Workflow, t.Born
+	return memo
 }

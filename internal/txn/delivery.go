@@ -8,59 +8,58 @@ import (
 // unlisted limits a service that the settings do not name, so that what is owed to it still reaches a courier.
 var unlisted = &wire.ServiceLimits{Concurrency: 1024, MaxBacklog: 1 << 20}
 
-// courierDesk is the machine as its outbox sees it.
-type courierDesk struct{ *Machine }
-
-func (m courierDesk) WallMs() int64 { return m.wallMs }
-
-func (m courierDesk) Limits(service string) *wire.ServiceLimits { return m.limits(service) }
-
-func (m courierDesk) Push(gateway uint64, job *wire.Job) {
-	if m.reply != nil {
-		m.pushed.Jobs = append(m.pushed.Jobs[:0], job)
-		m.reply(gateway, &m.pushed)
+// hear takes a notice from the desk.
+func (m *Machine) hear(n *notice) {
+	switch {
+	case n.parked != nil:
+		m.parked(n)
+	case n.try != 0 && !n.undo:
+		m.answered(n)
+	default:
+		m.finished(n)
 	}
 }
 
-func (m courierDesk) Finished(e *wire.Effect, result *wire.Result) {
-	if e.Links.Try != 0 && !e.Undo {
-		m.answered(e, result)
-		return
-	}
-	for _, name := range e.Links.Resources {
+func (m *Machine) finished(n *notice) {
+	for _, name := range n.resources {
 		r := m.resources.Edit(name)
-		if result.Kind != wire.Result_DONE && (e.Links.Account || len(e.Writes) > 0) {
+		if !n.done && (n.account || n.wrote) {
 			r.Foreign = true // an operator gave up on it
 		}
-		if e.Undo {
-			r.OwedDebits -= min(0, e.Links.Delta)
+		if n.undo {
+			r.OwedDebits -= min(0, n.delta)
 			m.change(r)
 		}
-		m.delivered(e, r)
+		m.delivered(n, r)
 	}
-	if t := m.tries.Edit(e.Links.Try); t != nil {
+	if n.try == 0 {
+		return
+	}
+	if t := m.tries.Edit(n.try); t != nil {
 		t.Undoing--
 		m.wake(t)
 	}
 }
 
-func (m courierDesk) Parked(e *wire.Effect) {
-	if r := m.resources.Edit(e.Parked.Resource); r != nil {
+func (m *Machine) parked(n *notice) {
+	if r := m.resources.Edit(n.result.Resource); r != nil {
 		r.Foreign = true // it may belong to any effect of an atomic job
-	} else if e.Parked.Kind == wire.Result_FOREIGN_WRITE {
-		for _, name := range e.Links.Resources {
+	} else if n.result.Kind == wire.Result_FOREIGN_WRITE {
+		for _, name := range n.resources {
 			m.resources.Edit(name).Foreign = true
 		}
 	}
-	if t := m.tries.Get(e.Links.Try); t != nil {
-		reason := api.Errorf(api.Error_SERVICE_FAILED, "effect %d on %s is parked: %s", e.Id, e.Service, e.Parked.Reason)
+	if t := m.tries.Get(n.try); t != nil {
+		reason := api.Errorf(api.Error_SERVICE_FAILED, "effect %d on %s is parked: %s", n.effect, n.parked.Service, n.result.Reason)
 		reason.Retryable = false
 		m.abort(t, reason)
 	}
 }
 
-func (m *Machine) limits(service string) *wire.ServiceLimits {
-	for _, limits := range m.settings().Services {
+func (m *Machine) limits(service string) *wire.ServiceLimits { return limits(m.settings(), service) }
+
+func limits(settings *wire.Settings, service string) *wire.ServiceLimits {
+	for _, limits := range settings.Services {
 		if limits.Name == service {
 			return limits
 		}
@@ -69,14 +68,18 @@ func (m *Machine) limits(service string) *wire.ServiceLimits {
 }
 
 func (m *Machine) backlogged(service string) *api.Error {
-	if owed := m.outbox.Owed(service); owed >= m.limits(service).MaxBacklog {
+	limit := m.limits(service).MaxBacklog
+	if m.bound(service).atMost < limit {
+		return nil
+	}
+	if owed := m.outbox().Owed(service); owed >= limit {
 		return api.Errorf(api.Error_OVERLOADED, "service %s has a backlog of %d effects", service, owed)
 	}
 	return nil
 }
 
 func (m *Machine) resolve(r *api.ResolveRequest) *wire.Reply {
-	e := m.outbox.Parked(r.Effect)
+	e := m.outbox().Parked(r.Effect)
 	switch {
 	case e == nil:
 		return failure(api.Error_NOT_FOUND, "effect %d is not parked", r.Effect)
@@ -85,11 +88,11 @@ func (m *Machine) resolve(r *api.ResolveRequest) *wire.Reply {
 	}
 	switch r.Action {
 	case api.ResolveRequest_RETRY:
-		m.outbox.Retry(r.Effect)
+		m.editOutbox().Retry(r.Effect)
 	case api.ResolveRequest_DONE:
-		m.outbox.Settle(r.Effect, &wire.Result{Kind: wire.Result_DONE, Value: []byte(r.ResultJson)})
+		m.editOutbox().Settle(r.Effect, &wire.Result{Kind: wire.Result_DONE, Value: []byte(r.ResultJson)})
 	case api.ResolveRequest_GIVE_UP:
-		m.outbox.Settle(r.Effect, &wire.Result{Kind: wire.Result_REFUSED})
+		m.editOutbox().Settle(r.Effect, &wire.Result{Kind: wire.Result_REFUSED})
 	default:
 		return failure(api.Error_INVALID, "action must be RETRY, DONE or GIVE_UP")
 	}

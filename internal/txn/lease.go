@@ -19,15 +19,18 @@ func (m *Machine) join(gateway uint64, join *wire.Join) *wire.Reply {
 	}
 	if join.Settings != nil {
 		m.cluster.Settings = join.Settings
-		m.outbox.Stir()
+		m.editOutbox().Stir()
+		m.desk.settings = join.Settings
 	}
 	m.renewCourier(gateway)
 	return &wire.Reply{Identity: m.cluster.Identity, ClockUs: m.now()}
 }
 
 func (m *Machine) renewCourier(gateway uint64) {
-	m.outbox.Renew(gateway, m.now()+m.settings().CourierLeaseUs)
+	m.editOutbox().Renew(gateway, m.courierUntilUs())
 }
+
+func (m *Machine) courierUntilUs() int64 { return m.now() + m.settings().CourierLeaseUs }
 
 func (m *Machine) grant(grant *wire.Grant) *wire.Reply {
 	id := m.next()

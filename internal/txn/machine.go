@@ -1,25 +1,28 @@
 package txn
 
 import (
+	"math"
+
 	"github.com/google/btree"
 
 	"sluice/api"
 	"sluice/internal/frontier"
 	"sluice/internal/outbox"
+	"sluice/internal/relay"
 	"sluice/internal/table"
 	"sluice/internal/wire"
 )
 
 // Machine is the replicated state. One goroutine at a time may use it.
 type Machine struct {
-	*table.Set
+	handoff
+	set       *table.Set
 	clusters  *table.Table[uint64, wire.ClusterRow, *wire.ClusterRow]
 	leases    *table.Table[uint64, wire.LeaseRow, *wire.LeaseRow]
 	tries     *table.Table[uint64, try, *try]
 	resources *table.Table[string, resource, *resource]
 	outcomes  *table.Table[string, wire.OutcomeRow, *wire.OutcomeRow]
 	shelf     *shelf
-	outbox    *outbox.Outbox
 	cluster   *wire.ClusterRow
 
 	// Indexes.
@@ -43,11 +46,10 @@ type Machine struct {
 	// Empty between entries.
 	quiet []*resource // may be ready for the shelf
 
-	wallMs int64
-	reply  func(gateway uint64, r *wire.Reply)
+	wallMs   int64
+	replying bool
 
-	// A reply is large and is not kept, so the common ones are built in these.
-	pushed, spare wire.Reply
+	spare *wire.Reply // they are large, and most that are built are not sent by way of the desk
 }
 
 const (
@@ -61,7 +63,7 @@ const (
 func Load(store table.Store) *Machine {
 	set := table.NewSet(store)
 	m := &Machine{
-		Set:        set,
+		set:        set,
 		clusters:   table.Resident[uint64, wire.ClusterRow](set, 'c'),
 		leases:     table.Resident[uint64, wire.LeaseRow](set, 'l'),
 		tries:      table.Resident[uint64, try](set, 't'),
@@ -78,24 +80,31 @@ func Load(store table.Store) *Machine {
 		subtrees:   map[string]*subtree{},
 		asking:     map[*try]bool{},
 	}
-	m.outbox = outbox.Load(set, courierDesk{m})
 	if m.cluster = m.clusters.Get(0); m.cluster == nil {
 		m.cluster = m.clusters.Insert(0)
 		m.cluster.Settings = &wire.Settings{}
 	}
+	d := &desk{set: table.NewSet(store), settings: m.settings()}
+	d.outbox = outbox.Load(d.set, d)
+	m.spare = new(wire.Reply)
+	m.handoff = handoff{desk: d, relay: relay.New(d.work, d.spare), sheaf: &sheaf{}, threadFrom: math.MaxInt}
 	m.indexTries()
 	m.indexResources()
 	return m
 }
 
 // Apply takes the next entry of the log, and keeps parts of it. A reply is valid
-// only while reply runs, which may be nil.
+// only while reply runs, which may be nil, and may be called from another goroutine.
 func (m *Machine) Apply(e *wire.Entry, reply func(gateway uint64, r *wire.Reply)) {
 	m.clusters.Edit(0)
-	m.wallMs, m.reply = e.WallMs, reply
+	m.wallMs, m.replying = e.WallMs, reply != nil
+	m.begin(e, reply)
 	m.cluster.ClockUs += max(0, e.ElapsedUs)
 	for _, batch := range e.Batches {
 		for _, command := range batch.Commands {
+			if !overtakes(command) {
+				m.drain()
+			}
 			m.cluster.Commands++
 			m.next()
 			m.answer(batch.Gateway, command, m.execute(batch.Gateway, command))
@@ -105,7 +114,18 @@ func (m *Machine) Apply(e *wire.Entry, reply func(gateway uint64, r *wire.Reply)
 	m.passTime()
 }
 
-// execute returns nil if the reply comes by way of a wait.
+// overtakes reports whether a command may run before the ordering half has heard of the reports
+// before it. A gateway that reads or looks after a report counts on its having been heard.
+func overtakes(command *wire.Command) bool {
+	switch command.Body.(type) {
+	case *wire.Command_Report, *wire.Command_Attempt, *wire.Command_Post, *wire.Command_Seal, *wire.Command_Abort,
+		*wire.Command_Touch, *wire.Command_Pulse, *wire.Command_Grant:
+		return true
+	}
+	return false
+}
+
+// execute returns nil if the reply comes by way of a wait, or from the desk.
 func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 	switch body := command.Body.(type) {
 	case *wire.Command_Join:
@@ -114,17 +134,15 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 		return m.pulse(gateway, body.Pulse)
 	case *wire.Command_Leave:
 		m.renewCourier(gateway)
-		return &wire.Reply{JobsLeft: uint32(m.outbox.Leave(gateway))}
+		return &wire.Reply{JobsLeft: uint32(m.editOutbox().Leave(gateway))}
 	case *wire.Command_Grant:
 		return m.grant(body.Grant)
 	case *wire.Command_Attempt:
-		if !m.outbox.Attempt(body.Attempt) {
-			return failure(api.Error_UNAVAILABLE, "effect %d has gone to another courier", body.Attempt.Effect)
-		}
-		return &wire.Reply{}
+		m.note(memoAttempt, gateway, body.Attempt).command = command.Id
+		return nil
 	case *wire.Command_Report:
-		m.outbox.Report(gateway, body.Report)
-		return m.blank()
+		m.note(memoReport, gateway, body).command = command.Id
+		return nil
 	case *wire.Command_Resolve:
 		return m.resolve(body.Resolve)
 	case *wire.Command_Verdict:
@@ -142,30 +160,40 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 
 // blank returns an empty reply, which must be sent before it is called again.
 func (m *Machine) blank() *wire.Reply {
-	m.spare = wire.Reply{}
-	return &m.spare
+	*m.spare = wire.Reply{}
+	return m.spare
 }
 
+// fromDesk stands for a reply that the desk builds.
+var fromDesk = new(wire.Reply)
+
 func (m *Machine) answer(gateway uint64, command *wire.Command, r *wire.Reply) {
-	if r != nil && m.reply != nil {
-		r.Id = command.Id
-		m.reply(gateway, r)
+	if r == nil || r == fromDesk || !m.replying {
+		return
 	}
+	if r == m.spare {
+		m.spare = new(wire.Reply)
+	}
+	m.note(memoReply, gateway, r).command = command.Id
 }
 
 func (m *Machine) passTime() {
+	m.drain()
 	m.fireTimers()
-	if m.now()-m.cluster.SweptUs < sweepEveryUs {
-		m.shelve()
-		return
+	sweep := m.now()-m.cluster.SweptUs >= sweepEveryUs
+	if sweep {
+		m.cluster.SweptUs = m.now()
+		m.editOutbox().Expire(m.now())
+		m.expireLeases()
+		m.abortIdlers()
+		m.settle()
 	}
-	m.cluster.SweptUs = m.now()
-	m.outbox.Expire(m.now())
-	m.expireLeases()
-	m.abortIdlers()
-	m.settle()
+	m.drain()
 	m.shelve()
-	m.forgetResources()
+	if sweep {
+		m.forgetResources()
+	}
+	m.finish()
 }
 
 // Sweep says which stored rows are past their time, and may be deleted at leisure.

@@ -42,7 +42,7 @@ func (m *Machine) stranded(next []*wire.Duty) []*wire.Duty {
 			tools[payload.Tool] = true
 		}
 	}
-	m.outbox.Each(func(e *wire.Effect) {
+	m.outbox().Each(func(e *wire.Effect) {
 		need(e.Payload)
 		for _, w := range e.Writes {
 			records[root(w.Resource)] = true
@@ -68,7 +68,7 @@ func (m *Machine) stranded(next []*wire.Duty) []*wire.Duty {
 // a future that it has lost. Nothing of that future happened before takenMs.
 func (m *Machine) Restore(takenMs, nowMs int64) {
 	m.clusters.Edit(0)
-	m.wallMs = nowMs
+	m.wallMs, m.desk.wallMs = nowMs, nowMs
 	// An effect's key is its position. Were one used again, a service would drop a new
 	// effect as a repeat. No cluster counts as fast as the microseconds since 1970.
 	restored := max(m.cluster.Position, uint64(nowMs)*1000)
@@ -78,7 +78,7 @@ func (m *Machine) Restore(takenMs, nowMs int64) {
 	}
 	// Those tries may have committed, or been undone under other keys. An undo that
 	// seems older than any key's lifetime is parked in doubt rather than sent.
-	m.outbox.Doubt(restored, func(e *wire.Effect) (sinceMs int64) {
+	m.editOutbox().Doubt(restored, func(e *wire.Effect) (sinceMs int64) {
 		if e.Id > restored {
 			return 1
 		}

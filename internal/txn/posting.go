@@ -38,7 +38,7 @@ func (m *Machine) post(t *try, gateway, command uint64, p *wire.Posting) (*wire.
 		return failure(api.Error_INVALID, "workflow %q sent a malformed posting", t.Id.Workflow), nil
 	}
 	if i := slices.IndexFunc(t.Postings, func(old *wire.Posting) bool { return old.Name == p.Name }); i >= 0 {
-		return m.handOver(t.Postings[i], gateway, command), nil
+		return m.handOver(t, t.Postings[i], gateway, command)
 	}
 	if gateway == t.RefusedGateway && command <= t.RefusedCommand {
 		// It may be the second copy of one that was turned down, and then nobody waits for its job.
@@ -51,22 +51,21 @@ func (m *Machine) post(t *try, gateway, command uint64, p *wire.Posting) (*wire.
 	if o := m.admit(t, p); o != nil {
 		return nil, o
 	}
-	if !m.outbox.MayCall(p.Service) {
+	if !m.mayCall(p.Service) {
 		return nil, &obstacle{resource: p.Service, inLine: true}
 	}
-	e := m.effect(t, gateway, p.Service)
-	e.Payload = p.Payload
-	e.Links.Try, e.Links.Resources, e.Links.Account, e.Links.Delta = t.Born, p.Resources, p.Account, p.Delta
-	p.Effect, p.Result = e.Id, nil
+	memo := m.effect(memoCall, t, gateway, p.Service, p)
+	memo.command, memo.untilUs = command, m.courierUntilUs()
+	p.Effect, p.Result = memo.effect, nil
 	for _, name := range p.Resources {
 		if r := m.resource(name); p.Account {
-			r.expect(e.Id)
+			r.expect(p.Effect)
 		}
 	}
 	t.Postings = append(t.Postings, p)
 	m.hold(t, p, +1)
 	m.endQuiet(t)
-	return m.handOver(p, gateway, command), nil
+	return fromDesk, nil
 }
 
 func (m *Machine) refusePosting(p *wire.Posting) *api.Error {
@@ -75,8 +74,8 @@ func (m *Machine) refusePosting(p *wire.Posting) *api.Error {
 			return foreign(r)
 		}
 	}
-	if !m.outbox.MayCall(p.Service) && m.lineIsFull(p.Service) {
-		return api.Errorf(api.Error_OVERLOADED, "service %s has %d requests in flight, and a full line for more", p.Service, m.outbox.InFlight(p.Service))
+	if !m.mayCall(p.Service) && m.lineIsFull(p.Service) {
+		return api.Errorf(api.Error_OVERLOADED, "service %s has %d requests in flight, and a full line for more", p.Service, m.outbox().InFlight(p.Service))
 	}
 	return m.backlogged(p.Service)
 }
@@ -105,38 +104,43 @@ func (m *Machine) admit(t *try, p *wire.Posting) *obstacle {
 	return nil
 }
 
-func (m *Machine) handOver(p *wire.Posting, gateway, command uint64) *wire.Reply {
-	reply := m.blank()
-	reply.Postings = []*wire.Posting{{Name: p.Name, Effect: p.Effect, Result: p.Result}}
-	if p.Result == nil {
-		m.renewCourier(gateway)
-		reply.Jobs = []*wire.Job{m.outbox.Take(p.Effect, gateway, command)}
+// handOver answers a Post that repeats an earlier one.
+func (m *Machine) handOver(t *try, p *wire.Posting, gateway, command uint64) (*wire.Reply, *obstacle) {
+	reply := &wire.Reply{Postings: []*wire.Posting{{Name: p.Name, Effect: p.Effect, Result: p.Result}}}
+	if p.Result != nil {
+		return reply, nil
 	}
-	return reply
+	if o := m.outbox(); !o.Has(p.Effect) || o.Parked(p.Effect) != nil {
+		return nil, &obstacle{resource: p.Service, holder: t} // a notice is on its way
+	}
+	m.renewCourier(gateway)
+	reply.Jobs = []*wire.Job{m.editOutbox().Take(p.Effect, gateway, command)}
+	m.desk.answer(&memo{gateway: gateway, command: command}, reply) // now, while the job is valid
+	return fromDesk, nil
 }
 
 // abandon turns away a command that comes too late. If that is a Post sent again,
 // the reply to its first copy may have been lost, and with it a job.
 func (m *Machine) abandon(gateway uint64, command *wire.Command) {
 	if p := command.GetPost().GetPosting(); p != nil {
-		m.outbox.Reclaim(gateway, command.Try.Workflow, p.Payload)
+		m.editOutbox().Reclaim(gateway, command.Try.Workflow, p.Payload)
 	}
 }
 
 // answered takes the service's answer to a posting, whose try may be long decided.
-func (m *Machine) answered(e *wire.Effect, result *wire.Result) {
-	if e.Links.Account {
-		r := m.resources.Edit(e.Links.Resources[0])
-		r.reckon(e, result)
+func (m *Machine) answered(n *notice) {
+	if n.account {
+		r := m.resources.Edit(n.resources[0])
+		r.reckon(n)
 		m.eased(r)
 	}
-	t := m.tries.Edit(e.Links.Try)
-	if t == nil || t.posting(e.Id) == nil {
+	t := m.tries.Edit(n.try)
+	if t == nil || t.posting(n.effect) == nil {
 		return
 	}
-	p := t.posting(e.Id)
-	p.Result = result
-	if p.Account && result.Kind != wire.Result_DONE {
+	p := t.posting(n.effect)
+	p.Result = n.result
+	if p.Account && !n.done {
 		m.drop(t, p) // whether the refusal is true is for the committed balance to say
 	}
 	m.wake(t)
@@ -166,22 +170,15 @@ func (m *Machine) undo(t *try, chosen func(*wire.Posting) bool) {
 }
 
 func (m *Machine) compensate(t *try, p *wire.Posting, after uint64) (effect uint64) {
-	e := m.effect(t, 0, p.Service)
-	e.Undo, e.Payload = true, p.Payload
-	e.Links.Try, e.Links.Account, e.Links.Delta = t.Born, p.Account, p.Delta
+	memo := m.effect(memoUndo, t, 0, p.Service, p)
+	memo.after, memo.result = after, p.Result
 	for _, name := range p.Resources {
 		r := m.resources.Edit(name)
 		r.OwedDebits += min(0, p.Delta)
-		m.owe(e, r)
+		m.owe(r, true)
 	}
 	t.Undoing++
-	if p.Result == nil {
-		m.outbox.Add(e, p.Effect, after)
-	} else {
-		e.Quotes = []*wire.Quote{{Result: p.Result.Value}}
-		m.outbox.Add(e, 0, after)
-	}
-	return e.Id
+	return memo.effect
 }
 
 // keep makes a posting final.

@@ -35,7 +35,7 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 			r.Position = m.cluster.Position
 		}
 	case *wire.Query_Assigned:
-		r.Jobs, r.Position = m.outbox.Assigned(body.Assigned.Gateway, body.Assigned.After), m.cluster.Position
+		r.Jobs, r.Position = m.outbox().Assigned(body.Assigned.Gateway, body.Assigned.After), m.cluster.Position
 	case *wire.Query_Outcome:
 		r.Outcome = m.outcomeOf(body.Outcome.Workflow)
 	default:
@@ -58,7 +58,7 @@ func (m *Machine) show(q *wire.Query) *wire.Reply {
 	case *wire.Query_Workflows:
 		r.Workflows = m.listWorkflows(body.Workflows)
 	case *wire.Query_Parked:
-		r.Parked = cut(m.outbox.ListParked(body.Parked.After, page(body.Parked.Limit)))
+		r.Parked = cut(m.outbox().ListParked(body.Parked.After, page(body.Parked.Limit)))
 	case *wire.Query_Resolutions:
 		r.Resolutions = m.listResolutions(body.Resolutions.Limit)
 	case *wire.Query_Approvals:
@@ -110,11 +110,11 @@ func (m *Machine) summary() *api.Status {
 	s := &api.Status{
 		Epoch: m.cluster.Position, ClockUs: m.now(), Commands: m.cluster.Commands,
 		Committed: m.cluster.Committed, Aborted: m.cluster.Aborted, Repairs: m.cluster.Repairs,
-		Open: uint64(m.tries.Len()), Parked: uint64(m.outbox.CountParked()),
-		Workers: uint32(m.leases.Len()), Gateways: uint32(m.outbox.Couriers()), Approvals: uint64(len(m.asking)),
+		Open: uint64(m.tries.Len()), Parked: uint64(m.outbox().CountParked()),
+		Workers: uint32(m.leases.Len()), Gateways: uint32(m.outbox().Couriers()), Approvals: uint64(len(m.asking)),
 	}
-	for _, name := range m.outbox.Services() {
-		s.Services = append(s.Services, &api.ServiceStatus{Name: name, Owed: m.outbox.Owed(name), InFlight: uint64(m.outbox.InFlight(name))})
+	for _, name := range m.outbox().Services() {
+		s.Services = append(s.Services, &api.ServiceStatus{Name: name, Owed: m.outbox().Owed(name), InFlight: uint64(m.outbox().InFlight(name))})
 	}
 	return s
 }

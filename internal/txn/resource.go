@@ -92,23 +92,22 @@ func foreign(r *resource) *api.Error {
 }
 
 // owe ties a committed effect or a compensation to a resource until it is delivered.
-func (m *Machine) owe(e *wire.Effect, r *resource) {
-	e.Links.Resources = append(e.Links.Resources, r.Name)
-	m.countOwed(e, r, +1)
+func (m *Machine) owe(r *resource, undo bool) {
+	m.countOwed(r, undo, +1)
 	m.change(r)
 }
 
-func (m *Machine) delivered(e *wire.Effect, r *resource) {
-	m.countOwed(e, r, -1)
-	if len(e.Writes) > 0 {
+func (m *Machine) delivered(n *notice, r *resource) {
+	m.countOwed(r, n.undo, -1)
+	if n.wrote {
 		m.change(r) // a read that was sent after the commit may still have missed it
 	}
 	m.eased(r)
 }
 
-func (m *Machine) countOwed(e *wire.Effect, r *resource, n int) {
+func (m *Machine) countOwed(r *resource, undo bool, n int) {
 	undos := 0
-	if e.Undo {
+	if undo {
 		undos = n
 	}
 	r.Owed, r.OwedUndos = r.Owed+uint32(n), r.OwedUndos+uint32(undos)

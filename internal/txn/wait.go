@@ -63,7 +63,7 @@ func (m *Machine) settle() {
 			m.run(m.stale.take(), true)
 		case m.nextTurn():
 		default:
-			if m.outbox.Dispatch(); !m.callNext() {
+			if m.dispatch(); !m.callNext() {
 				return
 			}
 		}

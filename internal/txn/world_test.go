@@ -68,6 +68,7 @@ func newWorld(t testing.TB) *world {
 		},
 	}
 	w.twin = Load(w.twinStore)
+	w.machine.UseThreads(0)
 	w.join(1)
 	return w
 }
@@ -276,8 +277,8 @@ func (w *world) finish() {
 	w.join(9)
 	w.tick(24 * time.Hour)
 	w.tick(time.Minute) // for the leases that dead gateways got as their tries ended
-	for w.drain(); w.machine.outbox.CountParked() > 0; w.drain() {
-		w.resolve(w.machine.outbox.ListParked(0, 1)[0].Id, api.ResolveRequest_GIVE_UP)
+	for w.drain(); w.machine.outbox().CountParked() > 0; w.drain() {
+		w.resolve(w.machine.outbox().ListParked(0, 1)[0].Id, api.ResolveRequest_GIVE_UP)
 	}
 	w.tick(24 * time.Hour)
 	for resource := range w.serial {

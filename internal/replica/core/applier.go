@@ -3,6 +3,8 @@ package core
 import (
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"sluice/internal/wire"
 )
 
@@ -10,7 +12,7 @@ import (
 // methods are called by one goroutine at a time.
 type Machine interface {
 	// Apply takes ownership of e. A reply is valid only during the callback,
-	// which is nil on followers.
+	// which is nil on followers. Its calls may come from any goroutine, one at a time.
 	Apply(e *wire.Entry, reply func(gateway uint64, r *wire.Reply))
 	// Query's reply is valid until the next call.
 	Query(q *wire.Query) *wire.Reply
@@ -76,19 +78,48 @@ func (a *Applier) Apply(task *Task, reply func(gateway uint64, r *wire.Reply)) P
 	if !task.Leading {
 		reply = nil
 	}
-	for _, e := range task.Entries {
+	ahead := decodeAhead(task.Entries)
+	for i, e := range task.Entries {
 		if e.GetIndex() != a.at.Index+1 {
 			panic("entry " + PositionOf(e).String() + " does not follow " + a.at.String())
 		}
 		a.at = PositionOf(e)
 		a.bytes += uint64(len(e.Data)) + entryOverhead
 		if len(e.Data) > 0 { // Raft logs an empty one for each new leader
-			entry := decodeEntry(e.Data)
+			var entry *wire.Entry
+			if i > 0 && ahead != nil {
+				entry = <-ahead
+			} else {
+				entry = decodeEntry(e.Data)
+			}
 			a.elapsed += time.Duration(entry.ElapsedUs) * time.Microsecond
 			a.machine.Apply(entry, reply)
 		}
 	}
 	return a.at
+}
+
+// aheadBytes is the size of a task from which a thread for decoding repays its waking.
+const aheadBytes = 32 << 10
+
+// decodeAhead decodes all but the first of a large task's entries on another goroutine, and otherwise returns nil.
+func decodeAhead(entries []*pb.Entry) <-chan *wire.Entry {
+	size := 0
+	for _, e := range entries[min(1, len(entries)):] {
+		size += len(e.Data)
+	}
+	if size < aheadBytes {
+		return nil
+	}
+	decoded := make(chan *wire.Entry, len(entries)) // a task is bounded, and the goroutine ends even if Apply panics
+	go func() {
+		for _, e := range entries[1:] {
+			if len(e.Data) > 0 {
+				decoded <- decodeEntry(e.Data)
+			}
+		}
+	}()
+	return decoded
 }
 
 // Query asks the machine.
