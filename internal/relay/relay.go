@@ -30,6 +30,7 @@ type Relay[B any] struct {
 	turn     sync.Mutex // held by whoever works
 	finished atomic.Uint64
 	helping  atomic.Bool
+	wanted   atomic.Bool         // by the owner, which spare work must not keep waiting
 	failure  atomic.Pointer[any] // a panic of the second thread
 }
 
@@ -83,6 +84,7 @@ func (r *Relay[B]) Hold() {
 	if r.held {
 		return
 	}
+	r.wanted.Store(true)
 	for began := time.Now(); !r.turn.TryLock(); {
 		if time.Since(began) > patience {
 			r.turn.Lock()
@@ -90,6 +92,7 @@ func (r *Relay[B]) Hold() {
 		}
 	}
 	r.held = true
+	r.wanted.Store(false)
 	if failure := r.failure.Load(); failure != nil {
 		panic(*failure)
 	}
@@ -112,7 +115,7 @@ func (r *Relay[B]) runNext() bool {
 func (r *Relay[B]) help() {
 	more := false
 	for worked := time.Now(); time.Since(worked) < linger; {
-		if (more || len(r.queue) > 0) && r.turn.TryLock() {
+		if (more || len(r.queue) > 0) && !r.wanted.Load() && r.turn.TryLock() {
 			if more = r.takeTurn(); r.failure.Load() != nil {
 				return
 			}

@@ -59,11 +59,11 @@ func steadyState(b *testing.B, p pace) {
 	for b.Loop() {
 		empty := collect()
 		l := newLeader(b, p)
-		l.play(stream[:p.warmUpMs/p.entryMs])
+		l.play(stream[:p.warmUpMs/p.entryMs], *taskEntries)
 		before := collect()
 		began, saving := time.Now(), l.saving
 		thread, process := cpuNs(unix.CLOCK_THREAD_CPUTIME_ID), cpuNs(unix.CLOCK_PROCESS_CPUTIME_ID)
-		pprof.Do(b.Context(), pprof.Labels("part", "measured"), func(context.Context) { l.play(stream[p.warmUpMs/p.entryMs:]) })
+		pprof.Do(b.Context(), pprof.Labels("part", "measured"), func(context.Context) { l.play(stream[p.warmUpMs/p.entryMs:], *taskEntries) })
 		thread, process = cpuNs(unix.CLOCK_THREAD_CPUTIME_ID)-thread, cpuNs(unix.CLOCK_PROCESS_CPUTIME_ID)-process
 		wall := time.Since(began) - (l.saving - saving)
 		after := collect()
@@ -116,7 +116,7 @@ func cpuNs(clock int32) int64 {
 }
 
 type leader struct {
-	b       *testing.B
+	b       testing.TB
 	store   *store.Store
 	applier *core.Applier
 	index   uint64
@@ -127,7 +127,7 @@ type leader struct {
 	checksum uint32 // of the replies to commands, in any order
 }
 
-func newLeader(b *testing.B, p pace) *leader {
+func newLeader(b testing.TB, p pace) *leader {
 	s, at, err := store.Open(store.Config{FS: vfs.Default, Dir: b.TempDir(), CacheBytes: 256 << 20, Logger: slog.Default()})
 	if err != nil {
 		b.Fatal(err)
@@ -138,8 +138,8 @@ func newLeader(b *testing.B, p pace) *leader {
 	return &leader{b: b, steps: 4 * p.scale * p.entryMs, store: s, applier: core.NewApplier(machine, at, core.DefaultLimits())}
 }
 
-func (l *leader) play(stream []moment) {
-	for moments := range slices.Chunk(stream, *taskEntries) {
+func (l *leader) play(stream []moment, entries int) {
+	for moments := range slices.Chunk(stream, entries) {
 		task := &core.Task{Leading: true}
 		for _, m := range moments {
 			for _, q := range m.Queries {
@@ -181,4 +181,12 @@ func (l *leader) save(checkpoint *core.Checkpoint) {
 		l.b.Fatal(err)
 	}
 	l.applier.Saved()
+}
+
+// The stream is recorded by one thread, and play holds the replies against it.
+func TestThreadsChangeNoReply(t *testing.T) {
+	p := pace{scale: 1, entryMs: 10, measuredMs: 6_000, payloadBytes: 120}
+	l := newLeader(t, p)
+	l.steps = 1 // so that the desk has rows to save
+	l.play(recordStream(p), 8)
 }

@@ -77,7 +77,7 @@ func (h *handoff) dispatch() {
 		}
 		h.sheaf.memos[len(h.sheaf.memos)-1].dispatch, h.undispatched = true, false
 	}
-	if len(h.sheaf.memos) >= sheafMemos {
+	if len(h.sheaf.memos) >= max(1, min(sheafMemos, h.threadFrom)) {
 		h.give(h.threaded)
 	}
 }
