@@ -35,6 +35,12 @@ var paces = []pace{
 	{name: "no-payloads", scale: 1, entryMs: 10, warmUpMs: 40_000, measuredMs: 20_000},
 	// 30,000 a second. The warm-up fills the open tries and the outbox, but only a third of the shelf.
 	{name: "growth", scale: 10, entryMs: 1, warmUpMs: 10_000, measuredMs: 6_000, payloadBytes: 120},
+	// The least that a group of a partitioned order would do, for each workflow of the whole cluster.
+	{name: "group0of2", scale: 10, entryMs: 1, warmUpMs: 10_000, measuredMs: 6_000, payloadBytes: 120, groups: 2, group: 0},
+	{name: "group0of4", scale: 10, entryMs: 1, warmUpMs: 10_000, measuredMs: 6_000, payloadBytes: 120, groups: 4, group: 0},
+	{name: "group1of4", scale: 10, entryMs: 1, warmUpMs: 10_000, measuredMs: 6_000, payloadBytes: 120, groups: 4, group: 1},
+	{name: "group0of8", scale: 10, entryMs: 1, warmUpMs: 10_000, measuredMs: 6_000, payloadBytes: 120, groups: 8, group: 0},
+	{name: "group1of8", scale: 10, entryMs: 1, warmUpMs: 10_000, measuredMs: 6_000, payloadBytes: 120, groups: 8, group: 1},
 }
 
 var (

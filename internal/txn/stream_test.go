@@ -9,6 +9,8 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"github.com/cespare/xxhash/v2"
+
 	"sluice/api"
 	"sluice/internal/table"
 	"sluice/internal/wire"
@@ -28,7 +30,18 @@ type pace struct {
 	entryMs              int
 	warmUpMs, measuredMs int
 	payloadBytes         int
+
+	// With groups, the stream is what one of that many would be sent if resources were placed by hash and a
+	// workflow's parts committed with no agreement at all. Group 0 has the revenue account.
+	groups, group uint32
 }
+
+func (p pace) keeps(resource string) bool {
+	place := func(name string) uint32 { return uint32(xxhash.Sum64String(name)) }
+	return p.groups == 0 || (place(resource)-place(revenue))%p.groups == p.group
+}
+
+const revenue = "ledger/revenue/0"
 
 // moment is what a leader is given from one entry to the next, still encoded.
 type moment struct {
@@ -163,8 +176,11 @@ func (r *recorder) start(n int) {
 		Lease: r.leases[n%len(r.leases)], DeadlineUs: r.machine.now() + 600e6,
 	}
 	e := &errand{recorder: r, gateway: uint64(1 + n%(streamGateways*r.scale)), id: id, seal: &wire.Seal{Result: []byte(`{"shipped":true}`)}}
-	r.ask(&wire.Query{Body: &wire.Query_Peek{Peek: id}})
 	order := r.key("order/", 2e6, 0.5)
+	home := r.keeps("inventory/" + order) // which has its id and its held effects too
+	if home {
+		r.ask(&wire.Query{Body: &wire.Query_Peek{Peek: id}})
+	}
 	e.use(order, &wire.Op{Kind: wire.Op_GET}, &wire.Op{Kind: wire.Op_PUT, Value: []byte("12345678")})
 	stock := func() string { return r.key("stock/", 2e5, 0.8) }
 	take := &wire.Op{Kind: wire.Op_ADD, Delta: -1, Min: new(int64)}
@@ -185,11 +201,19 @@ func (r *recorder) start(n int) {
 		e.use(stock(), &wire.Op{Kind: wire.Op_ADD, Delta: 10})
 	}
 	e.seal.Held = append(e.seal.Held, &wire.Held{Service: "email", Payload: e.payload(), Resources: []string{"mail/" + order}, Lane: "mail/" + order, Chained: true, Index: 8})
-	r.after(r.think()+2*r.latency(), e.proceed)
+	if !home {
+		e.seal.Held, e.seal.Result = nil, nil
+	}
+	if len(e.seal.Records) > 0 {
+		r.after(r.think()+2*r.latency(), e.proceed)
+	}
 }
 
 func (e *errand) use(key string, ops ...*wire.Op) {
 	base := &wire.Base{Resource: "inventory/" + key}
+	if !e.keeps(base.Resource) {
+		return
+	}
 	for _, a := range e.seal.Records {
 		if a.Base.Resource == base.Resource {
 			return
@@ -207,7 +231,10 @@ func (e *errand) refresh(base, fresh *wire.Base) {
 }
 
 func (e *errand) ship(order string) {
-	for i, account := range []string{e.key("ledger/customer/", 1e6, 0.4), "ledger/revenue/0"} {
+	for i, account := range []string{e.key("ledger/customer/", 1e6, 0.4), revenue} {
+		if !e.keeps(account) {
+			continue
+		}
 		op := &wire.Op{Kind: wire.Op_ADD, Delta: 7}
 		if i == 0 {
 			op.Delta, op.Min = -7, new(int64)
