@@ -54,8 +54,8 @@ var mutants = []mutant{
 	{name: "convoy-believed-after-a-mismatch", file: "internal/courier/convoy.go", edits: []edit{
 		{"if answer.Kind == driver.Done {", "if answer.Kind == driver.Done || answer.Kind == driver.Mismatch {"},
 	}},
-	{name: "compensate-without-resolving", file: "internal/txn/posting.go", edits: []edit{
-		{"m.outbox.Add(e, p.Effect, after)", "m.outbox.Add(e, 0, after)"},
+	{name: "compensate-without-resolving", file: "internal/txn/desk.go", edits: []edit{
+		{"d.outbox.Add(e, p.Effect, memo.after)", "d.outbox.Add(e, 0, memo.after)"},
 	}},
 	{name: "no-compensation", file: "internal/txn/posting.go", bench: true, edits: []edit{
 		{"if p.Result == nil || p.Result.Kind == wire.Result_DONE {", "if !t.decided && (p.Result == nil || p.Result.Kind == wire.Result_DONE) {"},
@@ -63,7 +63,7 @@ var mutants = []mutant{
 	{name: "compensate-oldest-first", file: "internal/txn/posting.go", edits: []edit{
 		{"slices.Backward(slices.Clone(t.Postings))", "slices.Clone(t.Postings)"},
 	}},
-	{name: "ordering-keys-ignored", file: "internal/txn/commit.go", bench: true, edits: []edit{
+	{name: "ordering-keys-ignored", file: "internal/txn/desk.go", bench: true, edits: []edit{
 		{`if held.Lane != "" {`, "if false {"},
 	}},
 	{name: "own-effects-unordered", file: "internal/txn/commit.go", edits: []edit{
