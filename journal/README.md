@@ -31,6 +31,7 @@ measurement or a counter-example overturned it, the entry says so.
 | [convoys](convoys.md) | writes to different records share a request |
 | [overload](overload.md) | refusing by a measured delay |
 | [scaling](scaling.md), [peers](peers.md) | more machines; DBOS and Restate |
+| [sharding](sharding.md) | the outbox on a thread of its own, and what a partitioned order could give |
 
 | evidence | |
 | --- | --- |
