@@ -29,6 +29,7 @@ We did not build parallel phases with a serial fallback, as in Aria. The revenue
 
 ## The race
 
+    git checkout e8d0231    # or 586c001
     go test ./internal/txn -run '^$' -bench SteadyState/growth -benchtime 1x -task-entries 8
 
 One thread is 586c001, which adds only the benchmark. The builds ran in turn, three times, on 4 cores of a shared machine whose load average was 12 to 31.
