@@ -52,6 +52,9 @@ func (b *Budget) Enter(ctx context.Context, patience time.Duration) error {
 	}
 }
 
+// SilentShare is how many requests may be in flight to one service that has stopped answering.
+func (b *Budget) SilentShare() int64 { return int64(cap(b.requests) / 4) }
+
 // Leave ends a request.
 func (b *Budget) Leave() { <-b.requests }
 

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -30,6 +31,9 @@ type http1 struct {
 	maxBody       int
 	maxIdle       int
 	pools         *pools
+
+	requests atomic.Int64              // in flight, or waiting for a place
+	asked    atomic.Pointer[time.Time] // the first time since its last answer
 
 	mu     sync.Mutex
 	idle   []*connection // the most recently used last
@@ -51,10 +55,10 @@ func newHTTP1(service *catalog.Service, pools *pools) *http1 {
 
 func (t *http1) roundTrip(ctx context.Context, deadline time.Time, r *request) (response, error) {
 	// One that left much later would time out at the service, and its connection would be lost too.
-	if err := t.pools.Enter(ctx, time.Until(deadline)/8); err != nil {
+	if err := t.enter(ctx, time.Until(deadline)/8); err != nil {
 		return response{}, errors.Join(errNotSent, err)
 	}
-	defer t.pools.Leave()
+	defer t.leave()
 	c, err := t.connect(ctx, deadline)
 	if err != nil {
 		return response{}, errors.Join(errNotSent, err)
@@ -67,7 +71,37 @@ func (t *http1) roundTrip(ctx context.Context, deadline time.Time, r *request) (
 	} else {
 		c.close()
 	}
+	if err == nil {
+		t.asked.Store(nil)
+	}
 	return got, err
+}
+
+// enter takes a place in the budget. A service that has long answered nothing gets only a share of
+// them: it would keep them all, the others would get none, and admission would see an overload.
+func (t *http1) enter(ctx context.Context, patience time.Duration) error {
+	err := socket.ErrNoFiles
+	if silence := t.silence(); t.requests.Add(1) <= t.pools.SilentShare() || silence < patience {
+		err = t.pools.Enter(ctx, patience)
+	}
+	if err != nil {
+		t.requests.Add(-1)
+	}
+	return err
+}
+
+func (t *http1) leave() {
+	t.pools.Leave()
+	t.requests.Add(-1)
+}
+
+// silence notes that the service is asked, and returns for how long it has owed an answer.
+func (t *http1) silence() time.Duration {
+	if asked := t.asked.Load(); asked != nil {
+		return time.Since(*asked)
+	}
+	t.asked.CompareAndSwap(nil, new(time.Now()))
+	return 0
 }
 
 // encode relies on the catalog and the templates to keep line breaks out of r.
@@ -187,6 +221,7 @@ type connection struct {
 	conn      net.Conn
 	tcp       net.Conn // under conn, or the same
 	budget    *socket.Budget
+	closed    atomic.Bool
 	idleSince time.Time
 	first     [512]byte
 	unread    []byte // of first
@@ -195,7 +230,8 @@ type connection struct {
 var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 32<<10) }}
 
 func (c *connection) close() {
-	if !errors.Is(c.tcp.Close(), net.ErrClosed) {
+	_ = c.tcp.Close() // TLS has done so already, if its handshake was cancelled
+	if !c.closed.Swap(true) {
 		c.budget.Closed()
 	}
 }
