@@ -77,10 +77,15 @@ func (d *desk) reserve(r *api.BeginRequest) error {
 	if limit := d.gateway.Catalog.Runtime.MaxOpen; d.open.Load() >= int64(limit) {
 		return api.Errorf(api.Error_OVERLOADED, "this gateway has %d workflows open already", limit)
 	}
-	if err := d.door.admit(r.Workflow, d.open.Load()); err != nil {
+	// The door comes last, or a token at its bound would use up permits, and be counted as work done.
+	if err := d.caller.reserveTry(false); err != nil {
 		return err
 	}
-	return d.caller.reserveTry(false)
+	if err := d.door.admit(r.Workflow, d.open.Load()); err != nil {
+		d.caller.countTries(-1)
+		return err
+	}
+	return nil
 }
 
 func (d *desk) begin(r *api.BeginRequest, asked time.Duration) (*api.BeginResponse, error) {

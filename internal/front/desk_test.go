@@ -1,0 +1,49 @@
+package front
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"sluice/api"
+	"sluice/internal/access"
+	"sluice/internal/catalog"
+	"sluice/internal/gateway"
+)
+
+// overloadedServer has a door that has just begun to ration, with all of its permits left.
+func overloadedServer() *server {
+	s := &server{door: new(door), gateway: &gateway.Gateway{Config: gateway.Config{Catalog: new(catalog.Catalog)}}}
+	s.gateway.Catalog.Runtime.MaxOpen = 1 << 20
+	var now time.Duration
+	for ; s.door.limit() == 0; now += probeEvery {
+		s.door.rules.Observe(now, time.Millisecond+now/10, 1000)
+	}
+	s.door.started = time.Now().Add(-now - 24*time.Hour)
+	return s
+}
+
+func (s *server) deskOf(name string, maxOpen int) *desk {
+	return &desk{server: s, caller: &caller{Caller: &access.Caller{Name: name, Role: access.Worker, MaxOpen: maxOpen}}}
+}
+
+func TestATokenAtItsBoundTakesNoPermitsFromOthers(t *testing.T) {
+	const asked = 100
+	s := overloadedServer()
+	eve, ann := s.deskOf("eve", 1), s.deskOf("ann", asked)
+	for i := range asked {
+		_ = eve.reserve(&api.BeginRequest{Workflow: "eve" + strconv.Itoa(i)})
+	}
+	admitted := int64(0)
+	for i := range asked {
+		if ann.reserve(&api.BeginRequest{Workflow: "ann" + strconv.Itoa(i)}) == nil {
+			admitted++
+		}
+	}
+	if admitted < 10 || admitted == asked {
+		t.Errorf("%d of %d were let in", admitted, asked)
+	}
+	if counted := ann.caller.tries.Load(); counted != admitted {
+		t.Errorf("%d were let in, and %d count against the token", admitted, counted)
+	}
+}
