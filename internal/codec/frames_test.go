@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"google.golang.org/protobuf/proto"
+
 	"sluice/api"
 	"sluice/internal/codec"
 )
@@ -72,18 +74,9 @@ func FuzzFrames(f *testing.F) {
 		}
 		for batch := new(api.WorkRequest); in.Read(batch) == nil; batch = new(api.WorkRequest) {
 			echo, again := codec.NewFrames(new(bytes.Buffer)), new(api.WorkRequest)
-			if echo.Write(batch) != nil || echo.Read(again) != nil || !bytes.Equal(encoded(t, again), encoded(t, batch)) {
-				t.Errorf("%x came back as %x", encoded(t, batch), encoded(t, again))
+			if echo.Write(batch) != nil || echo.Read(again) != nil || !proto.Equal(again, batch) {
+				t.Errorf("a batch in %x came back changed", data) // String panics on an unknown field that is malformed
 			}
 		}
 	})
-}
-
-// encoded stands in for String, which panics on an unknown field that is malformed.
-func encoded(t *testing.T, batch *api.WorkRequest) []byte {
-	data, err := batch.MarshalVT()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return data
 }
