@@ -60,7 +60,14 @@ func TestFollowerWithAStuckDiskStillHearsItsLeader(t *testing.T) {
 			return nil
 		}))
 	}
-	follower := f.start().follower()
+	leader := f.start().Leader(1, 2, 3)
+	follower, other := leader%3+1, (leader+1)%3+1
+	// The leader sends only a window beyond what was acknowledged, and a stuck disk
+	// acknowledges nothing. A commit that needs the follower leaves its window empty.
+	f.Stop(other)
+	f.write(100)
+	f.Start(other)
+	f.CaughtUp(other)
 	stuck.id.Store(follower)
 	<-stuck.reached
 	f.write(100)
