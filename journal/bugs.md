@@ -328,8 +328,16 @@ Those tightenings, and the tests that changed after them, were read by a third p
 | `TestAForeignWriteIsShownAndStopsOnlyItsRecord` (c6d4ac2) | Right, and stricter. The old one relied on a read of a parked record being answered, which was the bug. The commit's refusal is still expected, and now the call's too |
 | `drain_rate = 4` for some of the simulator's services (e1e0949) | As strict: it draws no dice, changes no limit, and seed 585077320448 fails with and without it. But it seldom binds: 600 seeds pass even if a paced queue is never woken. Only `backlog_drains_at_its_pace` notices that |
 | The catalog's defaults, the scripts' and the fuzzer's new verb, `doubleQuotes` (c6d4ac2, e1e0949) | They only add |
-| `FuzzFrames` compares bytes, and not text (7647c69) | Right, and as strict: the bytes have every field |
+| `FuzzFrames` compares bytes, and not text (7647c69) | First judged as strict, which was wrong: see below |
 | `TestAWorkflowsHintDoubles` leaves no appointment free (593e3ed) | Right. Its expectations are the same, but it now speaks only of a workflow without an appointment. `TestAnAppointmentGoesBeforeNewcomers` has the other kind |
+
+A fourth reader checked the last two again, and all that changed after 09f198b.
+
+| change | verdict |
+| --- | --- |
+| `FuzzFrames` (7647c69) | **Laxer.** Its bytes came from the encoder under test. With an encoder that drops `tool`, the old target fails and that one passes. It now uses `proto.Equal`, and fails |
+| `TestAWorkflowsHintDoubles` (593e3ed) | As strict: the same seven hints, for the only workflows whose hints are still meant to double |
+| `link_test.go` calls `newConn` (a689d63) | As strict: only a name changed. `presence_test.go` (2a8d0db) only gains a test |
 
 ## A leader that was never idle never finished a checkpoint
 
@@ -391,6 +399,24 @@ Pebble's cache was spread over an arena for each thread: [age.md](age.md#memory-
 
 Newcomers always went first, so a cluster that was only just too small kept some out for up to 47 s. A refusal now carries an appointment. Test: `TestAClusterThatIsJustTooSmallKeepsNobodyOutForLong`.
 **A test changed with it.** `TestAWorkflowsHintDoubles` expects the same hints, but now first fills the book of appointments.
+
+## A service that hung took every file from the others
+
+- **Symptom.** Found by reading. A service's default `concurrency` is above the budget of most gateways, so one that accepted requests and answered none held every place, timeout after timeout.
+  Requests to other services then waited behind it or failed, and so did admission's probe.
+- **Fix.** A service that has answered nothing for an eighth of a request's time gets a quarter of the places. It keeps what it took before then, until that times out. Test: `TestAServiceThatHangsLeavesFilesToTheOthers`.
+- **Also.** TLS closes a connection whose handshake is cancelled, and the budget then counted it for ever. Test: `TestACancelledHandshakeGivesItsFileBack`.
+
+## A token at its bound used up everyone's permits
+
+Found by reading. The door was asked before the token's `max_open`, so in an overload each Begin that the token was refused had already taken a permit. Test: `TestATokenAtItsBoundTakesNoPermitsFromOthers`.
+
+## A test of a stuck disk sometimes hung
+
+- **Symptom.** `TestFollowerWithAStuckDiskStillHearsItsLeader` hung in 10 of 2,160 runs, with 24 copies on two cores.
+- **Cause.** The test was wrong. `CaughtUp` does not mean that a follower has acknowledged the latest writes, and its disk could stick with a backlog still to come. In all ten, the leader was replicating,
+  not probing, and had 77 to 85 kB unacknowledged in a window of 64 KiB. The follower had heard and applied all that was sent.
+- **The test changed.** It first makes a commit that needs the follower. Its limits and its expectation are the same. It passed 3,000 such runs, and fails 10 of 10 without the stand-in.
 
 ## Known, and not fixed
 

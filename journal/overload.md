@@ -148,7 +148,7 @@ The waits outlast the surge because what was let in lives for 7 s, and retries u
 - A load that has just started is a surge, so a hiccup of the host in its first seconds can draw a few seconds of refusals.
 - Each gateway decides alone, and nothing makes their shares of a busy leader fair. Nor are callers kept apart. An appointment holds only at the gateway that gave it.
 - While more is offered than can be done, the backlog of patient callers grows, and so does their wait. Appointments only share it out.
-- A slow service that holds three quarters of a gateway's files counts as an overload. Connections of other drivers than HTTP/1.1 are not in the budget.
+- A slow service that holds three quarters of a gateway's files counts as an overload. One that answers nothing is held to a quarter of that, once its first requests have timed out. Connections of other drivers than HTTP/1.1 are not in the budget.
 - Three replicas on one core once lost their leader in the first wave, at an earlier rule. No lease was lost.
 - In the model, a disk that turns slow costs refusals for up to 20 s before it is accepted.
 - If a busy gateway dies, its workers take 2 s to leave it.
