@@ -54,7 +54,7 @@ type Service struct {
 	Atomic      bool
 	Concurrency int // jobs in flight, in the whole cluster
 	MaxBacklog  int // effects owed
-	DrainRate   int // how many jobs a second its queue may send beyond the effects that arrive
+	DrainRate   int // how many jobs a second its queue may send beyond the effects that arrive; 0 to go by how it filled
 
 	Timeout      time.Duration // of one request
 	ReadPatience time.Duration // how long a read is retried

@@ -45,7 +45,7 @@ func TestSettingsHaveDefaultsAndAnOrder(t *testing.T) {
 		RecordMemoryUs: 30e6, OutcomeMemoryUs: 86400e6, MaxOpen: 500_000, MaxApprovals: 1000,
 	}
 	for _, name := range []string{"carrier", "email", "inventory", "ledger"} {
-		want.Services = append(want.Services, &wire.ServiceLimits{Name: name, Concurrency: 16384, MaxBacklog: 5e6, DrainRate: 2500})
+		want.Services = append(want.Services, &wire.ServiceLimits{Name: name, Concurrency: 16384, MaxBacklog: 5e6})
 	}
 	want.Duties = []*wire.Duty{
 		{Tool: "book", Terms: "irreversible, on service carrier, with dedupe key"},

@@ -91,7 +91,7 @@ func parseService(name string, t *table) *Service {
 		Driver:       driver,
 		Concurrency:  t.integer("concurrency", concurrency, 1, 1_000_000),
 		MaxBacklog:   t.integer("max_backlog", 5_000_000, 1, 1_000_000_000),
-		DrainRate:    t.integer("drain_rate", 2500, 1, 1_000_000),
+		DrainRate:    t.integer("drain_rate", 0, 0, 1_000_000),
 		Timeout:      t.duration("timeout", 10*time.Second, time.Millisecond, time.Hour),
 		ReadPatience: t.duration("read_patience", 30*time.Second, 0, time.Hour),
 		MaxAnswer:    t.integer("max_answer", 256<<10, 256, 1<<20),

@@ -29,6 +29,7 @@ func (o *Outbox) ready(e *wire.Effect) {
 		o.push(e)
 		return
 	}
+	o.watchFill(s)
 	o.queues.Insert(queueKey(s.Name, s.Tail)).Effect = e.Id
 	s.Tail++
 	o.stirred[s.Name] = true

@@ -13,10 +13,12 @@ import (
 type desk struct {
 	Owner
 	pushed []uint64
+	nowUs  int64
 }
 
 func (d *desk) Push(_ uint64, job *wire.Job)    { d.pushed = append(d.pushed, job.Effects[0].Id) }
 func (*desk) Limits(string) *wire.ServiceLimits { return &wire.ServiceLimits{Concurrency: 1 << 20} }
+func (d *desk) ClockUs() int64                  { return d.nowUs }
 func (*desk) WallMs() int64                     { return 1 }
 
 // busyGateway has gateway 1 take two calls, "0" and "1", of each workflow.

@@ -1,19 +1,32 @@
 package outbox
 
-// A queue may send one job for each effect that arrives, and DrainRate a second more.
+import "cmp"
+
+// A queue may send one job for each effect that arrives, and a set number a second more.
 //
 // Left to its concurrency, a long backlog goes out at several times the usual rate, and
 // every row of it comes from disk. That crowds out new work: see journal/outage.md.
 
-// burstUs is how much of its rate a queue may save up, so that a hiccup's backlog goes at once.
-const burstUs = 5_000_000
+const (
+	// burstUs is how much of its rate a queue may save up, so that a hiccup's backlog goes at once.
+	burstUs = 5_000_000
+	// leastRate keeps a long outage of a quiet service from taking as long again to make up.
+	leastRate = 2500
+)
 
-// jobUs is what one job costs a service's queue, in the log's time.
-func (o *Outbox) jobUs(s *service) int64 {
-	if rate := o.owner.Limits(s.Name).DrainRate; rate > 0 {
-		return 1_000_000 / int64(rate)
+// watchFill is called before an effect joins the queue.
+func (o *Outbox) watchFill(s *service) {
+	now := o.owner.ClockUs()
+	if s.Head == s.Tail {
+		s.QueuedUs, s.FillRate = now, 0
 	}
-	return 0
+	s.FillRate = max(s.FillRate, int64(s.Owed)*1_000_000/(now-s.QueuedUs+burstUs))
+}
+
+// jobUs is what one job costs a service's queue, in the log's time. Unless
+// a rate is set, a backlog takes a little less time to clear than it took to build.
+func (o *Outbox) jobUs(s *service) int64 {
+	return 1_000_000 / cmp.Or(int64(o.owner.Limits(s.Name).DrainRate), max(leastRate, s.FillRate+s.FillRate/8))
 }
 
 func (o *Outbox) earn(s *service) { s.PacedUs -= o.jobUs(s) }

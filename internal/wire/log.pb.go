@@ -2648,7 +2648,7 @@ type ServiceLimits struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Concurrency   uint32                 `protobuf:"varint,2,opt,name=concurrency,proto3" json:"concurrency,omitempty"`
 	MaxBacklog    uint64                 `protobuf:"varint,3,opt,name=max_backlog,json=maxBacklog,proto3" json:"max_backlog,omitempty"`
-	DrainRate     uint32                 `protobuf:"varint,4,opt,name=drain_rate,json=drainRate,proto3" json:"drain_rate,omitempty"` // 0 for no limit
+	DrainRate     uint32                 `protobuf:"varint,4,opt,name=drain_rate,json=drainRate,proto3" json:"drain_rate,omitempty"` // 0 to go by how its queue filled
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -1166,7 +1166,9 @@ type ServiceRow struct {
 	Tail          uint64                 `protobuf:"varint,3,opt,name=tail,proto3" json:"tail,omitempty"`
 	Owed          uint64                 `protobuf:"varint,4,opt,name=owed,proto3" json:"owed,omitempty"`
 	Grants        uint64                 `protobuf:"varint,5,opt,name=grants,proto3" json:"grants,omitempty"`
-	PacedUs       int64                  `protobuf:"varint,6,opt,name=paced_us,json=pacedUs,proto3" json:"paced_us,omitempty"` // by the log's clock, when the drain will have earned all that it has sent
+	PacedUs       int64                  `protobuf:"varint,6,opt,name=paced_us,json=pacedUs,proto3" json:"paced_us,omitempty"`    // by the log's clock, when the drain will have earned all that it has sent
+	QueuedUs      int64                  `protobuf:"varint,7,opt,name=queued_us,json=queuedUs,proto3" json:"queued_us,omitempty"` // when its queue last began
+	FillRate      int64                  `protobuf:"varint,8,opt,name=fill_rate,json=fillRate,proto3" json:"fill_rate,omitempty"` // the most that it has been owed since then, for each second
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1239,6 +1241,20 @@ func (x *ServiceRow) GetGrants() uint64 {
 func (x *ServiceRow) GetPacedUs() int64 {
 	if x != nil {
 		return x.PacedUs
+	}
+	return 0
+}
+
+func (x *ServiceRow) GetQueuedUs() int64 {
+	if x != nil {
+		return x.QueuedUs
+	}
+	return 0
+}
+
+func (x *ServiceRow) GetFillRate() int64 {
+	if x != nil {
+		return x.FillRate
 	}
 	return 0
 }
@@ -1503,7 +1519,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12.\n" +
 	"\asetback\x18\x04 \x01(\v2\x14.sluice.wire.SetbackR\asetback\"!\n" +
 	"\aPointer\x12\x16\n" +
-	"\x06effect\x18\x01 \x01(\x04R\x06effect\"\x8f\x01\n" +
+	"\x06effect\x18\x01 \x01(\x04R\x06effect\"\xc9\x01\n" +
 	"\n" +
 	"ServiceRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1511,7 +1527,9 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x04tail\x18\x03 \x01(\x04R\x04tail\x12\x12\n" +
 	"\x04owed\x18\x04 \x01(\x04R\x04owed\x12\x16\n" +
 	"\x06grants\x18\x05 \x01(\x04R\x06grants\x12\x19\n" +
-	"\bpaced_us\x18\x06 \x01(\x03R\apacedUs\"\x9c\x01\n" +
+	"\bpaced_us\x18\x06 \x01(\x03R\apacedUs\x12\x1b\n" +
+	"\tqueued_us\x18\a \x01(\x03R\bqueuedUs\x12\x1b\n" +
+	"\tfill_rate\x18\b \x01(\x03R\bfillRate\"\x9c\x01\n" +
 	"\x06JobRow\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\x04R\x05grant\x12\x18\n" +

@@ -1138,6 +1138,16 @@ func (m *ServiceRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FillRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FillRate))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.QueuedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedUs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.PacedUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PacedUs))
 		i--
@@ -1774,6 +1784,12 @@ func (m *ServiceRow) SizeVT() (n int) {
 	}
 	if m.PacedUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PacedUs))
+	}
+	if m.QueuedUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueuedUs))
+	}
+	if m.FillRate != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FillRate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4781,6 +4797,44 @@ func (m *ServiceRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PacedUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedUs", wireType)
+			}
+			m.QueuedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FillRate", wireType)
+			}
+			m.FillRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FillRate |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
