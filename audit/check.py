@@ -15,6 +15,7 @@ IRREVERSIBLE = {"book", "mail", "fax"}
 HELD = IRREVERSIBLE | {"note", "flag"}
 CHANGES = REVERSIBLE | HELD | {"put", "delete", "take", "give"}
 LEASE_S, MOST_GATHERED, VERDICTS_KEPT = 5, 128, 1000
+BUSY_SILENCE_S = 2
 
 
 def content(tool, args):
@@ -109,7 +110,7 @@ class Check:
         self.winner = {name(seal): seal for seal in self.committed}
         for part in (self.harness, self.outcomes, self.real_time, self.replay, self.effects, self.compensations,
                      self.cut_short_repairs, self.delivery_order, self.release, self.claims, self.minorities, self.leases,
-                     self.drains, self.approvals, self.denials, self.batches, self.admission):
+                     self.drains, self.approvals, self.denials, self.batches, self.admission, self.surge):
             if self.of["state"] or part == self.harness:
                 part()
 
@@ -441,6 +442,19 @@ class Check:
         for attempt in self.begun:
             if attempt[0].startswith("f2-"):
                 self.expect("a try that has begun is not refused", attempt not in refused, attempt, refused.get(attempt))
+
+    def surge(self):
+        if self.plan != "surge":
+            return
+        self.expect("coverage: a surge was refused", self.overloads().keys() - self.begun.keys())
+        self.expect("an overload costs no lease", not self.of["lease_lost"], self.of["lease_lost"])
+        for e in self.of["outcome"]:
+            if self.begin[name(e)]["lease"]:
+                self.expect("an overload costs no try its lease", code(e) != "LEASE_LOST", e)
+        for fault in self.of["fault"]:
+            heard = [fault["start"], *(e["t"] for e in self.of["beat"] if fault["start"] < e["t"] < fault["t"]), fault["t"]]
+            silence = max(b - a for a, b in zip(heard, heard[1:]))
+            self.expect("heartbeats are answered in an overload", silence <= BUSY_SILENCE_S, fault["name"], silence)
 
     def figures(self):
         loads = [e["load"] for e in self.of["fault"]]

@@ -17,6 +17,7 @@ HERE = Path(__file__).resolve().parent
 REPLICAS, GATEWAYS = ["r1", "r2", "r3"], ["g1", "g2"]
 SECRET = "swordfish-0123456789"
 PR_SET_PDEATHSIG = 1
+RESERVED = []  # the UDP twin of each picked port, so that no cluster picks it again
 
 
 def free_port():
@@ -26,6 +27,8 @@ def free_port():
         with socket.socket() as probe:
             try:
                 probe.bind(("127.0.0.1", port))
+                RESERVED.append(socket.socket(type=socket.SOCK_DGRAM))
+                RESERVED[-1].bind(("127.0.0.1", port))
                 return port
             except OSError:
                 pass

@@ -366,6 +366,16 @@ class Trial:
             await self.restart([leader], 3)
             self.net.rates = {}
 
+    async def surge(self):
+        """Twice that flood, and nothing dies, so every worker must keep its lease."""
+        await self.c.services(noise=0.1)
+        self.workers.append("f2")
+        self.c.script("f2", "surge.py", "f2", self.c.seed, *self.c.gateways)
+        await sleep(3)
+        for name, nodes in (("gateways", GATEWAYS), ("replicas", REPLICAS)):
+            async with self.fault(f"starve the {name}"):
+                await self.stutter(nodes, 12)
+
     async def resolve_parked(self):
         """Plays the operator, who looks at the service first. Only the service with no dedupe may need one."""
         applied = {e["args"]["memo"] for e in (await self.c.services())["effects"] if e["tool"] == "fax"}

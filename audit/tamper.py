@@ -226,6 +226,16 @@ def make_it_easy(events, c):
     events[:] = [e for e in events if e["ev"] not in ("store", "slow_read", "abort")]
 
 
+def lose_a_lease(events, c):
+    events.append(c.of["lease"][0] | {"ev": "lease_lost"})
+    first(c.of["outcome"], lambda e: c.begin[name(e)]["lease"] and e["outcome"]["state"] == "ABORTED"
+          and e["outcome"]["error"]["code"] != "LEASE_LOST")["outcome"]["error"]["code"] = "LEASE_LOST"
+
+
+def queue_the_heartbeats(events, c):
+    events[:] = [e for e in events if e["ev"] != "beat"]
+
+
 GENERAL = [
     (duplicate_a_mail, "exactly once"), (drop_a_booking, "exactly once"), (drop_a_booking, "quotes are right"),
     (drop_a_compensation, "nothing stands without a commit"), (leak_an_aborted_mail, "nothing stands without a commit"),
@@ -258,6 +268,8 @@ FORGERIES = {
     "moves-lazy": [(gather_too_many, "gather 0s shares no request"), (miss_the_new_address, "replica is found at its new address")],
     "overload-lazy": [(refuse_a_begun_try, "a try that has begun is not refused"), (refuse_with_no_hint, "a refused Begin has a retry hint"),
                       (make_it_easy, "coverage: Begins were refused")],
+    "surge-lazy": [(lose_a_lease, "an overload costs no lease"), (lose_a_lease, "an overload costs no try its lease"),
+                   (queue_the_heartbeats, "heartbeats are answered in an overload")],
 }
 
 

@@ -4,10 +4,12 @@ import sys
 from pathlib import Path
 
 from approval import ApprovalProbes
+from callers import CallerProbes
 from cluster import Cluster
 from faults import Trial
 from operations import Operations
 from probes import Probes
+from progress import ProgressProbes
 from shortcuts import ShortcutProbes
 
 LIMIT_S = 200
@@ -26,6 +28,12 @@ async def prepare(cluster, plan):
     if plan == "probes":
         await cluster.boot(["sluice.toml", "probes.toml"])
         return Probes(cluster).run()
+    if plan == "callers":
+        await cluster.boot(["sluice.toml"])
+        return CallerProbes(cluster).run()
+    if plan == "progress":
+        await cluster.boot(["sluice.toml", "progress.toml"])
+        return ProgressProbes(cluster).run()
     if plan == "consent":
         await cluster.boot(["sluice.toml", "approval.toml"], [("[runtime]\n", "[runtime]\nmax_approvals = 3\n")])
         return ApprovalProbes(cluster).run()
