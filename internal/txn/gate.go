@@ -163,7 +163,7 @@ func (m *Machine) decide(t *try, gateway uint64, seal *wire.Seal, mayRepair bool
 	case valid:
 		m.commit(t, gateway, seal)
 	case mayRepair:
-		m.startRepair(t, seal)
+		m.startRepair(t, seal, reply)
 		return reply, nil
 	}
 	return nil, nil
@@ -275,9 +275,26 @@ func holds(a *wire.Access, current *wire.Base) bool {
 	return current.State == wire.Base_KNOWN && record.Holds(a.Base.Value, current.Value, a.Ops)
 }
 
-// startRepair claims what a stale run read, and nothing that it only writes:
+func (m *Machine) startRepair(t *try, seal *wire.Seal, repair *wire.Reply) {
+	if !m.outwaited(t, repair) {
+		m.claimReads(t, seal)
+	}
+	t.NextSeal = seal.Number + 1
+	t.Repairs++
+	m.cluster.Repairs++
+}
+
+// outwaited reports whether a seal has waited so long that some of its reads are forgotten. It fetches those
+// with no claim, and comes back with its ticket. A queue that did so one turn at a time would never shorten again.
+func (m *Machine) outwaited(t *try, repair *wire.Reply) bool {
+	long := func(w *wire.Wait) bool { return m.now()-w.SinceUs >= m.settings().RecordMemoryUs/2 }
+	forgotten := func(b *wire.Base) bool { return b.State == wire.Base_ASK_SERVICE }
+	return slices.ContainsFunc(t.Waits, long) && slices.ContainsFunc(repair.Bases, forgotten)
+}
+
+// claimReads claims what a stale run read, and nothing that it only writes:
 // more would let one model pause build a convoy across the keyspace.
-func (m *Machine) startRepair(t *try, seal *wire.Seal) {
+func (m *Machine) claimReads(t *try, seal *wire.Seal) {
 	for _, a := range seal.Records {
 		if record.Exact(a.Ops) || !record.Unconditional(a.Ops) && m.flipped(a) {
 			m.addClaim(t, &t.Claims, a.Base.Resource, frontier.Read)
@@ -287,9 +304,6 @@ func (m *Machine) startRepair(t *try, seal *wire.Seal) {
 		m.claimQuiet(t, look.Resources)
 	}
 	m.startBudget(t, seal.BudgetMs)
-	t.NextSeal = seal.Number + 1
-	t.Repairs++
-	m.cluster.Repairs++
 }
 
 func (m *Machine) flipped(a *wire.Access) bool {
