@@ -418,12 +418,28 @@ Found by reading. The door was asked before the token's `max_open`, so in an ove
   not probing, and had 77 to 85 kB unacknowledged in a window of 64 KiB. The follower had heard and applied all that was sent.
 - **The test changed.** It first makes a commit that needs the follower. Its limits and its expectation are the same. It passed 3,000 such runs, and fails 10 of 10 without the stand-in.
 
+## Two more changed tests
+
+Read by someone who did not change them. `TestFollowerWithAStuckDiskStillHearsItsLeader` (53f2ed1) only prepares its follower first, and asserts what it did. `FuzzFrames` (1f69fe3) no longer trusts the encoder that it tests. Both are as strict.
+
+## A paced backlog cleared more slowly than it had built
+
+The first pace for a drain was a fixed 2,500 a second. After ten minutes without email the checker found 18,756 mails late, by up to 6 s beyond its limit. The check stayed, and the pace now follows the rate at which the backlog grew. [outage.md](outage.md#third-round-a-pace)
+
+## A queue that had once waited 30 s never shortened
+
+- **Symptom.** After a minute at three times the cluster's capacity, 57 workflows were still waiting to overwrite one record 100 s later, with everything else idle. We first looked for a lost wake-up.
+- **Cause.** A seal carries the positions of its reads. Once it has waited for longer than `record_memory`, they are behind the horizon, and its repair must fetch every record again, one after another. It did that
+  in its turn, holding the claim. So a turn took seconds instead of milliseconds, and everyone behind it waited that long too.
+- **Fix.** Such a seal is sent back with no claim, and keeps its ticket. The whole queue then fetches at once. Script: `queue_that_outwaits_the_record_memory`.
+- **Seen on one machine**, with six overwrites a second of one record, and a model that held it for 29 s. Before the fix the queue then moved at one or two a second for 13 s. After it, 158 committed in the first second. The run on separate machines was not repeated.
+
 ## Known, and not fixed
 
 None of these is known to lose data or to give a wrong answer.
 
 - **A dead HTTP client can still cost an `idle` for each queued try** if its gateway dies with it, or a proxy hides its death. A paused one costs a fraction of a second for each. [leases.md](leases.md#what-is-not-covered)
 - **One seed of the simulator settles too late**: `sluice sim --seed 585077320448` takes 153 s, where it is allowed 122. Nobody starves in it any more, but its work is all in series. [deadlocks.md](deadlocks.md#that-seed-still-fails)
-- **A restarted replica applies the log little faster than a busy leader does.** It votes within seconds, but at 8,000 workflows a second it may need a minute before it could lead. [scaling.md](scaling.md#why-and-what-changed)
-- **A backlog's drain does not yield to new work.** If it saturates the state machine, it is new workflows that are refused. [outage.md](outage.md)
+- **A restarted replica applies the log little faster than a busy leader does.** It votes within seconds, but near the cluster's limit it may be long before it could lead. At 8,000 workflows a second that took 15 s. [scaling.md](scaling.md#why-and-what-changed)
+- **A backlog's drain is paced, but does not yield.** It about doubles that service's deliveries, so a cluster with no slack will refuse new work meanwhile, unless `drain_rate` is lower. [outage.md](outage.md#third-round-a-pace)
 - **In a lasting overload, a patient workflow can still be refused for most of a minute.** Appointments halved the p99, but bound nothing while the backlog grows. [overload.md](overload.md#the-figures)

@@ -7,7 +7,7 @@ tries was more work still, and 34,888 workflows failed with their leases.
 
 **The result.** A first round ended that collapse, but on separate machines one gateway still had another ([scaling.md](scaling.md#too-much)). A second found two causes, and in our reproductions no lease
 is lost any more. At about twice its capacity a gateway commits all of that capacity, and a leader 86 to 92%. Newcomers are all let in again within 5 s, but **waits take 6 to 12 s to be near normal, a miss**.
-All of this was on one shared machine. **The run on separate machines has not been repeated.**
+That was on one shared machine. On separate ones the collapse is gone too, but a gateway kept only 81 to 99%, and waits took 6 to 19 s ([scaling.md](scaling.md#the-last-round)).
 
 ## Why a gateway collapsed
 

@@ -1,8 +1,8 @@
 # How far it scales
 
 **The aims** were 30,000 workflows/s (`growth.toml`) with a p99 of 50 ms, 1.7 times the rate for each doubling of the gateways, and a quick refusal of
-any excess. **All three are missed.** One cluster takes 8,000 to 10,000 workflows/s, a third of `growth.toml`. No rate had a p99 of 50 ms: the best was 60.
-And **one gateway collapsed** when it was offered twice what it can do.
+any excess. **The first two are missed, and the last in part.** One cluster takes 10,000 to 11,000 workflows/s, a third of `growth.toml`, and no rate had a p99 of 50 ms.
+The [last round](#the-last-round) has the present code. The sections before it are at aad9264, and found a gateway that collapsed and a replica that did not catch up.
 
 ![Workflows a second for 1, 2, 4 and 8 gateways](../docs/scaling.svg)
 
@@ -50,7 +50,7 @@ expected from [state-machine-cost.md](state-machine-cost.md). No machine of the 
 slow to answer a probe, which may be part of that column's tail.
 
 The starting design expected log bytes to run out first. Moving payloads to other logs would not help: 30,000/s needs a state machine that is three times cheaper, or an order that is
-partitioned. Neither is built, and `growth.toml` itself was not run.
+partitioned. [sharding.md](sharding.md) has how far we got.
 
 ## The leader loses power
 
@@ -62,7 +62,7 @@ began to refuse work, and went on until the load ended; 8,200 of 320,000 workflo
 
 ### Why, and what changed
 
-None of this has been run on the VMs again. Their record shows the replica 19.5 s behind by the log's clock when it started, since its checkpoint was 7 s old when it died, and 12.3 s behind
+The VMs' record shows the replica 19.5 s behind by the log's clock when it started, since its checkpoint was 7 s old when it died, and 12.3 s behind
 25 s later. So it did gain, at 1.3 times the rate of the log. The median wait had also passed 1 s before the power loss, so the refusals need not be all its doing. But two things were wrong.
 
 - **The leader fed it in turns of 2 MB**, read from disk and encoded while no commit could move.
@@ -97,7 +97,36 @@ A snapshot would be quicker only while the store is young: at 8,000/s it gains 2
 The aims were 90% of the capacity, and to be normal again in 5 s. A busy leader kept 78%. **The one gateway collapsed**, as it did before there was any admission ([overload.md](overload.md)). It began to refuse 2 s into the surge,
 when it had 18,036 tries open and a delay of 1 s. From then on its cores were all busy while the replicas and the stubs were idle. Nothing committed for 8 s after the surge, and commits were back at 90% only after 24 s.
 
-The likely causes were found and removed later ([overload.md](overload.md#why-a-gateway-collapsed)), but this run has not been repeated. The lost leases look like the late heartbeats of that entry. The gateway was also configured for more requests in flight than its 20,000 open files allow, though its log shows no such error.
+The likely causes were found and removed later ([overload.md](overload.md#why-a-gateway-collapsed)), and it has not happened again. The lost leases look like the late heartbeats of that entry. The gateway was also configured for more requests in flight than its 20,000 open files allow, though its log shows no such error.
+
+## The last round
+
+At 75b26b6, on other VMs of the same kind, whose round trips were 1.2 to 2.6 ms. These ran quicker than the earlier ones too, so **do not read the difference as the code's alone**.
+Three replicas of 8 cores; three gateways of 8 and four of 4; three machines of 8 for the workers and three for the stubs. One run each, all with 0 violations and 0 in doubt.
+
+| offered/s | seed | commits/s at its end | added wait p50 / p99 in the median second | |
+| --- | --- | --- | --- | --- |
+| 8,000 | 187698 | 7,898 | 44 / 104 | none failed, though the leader lost power |
+| 10,000 | 71742 | 9,958 | 68 / 206 | |
+| 12,000 | 71742 | 10,351 | 391 / 1,008 | |
+| 14,000, then 16,000 | 71742 | 10,910, 13,534 | refusing | the state machine's thread was 89% busy |
+| **30,000**, for 60 s, with 4,000 workers | 439177 | 11,190 | refusing | 68% failed as `OVERLOADED`, and no lease was lost |
+
+**The leader's power loss at 8,000/s** paused commits for 0.45 s. It was started 10 s later, and had applied everything within 15 s, while nothing was refused and the waits did not move.
+
+**At 30,000/s** it committed 9,000 to 11,000 in most seconds, but under 6,500 for some eight. The workers' and the stubs' machines had at most 4.7 of their 8 cores busy. That run also left 57 workflows in one record's
+queue for 100 s after the load had ended, which was [a bug](bugs.md#a-queue-that-had-once-waited-30-s-never-shortened).
+
+**One gateway of 4 cores** kept up with 3,900/s in one run of a rising rate (seed 178523). The load that had collapsed it was then no great overload: it committed 3,680/s, and lost no lease (seed 116747).
+So it was offered 2,000/s, **8,000 for 30 s**, and 2,000 again. No lease was lost, and every failure was `OVERLOADED`.
+
+| seed | commits/s, from 10 s into the surge | of 3,900 | worst 5 s | the median wait was under 100 ms again after |
+| --- | --- | --- | --- | --- |
+| 93293 | 3,877 | 99% | 3,350 | 6 s |
+| 767278 | 3,151 | **81%** | 2,495 | **19 s** |
+| 994964 | 3,338 | **86%** | 2,546 | **15 s** |
+
+So 90% is missed in two runs of three, and 5 s in all. Refusing 4,000 a second, and their retries, takes part of the same four cores.
 
 ## Many worker machines
 

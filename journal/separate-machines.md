@@ -1,7 +1,7 @@
 # On separate machines
 
 Loopback has no round trip, one clock and one page cache. So `tidewater.toml` (3,000 workflows/s) was run on VMs, broken from outside, and
-checked with `sluice check`. **No fault broke a promise or failed a workflow. The aim of 50 ms at p99 is missed**: it was 174 to 292 ms.
+checked with `sluice check`. **No fault broke a promise or failed a workflow. The aim of 50 ms at p99 is missed**: it was 174 to 292 ms, and in the [last round](#the-last-round), on larger machines, 60 to 122.
 
 ## The machines
 
@@ -84,6 +84,22 @@ date -s '+30 seconds'
 ```
 
 **Not shown.** Each figure is from one or two faults. Every service here deduplicates by key, and the clocks matter most to `lookup`.
+
+## The last round
+
+At 75b26b6, with **8 cores** for each replica and gateway, and the 400 worker processes on two more such VMs. Round trips were 1.2 to 1.8 ms, where the aim assumes 1.
+The machines, their size and the code all differ from the runs above, so the gain is not the code's alone. All had 0 violations, 0 in doubt and 0 failed.
+
+| `--for 60s` | seed | p50 | p99 | release lag p99 | |
+| --- | --- | --- | --- | --- | --- |
+| `tidewater` | 946452 | 39 | 122 | 20 | the host took 1.2 cores from one machine of workers, and 0.7 from a gateway |
+| `tidewater` | 468573 | 34 | **60** | 19 | |
+| `tidewater` | 329455 | 35 | 67 | 21 | |
+| `hot-exact`, eight worker processes | 54984 | 25 | 63 | 14 | 146 commits/s on the hot record, whose shape had a p99 of 107 |
+
+**50 ms is missed by 10 to 72.** The median is still some twenty-five round trips, so at 1 ms each we would expect to meet it, but have not seen that.
+
+One more run had faults (seed 152007, 80 s). Commits paused for 0.64 s when the leader lost power, for 0.62 s when the next was cut off with a gateway, and for 4.9 s when all three lost power for 3 s.
 
 ## The first round
 
