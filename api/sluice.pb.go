@@ -1428,7 +1428,11 @@ type CallRequest struct {
 	Tool          string                 `protobuf:"bytes,3,opt,name=tool,proto3" json:"tool,omitempty"`
 	ArgumentsJson string                 `protobuf:"bytes,4,opt,name=arguments_json,json=argumentsJson,proto3" json:"arguments_json,omitempty"`
 	// From 1. A higher run replaces the calls of the last. 0 means "the current
-	// run, at its next index", for clients that keep no transcript.
+	// run, at its next index", for clients that keep no transcript: so with 0, a repeat is another call.
+	//
+	// With a run and an index, a unary caller that has hung up may send the very same request again.
+	// If the first copy still waits, both get its answer. If not, it is answered anew, and a change
+	// is still made only once. Any other request for an index that is in flight is INVALID.
 	Run   uint32 `protobuf:"varint,5,opt,name=run,proto3" json:"run,omitempty"`
 	Index uint32 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
 	// Answered calls of this run that the gateway has not seen on this stream.

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"sluice/api"
 	"sluice/internal/activity"
 	"sluice/internal/gateway"
@@ -32,7 +34,8 @@ type openTry struct {
 	*gateway.Try
 	refresh  *time.Timer
 	seen     activity.Try
-	presence *presence // nil on a stream
+	presence *presence          // nil on a stream
+	waiting  singleflight.Group // its unanswered unary calls, by request
 }
 
 func (s *server) newDesk(ctx context.Context, c *caller) *desk {

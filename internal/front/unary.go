@@ -28,19 +28,10 @@ func (s *server) Begin(ctx context.Context, r *api.BeginRequest) (*api.BeginResp
 	return typed(begin())
 }
 
-func (s *server) Call(ctx context.Context, r *api.CallRequest) (response *api.CallResponse, err error) {
+func (s *server) Call(ctx context.Context, r *api.CallRequest) (*api.CallResponse, error) {
 	defer attend(ctx, r.Workflow, r.Try)()
 	s.turns.Pass()
-	d, responded := callerOf(ctx).unary, make(chan struct{})
-	if t := d.find(tryKey{d.caller.Workflow(r.Workflow), r.Try}); t != nil {
-		t.Peek(ctx)
-	}
-	answer, _ := d.accept(r, func(got *api.CallResponse, failure error) {
-		response, err = got, failure
-		close(responded)
-	})
-	go answer()
-	<-responded
+	response, err := callerOf(ctx).unary.callOrJoin(ctx, r)
 	switch {
 	case err != nil:
 		return nil, asError(err)
@@ -50,6 +41,34 @@ func (s *server) Call(ctx context.Context, r *api.CallRequest) (response *api.Ca
 		return nil, response.Answer.Error
 	}
 	return response, nil
+}
+
+// callOrJoin gives a repeat the response of its first copy, if that is still waiting.
+func (d *desk) callOrJoin(ctx context.Context, r *api.CallRequest) (*api.CallResponse, error) {
+	t := d.find(tryKey{d.caller.Workflow(r.Workflow), r.Try})
+	if t != nil {
+		t.Peek(ctx)
+	}
+	if t == nil || r.Run == 0 { // with run 0, each is another call
+		return d.call(r)
+	}
+	request, err := r.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	response, err, _ := t.waiting.Do(string(request), func() (any, error) { return d.call(r) })
+	return response.(*api.CallResponse), err
+}
+
+func (d *desk) call(r *api.CallRequest) (response *api.CallResponse, err error) {
+	responded := make(chan struct{})
+	answer, _ := d.accept(r, func(got *api.CallResponse, failure error) {
+		response, err = got, failure
+		close(responded)
+	})
+	go answer()
+	<-responded
+	return response, err
 }
 
 func (s *server) Commit(ctx context.Context, r *api.CommitRequest) (*api.CommitResponse, error) {

@@ -192,3 +192,27 @@ func TestAGatewayThatALiveCallerHasLeftCannotCallItAbsent(t *testing.T) {
 	}
 	w.commit().has("outcome.state", "COMMITTED")
 }
+
+func TestACallThatIsRepeatedWhileItWaitsGetsTheSameAnswer(t *testing.T) {
+	t.Parallel()
+	const first = ",'run':1,'index':0"
+	c := start(t)
+	holder, w := c.begin("holder"), c.begin("w")
+	holder.call("sit", "{'key':'1'}")
+	conn := w.unread("Call", first+sit)
+	holder.awaitWaiting(1)
+	conn.Close()
+	repeats := make(chan response, 2)
+	for range cap(repeats) {
+		go func() { repeats <- w.send("Call", first[1:]+sit) }()
+	}
+	w.send("Call", first[1:]+",'tool':'sit','arguments':{'key':'2'}").fails(400, "INVALID", "in flight")
+	holder.awaitWaiting(1)
+
+	holder.send("Abort", "")
+	answer := (<-repeats).has("answer.kind", "OK").Get("answer.tag").String()
+	(<-repeats).has("answer.kind", "OK", "answer.tag", answer)
+	w.send("Call", first[1:]+sit).has("answer.kind", "OK", "answer.tag", answer)
+	w.commit().has("outcome.state", "COMMITTED")
+	c.delivered("sit 1", "stand 1", "sit 1")
+}

@@ -536,7 +536,11 @@ export type CallRequest = Message<"sluice.v1.CallRequest"> & {
 
   /**
    * From 1. A higher run replaces the calls of the last. 0 means "the current
-   * run, at its next index", for clients that keep no transcript.
+   * run, at its next index", for clients that keep no transcript: so with 0, a repeat is another call.
+   *
+   * With a run and an index, a unary caller that has hung up may send the very same request again.
+   * If the first copy still waits, both get its answer. If not, it is answered anew, and a change
+   * is still made only once. Any other request for an index that is in flight is INVALID.
    *
    * @generated from field: uint32 run = 5;
    */
