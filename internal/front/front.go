@@ -61,7 +61,7 @@ func Serve(stop context.Context, g *gateway.Gateway, listener net.Listener, conf
 	}
 	defer turns.Close()
 	door := &door{started: time.Now()}
-	s := &server{Config: config, Watch: watch, gateway: g, life: ctx, turns: turns, door: door, pulse: &pulse{gateway: g, door: door}}
+	s := &server{Config: config, Watch: watch, gateway: g, life: ctx, turns: turns, door: door, pulse: &pulse{life: ctx, gateway: g, door: door}}
 	s.addCallers()
 	defer context.AfterFunc(stop, func() {
 		if s.Drain > 0 {
@@ -82,7 +82,7 @@ func Serve(stop context.Context, g *gateway.Gateway, listener net.Listener, conf
 	group.Go(func() error { return rpc.Serve(rpcListener) })
 	group.Go(func() error { return web.Serve(webListener) })
 	group.Go(port.Serve)
-	group.Go(func() error { return s.pulse.run(ctx) })
+	group.Go(s.pulse.run)
 	group.Go(func() error { return s.probe(ctx) })
 	<-ctx.Done()
 	cause := context.Cause(ctx)

@@ -13,14 +13,23 @@ const (
 	pulseEvery = 50 * time.Millisecond
 	// pulsePatience is as long as any worker waits for a heartbeat's answer.
 	pulsePatience = 2 * time.Second
+	// maxEarly is how many heartbeats get a pulse of their own after a late tick.
+	maxEarly = 32
 )
 
 // pulse gathers the workers' heartbeats into one command.
+//
+// In a starved process, each hand-over to another goroutine can cost as much as a whole
+// request. So when ticks are late, a heartbeat is sent on by the goroutine that read it.
+// And its answer is always given by the goroutine that reads the leader's reply.
 type pulse struct {
+	life    context.Context
 	gateway *gateway.Gateway
 	door    *door
 
 	mu         sync.Mutex
+	ticked     time.Time
+	early      int // how many more heartbeats need not wait for a tick
 	heartbeats []*api.Heartbeat
 	owners     []string // empty without tokens
 	answers    []func(*api.Lease, error)
@@ -38,34 +47,58 @@ func (p *pulse) add(ctx context.Context, h *api.Heartbeat, owner string, answer 
 	if owner != "" {
 		p.owners = append(p.owners, owner)
 	}
+	switch {
+	case p.overdue():
+		p.tick()
+	case p.early > 0:
+		p.early--
+		p.send()
+	}
 }
 
-func (p *pulse) run(ctx context.Context) error {
+func (p *pulse) run() error {
 	ticker := time.NewTicker(pulseEvery)
 	defer ticker.Stop()
 	for {
 		select {
-		case <-ctx.Done():
+		case <-p.life.Done():
 			return nil
 		case <-ticker.C:
 		}
 		p.mu.Lock()
-		go p.send(ctx, p.heartbeats, p.owners, p.answers)
-		p.heartbeats, p.owners, p.answers = nil, nil, nil
+		p.tick()
 		p.mu.Unlock()
 	}
 }
 
-func (p *pulse) send(ctx context.Context, heartbeats []*api.Heartbeat, owners []string, answers []func(*api.Lease, error)) {
-	ctx, cancel := context.WithTimeout(ctx, pulsePatience)
-	defer cancel()
-	renewal := p.gateway.Pulse(ctx, heartbeats, owners...)
-	busy := p.door.busy()
-	for i, answer := range answers {
-		lease, err := renewal(i)
-		if err == nil {
-			lease.Busy = busy
-		}
-		answer(lease, err)
+// overdue reports whether a tick has been missed.
+func (p *pulse) overdue() bool { return time.Since(p.ticked) > 2*pulseEvery }
+
+func (p *pulse) tick() {
+	if p.overdue() {
+		p.early = maxEarly
 	}
+	p.ticked = time.Now()
+	p.send()
+}
+
+// send does not block.
+func (p *pulse) send() {
+	ctx, cancel := context.WithTimeout(p.life, pulsePatience)
+	answers := p.answers
+	wait := p.gateway.Pulse(ctx, p.heartbeats, p.owners, func(renewal gateway.Renewals) {
+		busy := p.door.busy()
+		for i, answer := range answers {
+			lease, err := renewal(i)
+			if err == nil {
+				lease.Busy = busy
+			}
+			answer(lease, err)
+		}
+	})
+	p.heartbeats, p.owners, p.answers = nil, nil, nil
+	go func() {
+		defer cancel()
+		wait()
+	}()
 }

@@ -74,7 +74,7 @@ func (st *stream) serve(request *api.Request) {
 	switch body := request.Body.(type) {
 	case *api.Request_Heartbeat:
 		st.pulse.add(st.ctx, body.Heartbeat, st.caller.Owner(), func(lease *api.Lease, err error) {
-			go st.respond(&api.Response{Id: id, Body: &api.Response_Lease{Lease: lease}}, err)
+			st.post(&api.Response{Id: id, Body: &api.Response_Lease{Lease: lease}}, err)
 		})
 	case *api.Request_Call:
 		answer, instant := st.accept(body.Call, func(response *api.CallResponse, err error) {
@@ -129,7 +129,7 @@ func (st *stream) respond(response *api.Response, err error) {
 	if err != nil {
 		response.Body = &api.Response_Error{Error: asError(err)}
 	}
-	if response.GetLease() == nil && st.turns.Crowded() {
+	if st.turns.Crowded() {
 		st.hold(response)
 		return
 	}
@@ -139,18 +139,32 @@ func (st *stream) respond(response *api.Response, err error) {
 	st.flushLocked()
 }
 
+// post is respond for a caller that must not block. The response is never held,
+// and takes its place at once, so that no later one is written before it.
+func (st *stream) post(response *api.Response, err error) {
+	if err != nil {
+		response.Body = &api.Response_Error{Error: asError(err)}
+	}
+	st.out.Lock()
+	defer st.out.Unlock()
+	st.ready = append(st.ready, response)
+	go st.flush()
+}
+
 // hold has a response wait for company. A write is most of what a refusal costs, and a fifth of all the work.
 func (st *stream) hold(response *api.Response) {
 	st.out.Lock()
 	defer st.out.Unlock()
 	st.ready = append(st.ready, response)
 	if st.held == nil {
-		st.held = time.AfterFunc(holdFor, func() {
-			st.out.Lock()
-			defer st.out.Unlock()
-			st.flushLocked()
-		})
+		st.held = time.AfterFunc(holdFor, st.flush)
 	}
+}
+
+func (st *stream) flush() {
+	st.out.Lock()
+	defer st.out.Unlock()
+	st.flushLocked()
 }
 
 func (st *stream) flushLocked() {

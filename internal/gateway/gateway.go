@@ -35,6 +35,9 @@ type Uplink interface {
 	// AskAside puts a query whose answer is not needed yet, and which may be held until
 	// wait is called, as it must be. heard is told of the reply first, and must not block.
 	AskAside(ctx context.Context, q *wire.Query, heard func(*wire.Reply)) (wait func() (*wire.Reply, error))
+	// Start sends a command without blocking. done is called once, by the time that
+	// wait returns, which must be called. It gets what Do would return, and must not block.
+	Start(ctx context.Context, c *wire.Command, done func(*wire.Reply, error)) (wait func())
 	Backlog() int
 }
 
@@ -93,15 +96,23 @@ func (g *Gateway) Grant(ctx context.Context, worker, owner string) (*api.Lease, 
 	return &api.Lease{Id: reply.Lease, ClockUs: reply.ClockUs, Worker: worker, Backlogged: g.anyBacklogged()}, nil
 }
 
+// Renewals gives the answer to each heartbeat of a pulse, by index.
+type Renewals func(int) (*api.Lease, error)
+
 // Pulse renews the gateway's lease as a courier, and the given workers'. Call
 // it several times a second, without waiting for the last call to return.
-// With tokens, owners says who sent each heartbeat. It returns the answer to each, by index.
-func (g *Gateway) Pulse(ctx context.Context, heartbeats []*api.Heartbeat, owners ...string) func(int) (*api.Lease, error) {
+// With tokens, owners says who sent each heartbeat. done and wait are as in Uplink.Start.
+func (g *Gateway) Pulse(ctx context.Context, heartbeats []*api.Heartbeat, owners []string, done func(Renewals)) (wait func()) {
 	pulse := &wire.Pulse{Owners: owners}
 	for _, h := range heartbeats {
 		pulse.Leases, pulse.ClocksUs = append(pulse.Leases, h.Lease), append(pulse.ClocksUs, h.ClockUs)
 	}
-	reply, err := g.Uplink.Do(ctx, &wire.Command{Body: &wire.Command_Pulse{Pulse: pulse}})
+	return g.Uplink.Start(ctx, &wire.Command{Body: &wire.Command_Pulse{Pulse: pulse}}, func(reply *wire.Reply, err error) {
+		done(g.pulsed(pulse, reply, err))
+	})
+}
+
+func (g *Gateway) pulsed(pulse *wire.Pulse, reply *wire.Reply, err error) Renewals {
 	if reply.GetClockUs() > g.clockUs.Load() {
 		g.clockUs.Store(reply.ClockUs)
 		g.status.Store(reply.Status)

@@ -26,7 +26,7 @@ type call struct {
 	kind    link.Kind
 	payload []byte
 	reply   chan *wire.Reply  // nil if nobody waits; closed if the link is
-	heard   func(*wire.Reply) // set for a query that is put aside
+	heard   func(*wire.Reply) // gets the reply first, on the reader's goroutine
 
 	prev, next *call
 }

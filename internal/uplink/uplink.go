@@ -78,6 +78,25 @@ func (l *Link) Do(ctx context.Context, c *wire.Command) (*wire.Reply, error) {
 	return lane.await(lane.expect(call))
 }
 
+// Start is Do for a command that must not wait for its goroutine's turn. The command leaves
+// at once, and done is called as the reply is read, while other replies wait.
+// The caller must then call wait, which tells done of a failure instead.
+func (l *Link) Start(ctx context.Context, c *wire.Command, done func(*wire.Reply, error)) (wait func()) {
+	lane, call, err := l.command(ctx, c)
+	if err != nil {
+		return func() { done(nil, err) }
+	}
+	var once sync.Once // a reply may come just as ctx ends
+	call.heard = func(reply *wire.Reply) { once.Do(func() { done(reply, nil) }) }
+	lane.expect(call)
+	lane.flush()
+	return func() {
+		if _, err := lane.await(call); err != nil {
+			once.Do(func() { done(nil, err) })
+		}
+	}
+}
+
 // Send is Do without waiting: the command is sent until it is answered or the
 // link is closed. It may be held for a few milliseconds, to share an entry of the log.
 // It panics if the command is too large, as nobody could be told.

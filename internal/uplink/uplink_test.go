@@ -250,3 +250,22 @@ func TestEverySendIsWrittenWithoutLaterTraffic(t *testing.T) {
 		stuck.Stop()
 	}
 }
+
+func TestAStartedCommandIsAnsweredBeforeAnyoneWaitsAndOnlyOnce(t *testing.T) {
+	l, conns := playLeader(t)
+	conn := receive(t, conns[link.Urgent])
+	ctx, giveUp := context.WithCancel(t.Context())
+	told := make(chan error, 2)
+	start := func() (wait func()) {
+		return l.Start(ctx, &wire.Command{Body: &wire.Command_Pulse{Pulse: &wire.Pulse{}}}, func(_ *wire.Reply, err error) { told <- err })
+	}
+	answered, unanswered := start(), start()
+	must(t, conn.Write(link.Reply, link.Proto(&wire.Reply{Id: expect(t, conn, "", "")[0].Id})))
+	must(t, receive(t, told))
+	giveUp()
+	answered()
+	unanswered()
+	if err := receive(t, told); !errors.Is(err, context.Canceled) || len(told) > 0 {
+		t.Errorf("got %v, and %d more", err, len(told))
+	}
+}

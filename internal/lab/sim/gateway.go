@@ -105,10 +105,11 @@ func (f *front) pulse() {
 		for _, h := range gathered {
 			heartbeats = append(heartbeats, h.Heartbeat)
 		}
-		renewal := f.gateway.Pulse(ctx, heartbeats)
-		for i, h := range gathered {
-			h.answer(renewal(i))
-		}
+		f.gateway.Pulse(ctx, heartbeats, nil, func(renewal gateway.Renewals) {
+			for i, h := range gathered {
+				h.answer(renewal(i))
+			}
+		})()
 	})
 }
 

@@ -193,6 +193,11 @@ func (u *uplink) query(ctx context.Context, q *wire.Query) *request {
 	return &request{ctx: ctx, id: q.Id, query: true, payload: payload}
 }
 
+// Start implements gateway.Uplink, for a caller that waits straight away.
+func (u *uplink) Start(ctx context.Context, c *wire.Command, done func(*wire.Reply, error)) func() {
+	return func() { done(u.Do(ctx, c)) }
+}
+
 // AskAside implements gateway.Uplink. Half of these queries are held for as long as they may be,
 // and in a seed that is lagging all of them, and longer.
 func (u *uplink) AskAside(ctx context.Context, q *wire.Query, heard func(*wire.Reply)) func() (*wire.Reply, error) {
