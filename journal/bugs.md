@@ -434,6 +434,35 @@ The first pace for a drain was a fixed 2,500 a second. After ten minutes without
 - **Fix.** Such a seal is sent back with no claim, and keeps its ticket. The whole queue then fetches at once. Script: `queue_that_outwaits_the_record_memory`.
 - **Seen on one machine**, with six overwrites a second of one record, and a model that held it for 29 s. Before the fix the queue then moved at one or two a second for 13 s. After it, 158 committed in the first second. The run on separate machines was not repeated.
 
+## In a starved gateway, heartbeats were slower than Begins
+
+- **Symptom.** The audit's F15: with 5 ms of CPU in every 205, a heartbeat took 3.15 s, and later Begins overtook it.
+- **Cause.** Not the turnstile or the leader, but hand-overs between goroutines, each of which a trace showed taking up to three such slices. A heartbeat had more than a Begin:
+  it waited for the next tick, for the ticker's goroutine, for one that sent the pulse and was woken by its reply, and for another that wrote the answer.
+- **Fix.** After a late tick, up to 32 heartbeats are each sent on by the goroutine that read them. The goroutine that reads the leader's reply puts the answers in their streams, ahead of any later response.
+  A gateway whose ticks are on time still sends 20 pulses a second. Test: `TestNoLaterRequestOvertakesAHeartbeatInAStarvedGateway`.
+
+| `--plans surge`, while the gateways starve | 6 records before (2 of them traced) | 4 records after |
+| --- | --- | --- |
+| longest silence, in each record | 1.23 to 2.05 s | 0.83 to 1.03 s |
+| slowest heartbeat | 1.52 to 3.15 s | 0.97 to 1.48 s |
+| slowest admitted Begin | 1.66 to 2.68 s | 1.24 to 2.07 s |
+| heartbeats answered over 0.1 s after a later Begin | 46 of 288 | 1 of 203 |
+
+That order is likely, and not promised: a renewal needs the log, which a Begin may not, and its reply comes on another connection.
+
+## A call that was asked again was refused
+
+The audit's F14. A unary caller that hung up and repeated its waiting `Call` got `INVALID`. The same request now shares its first copy's response. Test: `TestACallThatIsRepeatedWhileItWaitsGetsTheSameAnswer`.
+
+The audit's change that found these two (4eafca3) was read by someone who had not made it. **No existing check is laxer.**
+
+| change | verdict |
+| --- | --- |
+| `cluster.py` reserves ports | Right. It only keeps a port from being picked twice, and touches no limit, fault or rule |
+| New plans, rules and forgeries | They only add. No line of an earlier rule or probe changed |
+| The new probe of hanging up, corrected after it failed | Right at the time, as nothing promised that a repeat waits, and it still wants a commit and one effect. But it excuses "in flight", so it is laxer than its first form and **would not notice F14 coming back**. A copy without that excuse now passes in both modes |
+
 ## Known, and not fixed
 
 None of these is known to lose data or to give a wrong answer.
