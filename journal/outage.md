@@ -1,7 +1,7 @@
 # Ten minutes without email
 
 **The problem.** When a service is down, its backlog must go to disk. The aim: a 10-minute email outage at 3,000 workflows/s
-loses nothing, and raises no process's memory by more than 512 MB.
+loses nothing, and raises no process's memory by more than 512 MB. **It took [three rounds](#third-round-a-pace), and is met with 33 MB to spare.**
 
 `tidewater.toml` ran for 780 s on five 8-core VMs, laid out as in [race.md](race.md#the-machines). After 60 s the email stub was sent
 `POST /control/outage?for=600s`. Each process's resident memory was read every second.
@@ -70,4 +70,27 @@ had a bug of its own ([bugs.md](bugs.md#a-leader-that-was-never-idle-never-finis
 
 **The failures are new.** The drain goes as fast as `concurrency` allows, 11,000 mails a second, each with several reads of Pebble on the state machine's thread. In the first round that only raised the wait.
 Now [admission](overload.md) sees the delay and refuses new workflows, and the drain does not yield. The smaller cache may have made those reads dearer; that was not measured.
-Next to try: let a queue go out only a set number a second faster than it fills, which would also mean fewer changed rows for each checkpoint. Until then, a lower `concurrency` should do the same.
+
+## Third round: a pace
+
+A queue now earns one job for each effect that arrives, and a set number a second more, by the log's clock (`outbox/pace.go`). So a backlog shrinks at the same rate under any load.
+Pebble's cache also stopped [spreading over C's arenas](age.md#memory-that-crept) between the first of these runs and the second. They shared the machine with other work, and the two full ones had 17 of its cores.
+
+| the backlog may shrink by | commit | seed | outage | failed | most that a process rose, MB | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2,500 a second | e1e0949 | 1508617955 | 220 s | 0 | 384 | 0 |
+| 2,500 a second | a48aa29 | 558044826 | 600 s | 0 | 444 | **18,756 mails late** |
+| **an eighth more than it grew**, and at least 2,500 | 4eafca3 | 3737224314 | 600 s | 0 | **479** | 0 |
+
+**A fixed rate was wrong**, and the short run hid it. The checker lets a backlog take as long to clear as it took to build. One that grew by 2,950 a second and shrinks by 2,500 does not, and
+after ten minutes the difference was more than the checker's slack. Any fixed number fails so at some load, so the rate now follows the backlog's own. `drain_rate` overrides it.
+
+In the last run 2,956 workflows a second committed during the outage, and 2,957 during the drain. No mail was more than 4.3 s overdue, of 28 allowed.
+
+**The prices.**
+
+- **A drain is slower**: the last mail went 15 minutes after the service came back, where it had been 11. Most of them go much later than they did, even if the cluster has nothing else to do.
+- **New work still feels it.** The median second had an added wait of 11 ms and a p99 of 23 during the outage, and **60 and 296** during the drain. In a profile of the first run, reading Pebble was nearly half of the state machine's work.
+- **The pace does not spare a service at the moment that it returns.** As many deliveries as its `concurrency` had started already, and they all arrive within a few seconds. The audit found that ([F13](../docs/audit.md#findings)), and it is the documents that changed.
+
+A drain that yields to new work, by the delay that [admission](overload.md) measures, would be quicker on an idle cluster. It was not built: that delay is not in the log, and it would not bound the memory.
