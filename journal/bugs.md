@@ -463,6 +463,13 @@ The audit's change that found these two (4eafca3) was read by someone who had no
 | New plans, rules and forgeries | They only add. No line of an earlier rule or probe changed |
 | The new probe of hanging up, corrected after it failed | Right at the time, as nothing promised that a repeat waits, and it still wants a commit and one effect. But it excuses "in flight", so it is laxer than its first form and **would not notice F14 coming back**. A copy without that excuse now passes in both modes |
 
+## A drain moved a worker just before its call's answer was logged
+
+- **Symptom.** After heartbeats were made quicker, `TestADrainDoesNotMoveAWorkerInTheMiddleOfACallThatCannotBeResent` failed in 12 runs of 24. It showed as unclear cells in `make mutants`.
+- **Cause.** It was older than that change, which only lined a heartbeat up with the service's answer. A draining gateway sent the worker away as soon as the service had answered. If the worker's resumed call
+  reached the log before the report did, the effect was parked in doubt and the try aborted. Nothing was sent twice.
+- **Fix.** The gateway waits until a later command of its own has been logged. The test is unchanged.
+
 ## Known, and not fixed
 
 None of these is known to lose data or to give a wrong answer.

@@ -45,7 +45,7 @@ func (s *server) draining() bool { return s.drainingSince.Load() != nil }
 
 // turnsAway answers UNAVAILABLE during a drain, upon which the worker resumes elsewhere and
 // sends again what is unanswered. A fragile call that has been sent would be parked by that, so
-// until services have answered those, the worker's lease is kept up and its other requests are dropped.
+// until the answers to those are logged, the worker's lease is kept up and its other requests are dropped.
 func (st *stream) turnsAway(request *api.Request) bool {
 	since := st.drainingSince.Load()
 	switch {

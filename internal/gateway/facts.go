@@ -266,7 +266,7 @@ func (t *Try) post(ctx context.Context, c *Call) error {
 				t.gateway.fragile.Add(-1)
 				return t.awaitMove(ctx)
 			}
-			defer t.gateway.fragile.Add(-1)
+			defer t.gateway.endFragile()
 		}
 		made.Result = t.deliver(c, reply.Jobs[0])
 	}

@@ -63,9 +63,11 @@ type Gateway struct {
 	clockUs atomic.Int64
 	leaving atomic.Bool
 	fragile atomic.Int32
-	status  atomic.Pointer[api.Status]
-	guesses guesses
-	macs    sync.Pool // of hash.Hash, keyed with the cluster's secret
+	// answered counts the fragile calls that services have answered, and logged those whose reports the log is known to have.
+	answered, logged atomic.Uint64
+	status           atomic.Pointer[api.Status]
+	guesses          guesses
+	macs             sync.Pool // of hash.Hash, keyed with the cluster's secret
 }
 
 // Join announces a gateway to the cluster, and returns once that is logged. The gateway works until life ends.
@@ -136,13 +138,24 @@ func (g *Gateway) pulsed(pulse *wire.Pulse, reply *wire.Reply, err error) Renewa
 // on the gateway that their try moves to.
 func (g *Gateway) HoldFragile() { g.leaving.Store(true) }
 
-// DeliveringFragile reports whether a service has yet to answer a worker's fragile
-// call. One that is still waiting does not count: it may wait for a try that is about to move.
-func (g *Gateway) DeliveringFragile() bool { return g.fragile.Load() > 0 }
+// DeliveringFragile reports whether a worker's fragile call has been sent, and its answer may not be in the log
+// yet, as Leave finds out. One that is still waiting does not count: it may wait for a try that is about to move.
+func (g *Gateway) DeliveringFragile() bool {
+	return g.fragile.Load() > 0 || g.answered.Load() > g.logged.Load()
+}
+
+func (g *Gateway) endFragile() {
+	g.answered.Add(1)
+	g.fragile.Add(-1)
+}
 
 // Leave asks for no more jobs, and returns how many of this gateway's have no logged result yet.
 func (g *Gateway) Leave(ctx context.Context) (jobs uint32, err error) {
+	answered := g.answered.Load() // their reports are ahead of this in the line
 	reply, err := g.Uplink.Do(ctx, &wire.Command{Body: &wire.Command_Leave{Leave: &wire.Leave{}}})
+	if err == nil {
+		g.logged.Store(answered)
+	}
 	return reply.GetJobsLeft(), err
 }
 
