@@ -142,19 +142,17 @@ class CallerProbes(Probes):
             waiter, think=0.3 * IDLE_S, key="line", n=2, memo=memo))
 
     async def probe_a_caller_that_hangs_up_may_ask_again(self):
-        """One hangs up early, and one after more than idle. While the first copy waits, a repeat is refused (F14)."""
+        """One hangs up early, and one after more than idle. While the first copy waits, a repeat waits for its answer (F14)."""
         async def ask_again(waiter, memo):
             patience = IDLE_S + 1 if waiter.gateway else 1
             while True:
                 try:
-                    await waiter.send("Call", patience=patience, run=1, index=1, tool="swap", arguments={"key": "again", "n": 2, "memo": memo})
+                    reply = await waiter.send("Call", patience=patience, run=1, index=1, tool="swap", arguments={"key": "again", "n": 2, "memo": memo})
+                    if reply["answer"]["kind"] != "OK":
+                        return reply["answer"]
                     return await waiter.commit()
                 except Unanswered:
-                    pass
-                except Rejected as error:
-                    if "in flight" not in error.args[0]["message"]:
-                        raise
-                await sleep(IDLE_S / 8)
+                    await sleep(IDLE_S / 8)
         return await self.wait_in_line("again", ["http", "http"], lambda waiter, memo: end(ask_again(waiter, memo)))
 
     async def probe_silence_aborts_no_try_that_is_sealed_or_blocks_nobody(self):

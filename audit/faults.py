@@ -367,7 +367,7 @@ class Trial:
             self.net.rates = {}
 
     async def surge(self):
-        """Twice that flood, and nothing dies, so every worker must keep its lease."""
+        """Twice that flood, from agents that never wait. Nothing dies, so every worker must keep its lease."""
         await self.c.services(noise=0.1)
         self.workers.append("f2")
         self.c.script("f2", "surge.py", "f2", self.c.seed, *self.c.gateways)

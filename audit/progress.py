@@ -8,6 +8,7 @@ from probes import Probes, end
 from record import FIRST_BALANCE, now
 
 RIVALS, BACKLOG, RATE, BURST_S, NARROW = 24, 300, 25, 5, 8
+WIDE = 100  # the other concurrency in progress.toml
 
 
 class ProgressProbes(Probes):
@@ -96,9 +97,9 @@ class ProgressProbes(Probes):
     async def probe_every_id_of_a_deadlocking_crowd_wins_though_the_leader_dies(self):
         return await self.crowd("leaderless", self.bounce(None, 0.5))
 
-    async def commit_many(self, tool, prefix):
-        memos = [f"{prefix}{i}" for i in range(BACKLOG)]
-        for i in range(0, BACKLOG, 20):
+    async def commit_many(self, tool, prefix, count=BACKLOG):
+        memos = [f"{prefix}{i}" for i in range(count)]
+        for i in range(0, count, 20):
             if set(states := await gather(*(self.once(tool, memo=memo) for memo in memos[i:i + 20]))) != {"COMMITTED"}:
                 raise Rejected(states)
         self.tries.clear()
@@ -106,23 +107,23 @@ class ProgressProbes(Probes):
 
     async def landings(self, memos):
         """Waits until nothing is owed. Returns whether each effect landed once, and when they did."""
-        while any(s["owed"] for s in (await self.http.insist("GetStatus"))["services"] if s["name"] in ("spool", "narrow")):
+        while any(s["owed"] for s in (await self.http.insist("GetStatus"))["services"] if s["name"] in ("spool", "narrow", "wide")):
             await sleep(0.2)
         effects = [e for e in record.read(self.c.folder) if e["ev"] == "effect" and e["args"]["memo"] in memos]
         return sorted(e["args"]["memo"] for e in effects) == sorted(memos), sorted(e["arrived"] for e in effects)
 
-    async def backlog(self, tool, prefix):
+    async def backlog(self, tool, prefix, count=BACKLOG):
         await self.c.services(down=["pager"])
-        memos = await self.commit_many(tool, prefix)
+        memos = await self.commit_many(tool, prefix, count)
         await sleep(BURST_S)
         await self.c.services(down=[])
         return memos
 
-    async def paced(self, tool):
-        """No interval may have more than the burst and its own share. The slack is one second's worth, and NARROW in flight."""
-        once, times = await self.landings(await self.backlog(tool, tool))
+    async def paced(self, tool, concurrency, count=BACKLOG):
+        """No interval may have more than the burst and its own share. The slack is one second's worth, and the deliveries in flight."""
+        once, times = await self.landings(await self.backlog(tool, tool, count))
         burst = max(j - i + 1 - RATE * (times[j] - times[i]) for j in range(len(times)) for i in range(j + 1))
-        limit = RATE * (BURST_S + 1) + NARROW
+        limit = RATE * (BURST_S + 1) + concurrency
         return once and burst <= limit, {"once": once, "beyond the rate": round(burst), "limit": limit, "took": round(times[-1] - times[0], 2)}
 
     async def probe_new_effects_are_not_paced(self):
@@ -134,11 +135,16 @@ class ProgressProbes(Probes):
         return once and times[-1] - committed < 2, seen
 
     async def probe_a_backlog_behind_concurrency_is_paced(self):
-        return await self.paced("narrow")
+        return await self.paced("narrow", NARROW)
 
-    async def probe_a_service_that_comes_back_is_spared(self):
-        """With the default concurrency."""
-        return await self.paced("spool")
+    async def probe_a_service_that_comes_back_meets_only_its_concurrency_and_the_burst(self):
+        """BACKLOG effects wait behind the WIDE that are being retried."""
+        return await self.paced("wide", WIDE, WIDE + BACKLOG)
+
+    async def probe_a_backlog_within_the_default_concurrency_lands_once(self):
+        """All of it has started, so no pace is promised (F13)."""
+        once, times = await self.landings(await self.backlog("spool", "spool"))
+        return once, {"once": once, "took": round(times[-1] - times[0], 2)}
 
     async def probe_a_paced_backlog_loses_nothing_when_nodes_die(self):
         memos = await self.backlog("narrow", "shaken")

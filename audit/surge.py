@@ -23,8 +23,17 @@ class TimedLink(Link):
             self.heard += reply.busy
 
 
+class Surge(Flood):
+    """Its agents do not wait for their earlier workflows, so Begins keep arriving whatever those wait for."""
+
+    async def agent(self):
+        async with asyncio.TaskGroup() as workflows:
+            async for key in self.arrivals():
+                workflows.create_task(self.attempt(key))
+
+
 async def main(folder, name, seed, *gateways):
-    worker = Flood(folder, name, "http", seed, gateways)
+    worker = Surge(folder, name, "http", seed, gateways)
     worker.link = TimedLink(gateways, name, worker.log, 0)
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, setattr, worker, "stopping", True)
     await asyncio.gather(*(worker.agent() for _ in range(2 * FLOOD_AGENTS)))

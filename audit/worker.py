@@ -129,17 +129,23 @@ class Worker:
 class Flood(Worker):
     """Many small workflows that conflict with nothing and fill no backlog, so only admission has cause to refuse one."""
 
-    async def agent(self):
+    async def attempt(self, key):
+        async def body(memo, call, think):
+            await call("put", key=key, value={"n": 1, "memo": memo})
+            await think(0.05)
+            await call("get", key=key)
+
+        await play(StreamTry(await self.link.ready(), key, [f"item/{key}"]), self.http, self.log, body)
+
+    async def arrivals(self):
         while not self.stopping:
             key = f"{self.name}-{next(self.ids)}"
-
-            async def body(memo, call, think):
-                await call("put", key=key, value={"n": 1, "memo": memo})
-                await think(0.05)
-                await call("get", key=key)
-
             await asyncio.sleep(self.rng.uniform(0, 2))
-            await play(StreamTry(await self.link.ready(), key, [f"item/{key}"]), self.http, self.log, body)
+            yield key
+
+    async def agent(self):
+        async for key in self.arrivals():
+            await self.attempt(key)
 
 
 async def main(folder, name, kind, seed, *gateways):
