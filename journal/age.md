@@ -83,7 +83,9 @@ A store alone was given the checkpoints of such a run without the waits: 12,000 
 | **with one arena** | 37 | 78 | 81 | 82 |
 | the filter | 1 | 3 | 8 | 20 |
 
-From 3 to 27 it grew by 148 MB, where the leader grew by 167. It now grows by 44, as the cache fills. Reaching 54 took 99 s before and 106 s after; with one arena set from the environment, beside the first run, it took 100. The real half hour has not been run again.
+From 3 to 27 it grew by 148 MB, where the leader grew by 167. It now grows by 44, as the cache fills. Reaching 54 took 99 s before and 106 s after; with one arena set from the environment, beside the first run, it took 100.
+
+The real half hour was then run again, on separate machines (4eafca3, seed 763502). The leader had 783 MB at three minutes, 843 at nine, 848 at eighteen and 857 at thirty.
 
 **What still grows is bounded.** The cache fills in some six minutes, and stays within `--cache-mib`. The filter takes 2 to 3 bytes an outcome, in steps, up to 256 MB. While it is renewed there are two, and Go adds a
 quarter: 640 MB at the very most. An open table took 0.5 kB, and 16,384 may be open.

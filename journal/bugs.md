@@ -422,6 +422,9 @@ Found by reading. The door was asked before the token's `max_open`, so in an ove
 
 Read by someone who did not change them. `TestFollowerWithAStuckDiskStillHearsItsLeader` (53f2ed1) only prepares its follower first, and asserts what it did. `FuzzFrames` (1f69fe3) no longer trusts the encoder that it tests. Both are as strict.
 
+So were two probes of the audit. That of hanging up no longer excuses an error, and is stricter. That of a returning service keeps its formula, but is given a `concurrency` below its backlog:
+it is as strict about what is still promised, and **no longer asks for what was withdrawn** (F13).
+
 ## A paced backlog cleared more slowly than it had built
 
 The first pace for a drain was a fixed 2,500 a second. After ten minutes without email the checker found 18,756 mails late, by up to 6 s beyond its limit. The check stayed, and the pace now follows the rate at which the backlog grew. [outage.md](outage.md#third-round-a-pace)

@@ -12,19 +12,19 @@ file changes, and the shipped binary has no switch that could turn one on. `make
 or seed that fails first changes with almost any commit. In it `-` means that the suite passed, an empty cell that it was not run, and `?` a failure that
 does not count. The simulator gets seeds 1 to 200. *bench* is a real `sluice bench` of the broken binary, with what the checker found.
 
-**The last whole run** was on the runtime of commit 5c8be59, and took 26 minutes on four cores that had other work. Much of that is tests that wait out their patience.
+**The last whole run** was at 737daf0, and took 5 minutes on 17 cores with `ARGS="-parallel 9"`.
 
-| suite | breaks caught, of 32 | that no other suite caught |
-| --- | --- | --- |
-| scripts | 20 | `hidden-page-keeps-the-horizon` |
-| replica | 4 | `no-checksum`, `no-fsync` |
-| courier | 3 |  |
-| node | 17 | `waiting-is-silence`, `pickup-goes-unheard` |
-| simulator | 25 | `vote-after-a-rollback` |
-| bench | 6 |  |
+| suite | breaks caught, of 32 |
+| --- | --- |
+| scripts | 20 |
+| replica | 5 |
+| courier | 3 |
+| node | 8 |
+| simulator | 22 |
+| bench | 6 |
 
-No break survived, but the run failed: so did the control, in `TestFollowerWithAStuckDiskStillHearsItsLeader`. The cause was not established. Since fbcced3
-changed how a follower that lags is fed, that test has passed 72 times of 72. On 422da40 the control passed, and six breaks in files that had changed were caught again.
+**That run failed.** One test of `node` failed by itself about half of the time, which left fifteen of that suite's cells unclear, and so one break uncaught. It was [a real bug](bugs.md#a-drain-moved-a-worker-just-before-its-calls-answer-was-logged).
+With that fixed, the break was tried again and was caught. The whole run was not repeated.
 
 ## What it showed
 

@@ -77,7 +77,7 @@ The median wait was under 50 ms after 12, 11 and 9 s for the gateway, and 6, 10 
 
 **Only just too small.** In the model, offered 1.1 times its capacity for 40 s, the longest that a workflow was kept out fell from 37 s to under 20. More are refused once. A real gateway that was offered 2,200/s for 50 s, 1.4 times what it
 committed, with a patience of 60 s, had a p99 of 37 s and a longest wait of 59 s. At 1,850/s, in one run each, the old code committed 1,237/s, failed 480 and had a p99 of 57 s.
-The new committed 1,483/s, failed none and had a p99 of 29 s, but a longest wait of 54 s. **So waits are shared out better, but not bounded** while the backlog grows. The smallest cluster has not been run again.
+The new committed 1,483/s, failed none and had a p99 of 29 s, but a longest wait of 54 s. **So waits are shared out better, but not bounded** while the backlog grows.
 
 **No overload.** The first 82 s of `failover.toml` at full rate, with the leader killed and paused and a gateway killed, had no refusal and 0 failed, at a load average of up to 39.
 

@@ -99,6 +99,9 @@ The machines, their size and the code all differ from the runs above, so the gai
 
 **50 ms is missed by 10 to 72.** The median is still some twenty-five round trips, so at 1 ms each we would expect to meet it, but have not seen that.
 
+**Three machines of 4 cores**, each a replica and a gateway, were tried again at 4eafca3, and are still too small. Nothing failed, but they had a p50 of 152, 738 and 171 and a p99 of 637, 25,748 and 1,384
+(seeds 569562, 860603 and 277791). Six of 4 cores held the load for half an hour, with a p50 of 60 and a p99 of 198.
+
 One more run had faults (seed 152007, 80 s). Commits paused for 0.64 s when the leader lost power, for 0.62 s when the next was cut off with a gateway, and for 4.9 s when all three lost power for 3 s.
 
 ## The first round
