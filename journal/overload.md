@@ -142,6 +142,35 @@ The waits outlast the surge because what was let in lives for 7 s, and retries u
 
 **No overload**, with that rule: the first 82 s of `failover.toml` at full rate had no refusal, 0 failed and a p99 of 473 ms. `disaster.toml` at 0.3 had no refusal and 0 failed.
 
+## A starved gateway under a flood: not fixed
+
+The audit's F17 (`--plans surge`). Each gateway runs for 5 ms in every 205, on at most two threads, while 600 Begins a second come on one stream. Each refused one is followed by an `Abort` over HTTP,
+which is sent again on a new connection after 1.5 s. Healthy workers lose their leases. **The gateway is at fault**, as traces of four gateways showed:
+
+1. **Heartbeats wait in Go's run queue**, which reached 1,020 to 1,977 goroutines. One waited there for 4.6 s. With lazy claims, HTTP requests took 38% and 56% of the running time, besides
+   accepting them. Accepting and parsing come before the turnstile, and a unary `Abort` never passes it. With claims at Begin, the timers that refresh open tries also weighed, and they do not pass it either.
+2. **It keeps to one thread.** A process that is stopped uses little CPU, so `threads.Fit` takes it for idle. Three of the four never had two while starved, and the other gave its second up after 3 s.
+
+Resumes follow the first silence, and then add to it. The harness is not the first cause: at a load average of 2 to 4 its flood never paused for over 0.41 s, and the silences were 6.1 and 8.0 s.
+But once thousands of its Aborts are being repeated, it can fall behind too: in one record it read no answer for 20 s, while another worker was served.
+
+Nothing that we tried passed every time, so none of it was kept. A run has two records, and the silence is the longest while the gateways starve (limit 2 s):
+
+| tried | load average | records that failed | silence, s | leases lost in each |
+| --- | --- | --- | --- | --- |
+| nothing | 2 to 4 | 2 of 2 | 6.1, 8.0 | 3, 3 |
+| every thread for 10 s after a look that is over 50 ms late | 4 to 17 | 2 of 6 | 1.0 to 2.07 | 1 in one, else 0 |
+| the same, traced | 4 to 5 | 1 of 2 | 1.2, 2.9 | 0, 1 |
+| the threads, and a unary `Abort` passes the turnstile | 4 to 5 | 1 of 2 | 1.1, 1.5 | 0, 2 |
+| the threads, a turnstile before HTTP is parsed, and 8 tasks a lap after a slow one | 17 to 22 | 0 of 2 | 0.7, 1.6 | 0, 0 |
+| the same, traced | 17 to 19 | 2 of 2 | 1.1, 3.5 | 2, 1 |
+| that, and Begins refused at once while laps are slow and crowded | not noted | 1 of 2, which did not drain | | 0, 0 |
+
+Four more runs, of the last row with and without paced accepts, all failed. They ran at once, at a load average of 34 to 38, with heartbeats late before any fault, so they say little.
+
+The threads help most, but only where a second core is to be had. Pacing HTTP seems to move the trouble: Aborts outwait their caller and come again, and the probe, which then waits longer too,
+once said `busy` only after 9 s. Not tried: dropping a queued request whose caller has hung up, and serving heartbeats outside Go's scheduler.
+
 ## Limits
 
 - Refusals begin 4 to 8 s into a surge of twice the capacity, and those who came in meanwhile wait for seconds. If the gateway also stalls then, it lets almost nobody in for ten seconds.
