@@ -475,7 +475,7 @@ The audit's change that found these two (4eafca3) was read by someone who had no
 
 ## The audit's flood no longer waits
 
-That change (649012d, for F16) was read by someone who had not made it. **No check is laxer.**
+The change for F16 (`surge.py`, `worker.py` and `faults.py` in 649012d) was read by someone who had not made it. **It left no check laxer.** This says nothing of that commit's two changed probes.
 
 | change | verdict |
 | --- | --- |
