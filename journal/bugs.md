@@ -483,13 +483,15 @@ The change for F16 (`surge.py`, `worker.py` and `faults.py` in 649012d) was read
 | In `surge`, agents do not wait for their workflows | Stricter: as many agents and the same pauses, so at least as many Begins. Every workflow is still awaited at the end, and its exception still ends the process |
 | Rules, limits, faults and forgeries | None changed. `faults.py` has only a new comment |
 
+With the mitigation for F17, two steps of `TestThreadsFollowTheLoad` are 50 ms late and not 1 s, which now counts as a stall and has a test of its own. A second reader found that they take the same branches and expect the same.
+
 Nothing bounds the flood's own backlog now, so on a busy machine it can fall behind and report a silence of its own. That can fail a run, but not pass one.
 
 ## Known, and not fixed
 
 None of these is known to lose data or to give a wrong answer.
 
-- **A gateway that is starved of CPU and flooded can cost healthy workers their leases**, and so their open tries (the audit's F17). Heartbeats wait in Go's run queue behind HTTP requests and timers, on one thread. [overload.md](overload.md#a-starved-gateway-under-a-flood-not-fixed)
+- **A gateway that is starved of CPU and flooded can cost healthy workers their leases**, and so their open tries (the audit's F17). Heartbeats wait in Go's run queue behind HTTP requests and timers. A stalled gateway now takes every thread, which makes it rarer. [overload.md](overload.md#a-starved-gateway-under-a-flood-not-fixed)
 - **A dead HTTP client can still cost an `idle` for each queued try** if its gateway dies with it, or a proxy hides its death. A paused one costs a fraction of a second for each. [leases.md](leases.md#what-is-not-covered)
 - **One seed of the simulator settles too late**: `sluice sim --seed 585077320448` takes 153 s, where it is allowed 122. Nobody starves in it any more, but its work is all in series. [deadlocks.md](deadlocks.md#that-seed-still-fails)
 - **A restarted replica applies the log little faster than a busy leader does.** It votes within seconds, but near the cluster's limit it may be long before it could lead. At 8,000 workflows a second that took 15 s. [scaling.md](scaling.md#why-and-what-changed)

@@ -154,7 +154,7 @@ which is sent again on a new connection after 1.5 s. Healthy workers lose their 
 Resumes follow the first silence, and then add to it. The harness is not the first cause: at a load average of 2 to 4 its flood never paused for over 0.41 s, and the silences were 6.1 and 8.0 s.
 But once thousands of its Aborts are being repeated, it can fall behind too: in one record it read no answer for 20 s, while another worker was served.
 
-Nothing that we tried passed every time, so none of it was kept. A run has two records, and the silence is the longest while the gateways starve (limit 2 s):
+Nothing that we tried passed every time. **Only the second row was kept**, since it helps most and is five lines. A run has two records, and the silence is the longest while the gateways starve (limit 2 s):
 
 | tried | load average | records that failed | silence, s | leases lost in each |
 | --- | --- | --- | --- | --- |

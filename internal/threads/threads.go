@@ -4,7 +4,7 @@
 // While Go has a processor to spare, it wakes a second thread for every packet and
 // every goroutine, which finds nothing to do and goes back to sleep. In a server whose
 // tasks take tens of microseconds, that can cost more than the tasks. Few threads are bad
-// only at a rise in load and during a collection, so those get more. See journal/threads.md.
+// only at a rise in load, during a collection and after a stall, so those get more. See journal/threads.md.
 package threads
 
 import (
@@ -25,6 +25,9 @@ const (
 	// A thread that shares its core never looks busy, but is late: lateLooks of calmLooks, by over lateAfter.
 	// Another thread helps if the present ones are busier than starved. It then stays for waryLooks.
 	lateAfter, lateLooks, starved, waryLooks = 2 * time.Millisecond, 4, 0.3, 200
+	// stalledAfter is how late a look must be to show that the whole process was kept from running.
+	// It then seems idle, however much is waiting, so it gets every thread for waryLooks.
+	stalledAfter = lookEvery
 	// nearCollection is a share of the heap's room for garbage. Go starts to collect by 95%.
 	nearCollection = 0.92
 )
@@ -63,6 +66,11 @@ type fitter struct {
 }
 
 func (f *fitter) next(r reading) int {
+	if r.late > stalledAfter {
+		f.settle(f.most)
+		f.wary = waryLooks
+		return f.most
+	}
 	if r.collecting {
 		return f.most
 	}

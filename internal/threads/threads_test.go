@@ -25,8 +25,8 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 		{"a long one does", 1, reading{cores: 0.3}, 1},
 		{"a collection gets every thread", 3, reading{cores: 6, collecting: true}, 10},
 		{"and is not taken for load", 1, reading{cores: 0.3}, 1},
-		{"a thread that has little to do may be late", 2*calmLooks - 1, reading{cores: 0.1, late: time.Second}, 1},
-		{"a busy one gets help", lateLooks, reading{cores: 0.35, late: time.Second}, 2},
+		{"a thread that has little to do may be late", 2*calmLooks - 1, reading{cores: 0.1, late: stalledAfter}, 1},
+		{"a busy one gets help", lateLooks, reading{cores: 0.35, late: stalledAfter}, 2},
 		{"which stays for a while", waryLooks - 1, reading{cores: 0.35}, 2},
 		{"and then goes", calmLooks, reading{cores: 0.35}, 1},
 		{"a steady load keeps what it has", 3 * calmLooks, reading{cores: 0.75}, 2},
@@ -37,6 +37,22 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 		if got := feed(f, step.looks, step.reading); got != step.want {
 			t.Fatalf("%s: %d threads, want %d", step.story, got, step.want)
 		}
+	}
+}
+
+// A process that runs for 5 ms in every 205 seems idle, however long its queue.
+func TestAStarvedProcessGetsEveryThreadAndKeepsThemForAWhile(t *testing.T) {
+	f := &fitter{least: 1, most: 10, needed: 1}
+	for look := range 2 * waryLooks {
+		if got := f.next(reading{cores: 0.025, late: 150 * time.Millisecond}); got != 10 {
+			t.Fatalf("%d threads at look %d", got, look)
+		}
+	}
+	if got := feed(f, waryLooks-1, reading{}); got != 10 {
+		t.Errorf("%d threads soon after the last stall", got)
+	}
+	if got := feed(f, calmLooks, reading{}); got != 1 {
+		t.Errorf("%d threads long after it", got)
 	}
 }
 
