@@ -68,3 +68,23 @@ At full rate and length. All had 0 violations and 0 in doubt. Those at 8fc2ea0 s
 | `edges` | 8fc2ea0 | 3052560575 | 67 | 0 | 8.7 / 1,209 | |
 | `overwritten` | 8fc2ea0 | 686029973 | 68 | 510, all of the shape that must be refused | 49.5 / 278 | |
 | `extra/rolling` | 8fc2ea0 | 2972929189 | 70 | 0 | 187 / 21,185 | |
+
+## Every other workload, at 737daf0
+
+On the EPYC, at full rate and length. All had 0 violations, 0 in doubt and no repeated model step. Every failure is a refusal that its workload is there to cause.
+
+| workload | seed | failed | added wait p50 / p99 | slowest recovery | slowest lease expiry | host wait |
+| --- | --- | --- | --- | --- | --- | --- |
+| `failover` | 2624857210 | 0 | 20 / 997 | 699 | | 93 |
+| `failover` | 3429726979 | 0 | 19 / 905 | 655 | | 25 |
+| `failover` | 1385778846 | 0 | 17 / 931 | 680 | | 3 |
+| `disaster` | 283992502 | 0 | 60 / 19,262 | 707 | 3,109 | 836 |
+| `disaster` | 460310769 | 0 | 21 / 6,748 | 644 | 3,142 | 9 |
+| `disaster` | 2533889838 | 0 | 22 / 6,731 | 750 | 3,133 | 6 |
+| `smoke` | 1442842399 | 0 | 8.5 / 35 | | | 0 |
+| `edges` | 3727009490 | 0 | 8.5 / 677 | | | 0 |
+| `overwritten` | 4214097657 | 484 | 11 / 21 | | | 17 |
+| `overload`, gateways on one core | 3218566044 | 76,012 | 3,665 / ∞ | | | 0 |
+| `overload`, replicas on one core | 604105030 | 31,923 | 729 / ∞ | | | 1 |
+| `extra/rolling` | 3833422668 | 0 | 16 / 1,169 | 101 | | 20 |
+| `extra/aged` | 680803335 | 0 | 20 / 144 | | | 52 |
