@@ -494,7 +494,9 @@ None of these is known to lose data or to give a wrong answer.
 - **A gateway that is starved of CPU and flooded can cost healthy workers their leases**, and so their open tries (the audit's F17). Heartbeats wait in Go's run queue behind HTTP requests and timers. A stalled gateway now takes every thread, which makes it rarer. [overload.md](overload.md#a-starved-gateway-under-a-flood-not-fixed)
 - **A dead HTTP client can still cost an `idle` for each queued try** if its gateway dies with it, or a proxy hides its death. A paused one costs a fraction of a second for each. [leases.md](leases.md#what-is-not-covered)
 - **The audit's `overload` plan once drew no refusal** (F18), though a Begin waited for 5.75 s. Whether admission or the plan's flood is at fault is not known. [../docs/audit.md](../docs/audit.md#findings)
-- **One seed of the simulator settles too late**: `sluice sim --seed 585077320448` takes 153 s, where it is allowed 122. Nobody starves in it any more, but its work is all in series. [deadlocks.md](deadlocks.md#that-seed-still-fails)
+- **Two seeds of the simulator settle too late**, and so fail. Both have people approving work on one busy account. `sluice sim --seed 585077320448` takes 134 s where it is allowed 122: nobody starves in it
+  any more, but its work is all in series ([deadlocks.md](deadlocks.md#that-seed-still-fails)). Seed 961121968001, the one failure among the last 100,000, takes 203 s where it is allowed 124. One workflow in it
+  runs 104 times and is asked about again and again, which guarantee 7 seems to allow, and a branch of another loses 47 deadlocks. It passes at cf7810c, just. The cause is not confirmed.
 - **A restarted replica applies the log little faster than a busy leader does.** It votes within seconds, but near the cluster's limit it may be long before it could lead. At 8,000 workflows a second that took 15 s. [scaling.md](scaling.md#why-and-what-changed)
 - **A backlog's drain is paced, but does not yield.** It about doubles that service's deliveries, so a cluster with no slack will refuse new work meanwhile, unless `drain_rate` is lower. [outage.md](outage.md#third-round-a-pace)
 - **In a lasting overload, a patient workflow can still be refused for most of a minute.** Appointments halved the p99, but bound nothing while the backlog grows. [overload.md](overload.md#the-figures)

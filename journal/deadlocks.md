@@ -34,7 +34,7 @@ The scripts are `deadlock_is_not_lost_twice` and `posting_behind_overlapping_loo
 
 ## That seed still fails
 
-It now settles, but 153 s into the run, and the limit is two minutes after its 2 s of faults. The limit was left as it is. Every turn on the account takes over a second, most questions expire
+It now settles, but 153 s into the run (134 s at 49db5b4), and the limit is two minutes after its 2 s of faults. The limit was left as it is. Every turn on the account takes over a second, most questions expire
 unanswered, and three in ten workflows are never answered at all and ask again at once. They get their fair turns too. With other dice the plan took 116 to 666 s before (40 runs), and takes 72 to 204 s now (60).
 
 Two more rules were tried, and were not worth their code. With the median at 135 s, a retry that also queues before it looks gave 132, and sparing a try that has its yes gave 128. Both together gave 113.

@@ -51,6 +51,8 @@ The relentless rivals below came after this run, and found one more.
 At 35854fd, with those rivals and a zombie gateway's seal, seeds 41,470,631,246 to 41,470,731,245 also had **0 failures**,
 in 177 simulated hours. The counts below are of the run at 0ad7d0f.
 
+At 49db5b4, 100,000 fresh seeds had **one failure**, a run that settles too late ([bugs.md](bugs.md#known-and-not-fixed)). The table is from the runs before.
+
 | path | times | seeds |
 | --- | ---: | ---: |
 | aborted: DEADLINE | 118,348 | 43,929 |
