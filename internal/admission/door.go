@@ -30,6 +30,8 @@ const (
 	bookedShare = 0.2
 	// bookAhead is how far off an appointment may be, for each time that its workflow has been refused.
 	bookAhead = 1500 * time.Millisecond
+	// keptFor is how long an appointment holds. Those of a worker that was away must not all be taken at once.
+	keptFor = 8 * time.Second
 
 	// Without an appointment, a workflow's first hint grows with the age of the overload, and doubles with each refusal.
 	// A short overload then costs it little, and a long one costs the gateway few refusals.
@@ -46,7 +48,9 @@ const (
 type Door struct {
 	limit  limit
 	flow   flow
-	probed time.Duration
+	probed time.Duration // when a delay was last taken into account
+
+	answered, took time.Duration // the last probe to come back
 
 	// While there is a limit:
 	permits float64
@@ -71,6 +75,19 @@ var hashTable = crc64.MakeTable(crc64.ECMA)
 // Observe takes the delay of a probe that went through every queue that a commit does,
 // and the number of open tries. Probes go one at a time, many a second.
 func (d *Door) Observe(now, delay time.Duration, open int) {
+	d.answered, d.took = now, delay
+	d.sample(now, delay, open)
+}
+
+// overdue lets a probe that is still out speak for the time that passes, since the longer a queue is,
+// the fewer come back. That takes a slow one before it. Silence after a quick one is an election or a pause.
+func (d *Door) overdue(now time.Duration, open int) {
+	if d.took > maxStep && now-d.probed >= maxStep {
+		d.sample(now, max(d.took, now-d.answered), open)
+	}
+}
+
+func (d *Door) sample(now, delay time.Duration, open int) {
 	if d.limit.tries == 0 {
 		d.since, d.needed = now, now
 	}
@@ -92,7 +109,7 @@ func (d *Door) Busy() bool { return d.limit.tries != 0 || d.limit.pressure > sta
 
 // Admit says whether a workflow may begin a try while others are open and, if not, when to ask again.
 func (d *Door) Admit(now time.Duration, workflow string, open int) (retryAfter time.Duration, ok bool) {
-	if d.limit.tries != 0 {
+	if d.overdue(now, open); d.limit.tries != 0 {
 		retryAfter = d.ration(now, workflow, float64(open))
 	}
 	if retryAfter == 0 {
@@ -110,6 +127,9 @@ func (d *Door) ration(now time.Duration, workflow string, open float64) (retryAf
 	s, who := d.slotOf(workflow), returners
 	if s.refusals == 0 {
 		who = newcomers
+	}
+	if now > s.due+keptFor {
+		s.due = 0
 	}
 	spare := d.permits >= full/2+1 && open < spareBelow*d.limit.tries && now >= d.settled
 	if s.due != 0 && now >= s.due || spare || who == newcomers && d.permits >= 1 {

@@ -192,3 +192,53 @@ func TestAWorkflowsHintDoubles(t *testing.T) {
 		t.Errorf("the hints were %v", hints)
 	}
 }
+
+// The longer a queue, the fewer probes come back to tell of it.
+func TestALossOfCapacityIsRefusedBeforeItsProbesReturn(t *testing.T) {
+	for _, left := range []time.Duration{5, 20, 50} {
+		t.Run("one part in "+strconv.Itoa(int(left)), func(t *testing.T) {
+			t.Parallel()
+			m := newModel(steady(0.6))
+			m.pause, m.length = 5*ms, 25*second
+			m.stalled = func(now time.Duration) bool { return now > 20*second && now%(left*ms) != 0 }
+			m.run(1)
+			if m.over(20, 22).refusals == 0 {
+				t.Errorf("nothing was refused in 2 s, and %d in 5 s", m.over(20, 25).refusals)
+			}
+		})
+	}
+}
+
+// These delays are from a real gateway whose link was narrowed. The next probe took 5.7 s.
+func TestAQueueThatGrowsFromTheFirstProbeIsNoStall(t *testing.T) {
+	for _, first := range []time.Duration{63 * ms, 6 * ms} { // after the second, 499 ms comes all at once
+		d, now, open := new(Door), time.Duration(0), 16
+		delays := append(slices.Repeat([]time.Duration{6 * ms}, 100), first, 499*ms, 1053*ms, 1592*ms)
+		refusals := 0
+		for _, delay := range delays {
+			for answered := now + 50*ms + delay; now < answered; now += 5 * ms {
+				if _, ok := d.Admit(now, now.String(), open); !ok {
+					refusals++
+				} else if delay > 6*ms {
+					open++ // no more tries end
+				}
+			}
+			d.Observe(now, delay, open)
+		}
+		if refusals == 0 || open > 400 {
+			t.Errorf("after a probe of %v, %d were refused and %d are open", first, refusals, open)
+		}
+	}
+}
+
+func TestAMissedAppointmentExpires(t *testing.T) {
+	d, now := overloaded()
+	for i := 0; ; i++ {
+		if hint, ok := d.Admit(now, strconv.Itoa(i), 5000); !ok {
+			if _, ok := d.Admit(now+hint+time.Minute, strconv.Itoa(i), 5000); ok {
+				t.Error("it was let in a minute late, to a door that is full")
+			}
+			return
+		}
+	}
+}

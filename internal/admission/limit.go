@@ -56,6 +56,7 @@ type limit struct {
 	recent   [3]time.Duration // delays, the latest first
 	rest     time.Duration    // the part of a delay that is not queueing
 	excused  time.Duration    // until when a queue is put down to a stall
+	stall    time.Duration    // how long that was
 	ceiling  float64          // the most open tries that the stall explains
 	open     float64          // at the last probe
 	pressure float64          // seconds over the target, less those under it
@@ -132,11 +133,11 @@ func (l *limit) standing(p probe) time.Duration {
 	}
 	// A queue grows from one probe to the next. An election or a pause comes all at once, and its backlog clears.
 	if l.tries == 0 && l.pressure == 0 && p.delay > maxStep && p.delay > 8*l.recent[0] {
-		l.excused = max(l.excused, p.at+min(3*p.delay, maxExcuse))
+		l.excused, l.stall = max(l.excused, p.at+min(3*p.delay, maxExcuse)), p.delay
 		l.ceiling = max(l.open, leastLimit) * (surgeFrom + 2*p.delay.Seconds()/min(p.lifetime, longLifetime))
 	}
-	if l.open = p.open; p.open > l.ceiling {
-		l.excused = 0 // a surge has come as well
+	if l.open = p.open; p.open > l.ceiling || p.delay > l.stall {
+		l.excused = 0 // a surge has come as well, or the backlog grows
 	}
 	l.recent = [...]time.Duration{p.delay, l.recent[0], l.recent[1]}
 	sorted := l.recent

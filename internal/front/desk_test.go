@@ -19,6 +19,7 @@ func overloadedServer() *server {
 	for ; s.door.limit() == 0; now += probeEvery {
 		s.door.rules.Observe(now, time.Millisecond+now/10, 1000)
 	}
+	s.door.rules.Observe(now, time.Millisecond, 1000) // or the day that follows would count as a slow probe
 	s.door.started = time.Now().Add(-now - 24*time.Hour)
 	return s
 }

@@ -19,8 +19,9 @@ const probeEvery = 50 * time.Millisecond
 type door struct {
 	started time.Time
 
-	mu    sync.Mutex
-	rules admission.Door
+	mu      sync.Mutex
+	rules   admission.Door
+	limited bool // as last logged
 }
 
 func (d *door) admit(workflow string, open int64) *api.Error {
@@ -48,14 +49,15 @@ func (d *door) busy() bool {
 }
 
 func (d *door) observe(delay time.Duration, open int64) {
-	was := d.limit()
 	d.mu.Lock()
 	d.rules.Observe(time.Since(d.started), delay, int(open))
+	was, is := d.limited, d.rules.Limit() != 0
+	d.limited = is
 	d.mu.Unlock()
-	switch is := d.limit(); {
-	case was == 0 && is != 0:
+	switch {
+	case is && !was:
 		slog.Warn("overloaded, so some new workflows will be refused", "delay", delay, "open", open)
-	case was != 0 && is == 0:
+	case was && !is:
 		slog.Info("no longer refusing new workflows", "delay", delay, "open", open)
 	}
 }
