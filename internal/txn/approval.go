@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"sluice/api"
+	"sluice/internal/frontier"
 	"sluice/internal/wire"
 )
 
@@ -112,6 +113,13 @@ func (t *try) undone(seal *wire.Seal) bool {
 func (m *Machine) redo(t *try, seal *wire.Seal) *wire.Reply {
 	t.NextSeal = seal.Number + 1
 	reply, _ := m.validate(t, seal)
+	if on("R") {
+		m.claimReads(t, seal)
+		t.Repairs++
+	}
+	if r := t.upgraded(seal); on("S") && r != "" {
+		m.addClaim(t, &t.Scope, r, frontier.Look)
+	}
 	return reply
 }
 

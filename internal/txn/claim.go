@@ -161,7 +161,11 @@ func (m *Machine) fireTimers() {
 		}
 		t := m.tries.Edit(first.born)
 		if t.Id.DeadlineUs <= m.now() {
+			r := t.upgraded(t.seal())
 			m.abort(t, tooLate(t))
+			if on("K") && r != "" {
+				m.outcomes.Edit(t.Id.Workflow).Setback = &wire.Setback{Resource: r}
+			}
 		} else {
 			t.Overruns++
 			m.releaseClaims(t)

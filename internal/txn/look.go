@@ -11,6 +11,10 @@ import (
 func (m *Machine) look(t *try, look *wire.Look) (*wire.Reply, *obstacle) {
 	for _, resource := range look.Resources {
 		m.watch(resource)
+		if o := m.queues(t, resource); o != nil {
+			m.claimQuiet(t, look.Resources)
+			return nil, o
+		}
 		if o := m.busy(t, resource, nil); o != nil {
 			m.claimQuiet(t, look.Resources)
 			return nil, o

@@ -95,6 +95,12 @@ func (m *Machine) admit(t *try, p *wire.Posting) *obstacle {
 			return o
 		}
 		if p.Account {
+			if on("W") && t.meansToLook(resource) && !t.holdsAll(resource) {
+				m.watch(resource)
+				if o := m.holder(t, resource, nil); o != nil {
+					return o
+				}
+			}
 			continue
 		}
 		m.watch(resource)
