@@ -51,6 +51,7 @@ func (m *Machine) ask(t *try, ask *wire.Ask) *obstacle {
 	}
 	t.Question = &wire.Question{Ask: ask, Position: m.next(), SinceUs: m.now(), DeadlineUs: t.Id.DeadlineUs}
 	m.asking[t] = true
+	t.Contested = t.upgraded(t.seal())
 	// A worker cannot win more time by changing its question.
 	expiresUs := m.now() + ask.WaitUs - t.UnansweredUs
 	if !ask.StopsClock {

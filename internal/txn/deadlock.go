@@ -40,7 +40,7 @@ func (m *Machine) inherit(t *try, scope []string) {
 	if setback == nil {
 		return
 	}
-	t.Since = setback.Since
+	t.Since, t.Contested = setback.Since, setback.Resource
 	m.claimScope(t, scope)
 	m.takeTicket(t)
 	m.addClaim(t, &t.Scope, setback.Resource, frontier.Look)

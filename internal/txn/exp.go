@@ -14,8 +14,13 @@ var variant = os.Getenv("V")
 func on(s string) bool { return strings.Contains(variant, s) }
 
 func (t *try) meansToLook(resource string) bool {
-	f := func(c *wire.Claim) bool { return frontier.Mode(c.Mode) == frontier.Look && frontier.Overlap(c.Resource, resource) }
-	return slices.ContainsFunc(t.Scope, f) || slices.ContainsFunc(t.Claims, f)
+	if on("F") {
+		return t.Contested != "" && frontier.Overlap(t.Contested, resource)
+	}
+	f := func(c *wire.Claim) bool {
+		return frontier.Mode(c.Mode) == frontier.Look && frontier.Overlap(c.Resource, resource)
+	}
+	return slices.ContainsFunc(t.Scope, f) || !on("s") && slices.ContainsFunc(t.Claims, f)
 }
 
 func (t *try) upgraded(seal *wire.Seal) string {

@@ -98,6 +98,9 @@ func (m *Machine) admit(t *try, p *wire.Posting) *obstacle {
 			if on("W") && t.meansToLook(resource) && !t.holdsAll(resource) {
 				m.watch(resource)
 				if o := m.holder(t, resource, nil); o != nil {
+					if on("F") {
+						m.claimQuiet(t, p.Resources)
+					}
 					return o
 				}
 			}

@@ -269,6 +269,7 @@ type TryRow struct {
 	Since          uint64                 `protobuf:"varint,24,opt,name=since,proto3" json:"since,omitempty"`                                          // the birth of an earlier try whose seniority in a deadlock it has, or 0
 	BegunOn        uint64                 `protobuf:"fixed64,25,opt,name=begun_on,json=begunOn,proto3" json:"begun_on,omitempty"`                      // the gateway of its last Begin at this hop, or 0
 	Astride        bool                   `protobuf:"varint,26,opt,name=astride,proto3" json:"astride,omitempty"`                                      // another gateway has begun it at this hop too, so it is never absent
+	Contested      string                 `protobuf:"bytes,27,opt,name=contested,proto3" json:"contested,omitempty"`                                   // a resource that it needs to itself, as a deadlock or a run of its id has shown, or empty
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -483,6 +484,13 @@ func (x *TryRow) GetAstride() bool {
 		return x.Astride
 	}
 	return false
+}
+
+func (x *TryRow) GetContested() string {
+	if x != nil {
+		return x.Contested
+	}
+	return ""
 }
 
 // Setback is what a try that lost a deadlock leaves to the next try of its id.
@@ -1430,7 +1438,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xd7\x06\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xf5\x06\n" +
 	"\x06TryRow\x12 \n" +
 	"\x02id\x18\x01 \x01(\v2\x10.sluice.wire.TryR\x02id\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x04R\x04born\x12\x17\n" +
@@ -1459,7 +1467,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06absent\x18\x17 \x01(\bR\x06absent\x12\x14\n" +
 	"\x05since\x18\x18 \x01(\x04R\x05since\x12\x19\n" +
 	"\bbegun_on\x18\x19 \x01(\x06R\abegunOn\x12\x18\n" +
-	"\aastride\x18\x1a \x01(\bR\aastride\";\n" +
+	"\aastride\x18\x1a \x01(\bR\aastride\x12\x1c\n" +
+	"\tcontested\x18\x1b \x01(\tR\tcontested\";\n" +
 	"\aSetback\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\"\x86\x01\n" +
