@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"sluice/api"
-	"sluice/internal/frontier"
 	"sluice/internal/wire"
 )
 
@@ -51,7 +50,6 @@ func (m *Machine) ask(t *try, ask *wire.Ask) *obstacle {
 	}
 	t.Question = &wire.Question{Ask: ask, Position: m.next(), SinceUs: m.now(), DeadlineUs: t.Id.DeadlineUs}
 	m.asking[t] = true
-	t.Contested = t.upgraded(t.seal())
 	// A worker cannot win more time by changing its question.
 	expiresUs := m.now() + ask.WaitUs - t.UnansweredUs
 	if !ask.StopsClock {
@@ -101,6 +99,7 @@ func (t *try) awaitsPerson() bool { return t.Question != nil && t.seal() != nil 
 // waits for one of them. All go, since each may have been made on top of the last.
 func (m *Machine) yield(t *try) {
 	m.tries.Edit(t.Born)
+	t.Contested = cmp.Or(t.postsAndLooks(t.seal()), t.Contested)
 	m.undo(t, func(*wire.Posting) bool { return true })
 }
 
@@ -110,17 +109,11 @@ func (t *try) undone(seal *wire.Seal) bool {
 	return seal.Ask != nil && (slices.ContainsFunc(seal.Postings, gone) || slices.ContainsFunc(seal.Refusals, gone))
 }
 
-// redo sends a seal back to make its reversible calls again. Its yes stands if its effects stay the same.
+// redo sends a seal back to make its reversible calls again. Its yes stands if its effects stay the same,
+// so it claims what it read, like any repair.
 func (m *Machine) redo(t *try, seal *wire.Seal) *wire.Reply {
-	t.NextSeal = seal.Number + 1
 	reply, _ := m.validate(t, seal)
-	if on("R") {
-		m.claimReads(t, seal)
-		t.Repairs++
-	}
-	if r := t.upgraded(seal); on("S") && r != "" {
-		m.addClaim(t, &t.Scope, r, frontier.Look)
-	}
+	m.startRepair(t, seal, reply)
 	return reply
 }
 

@@ -161,11 +161,7 @@ func (m *Machine) fireTimers() {
 		}
 		t := m.tries.Edit(first.born)
 		if t.Id.DeadlineUs <= m.now() {
-			r := t.upgraded(t.seal())
-			m.abort(t, tooLate(t))
-			if on("K") && r != "" {
-				m.outcomes.Edit(t.Id.Workflow).Setback = &wire.Setback{Resource: r}
-			}
+			m.expire(t)
 		} else {
 			t.Overruns++
 			m.releaseClaims(t)

@@ -30,7 +30,7 @@ func (m *Machine) breakDeadlocks(t *try, o *obstacle) {
 	}
 }
 
-// inherit makes up to a new try for the deadlock that its id has just lost.
+// inherit makes up to a new try for its id's setback, which is mostly a deadlock that it has just lost.
 //
 // As a newcomer it would be the youngest again, and could lose for ever. And where all
 // post on an account and then look at it, each wave would have one winner and undo the

@@ -83,6 +83,9 @@ func (f *flow) step(verb string, a arguments) {
 			f.run.Looks = append(f.run.Looks, &wire.Look{Resources: a.words, Since: r.Position})
 			f.say("may look at %s", strings.Join(a.words, " "))
 		})
+	case "asks-to-look":
+		quiet := f.query(&wire.Query{Body: &wire.Query_Quiet{Quiet: &wire.Look{Resources: a.words, Try: f.id}}})
+		f.say("need not log its look: %t", quiet.Position != 0)
 	case "hold":
 		f.hold(a)
 	case "refresh":

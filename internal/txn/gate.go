@@ -280,9 +280,6 @@ func (m *Machine) startRepair(t *try, seal *wire.Seal, repair *wire.Reply) {
 		m.claimReads(t, seal)
 	}
 	t.NextSeal = seal.Number + 1
-	if on("P") {
-		t.Contested = cmp.Or(t.upgraded(seal), t.Contested)
-	}
 	t.Repairs++
 	m.cluster.Repairs++
 }

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"slices"
 
 	"sluice/internal/frontier"
@@ -11,11 +12,7 @@ import (
 func (m *Machine) look(t *try, look *wire.Look) (*wire.Reply, *obstacle) {
 	for _, resource := range look.Resources {
 		m.watch(resource)
-		if o := m.queues(t, resource); o != nil {
-			m.claimQuiet(t, look.Resources)
-			return nil, o
-		}
-		if o := m.busy(t, resource, nil); o != nil {
+		if o := cmp.Or(m.turnBefore(t, resource), m.busy(t, resource, nil)); o != nil {
 			m.claimQuiet(t, look.Resources)
 			return nil, o
 		}

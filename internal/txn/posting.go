@@ -81,8 +81,8 @@ func (m *Machine) refusePosting(p *wire.Posting) *api.Error {
 	return m.backlogged(p.Service)
 }
 
-// admit returns what a new posting must wait for. Entries on an account commute;
-// an opaque call has its resources to itself and the tools it commutes with.
+// admit returns what a new posting must wait for. Entries on an account commute, unless
+// it is contested; an opaque call has its resources to itself and the tools it commutes with.
 func (m *Machine) admit(t *try, p *wire.Posting) *obstacle {
 	commutes := func(other *wire.Posting) bool {
 		return slices.Contains(p.Commutes, other.Tool) || slices.Contains(other.Commutes, p.Tool)
@@ -94,20 +94,14 @@ func (m *Machine) admit(t *try, p *wire.Posting) *obstacle {
 			m.takeTicket(t) // or claims that overlap in time could keep it out for ever
 			return o
 		}
+		var o *obstacle
 		if p.Account {
-			if on("W") && t.meansToLook(resource) && !t.holdsAll(resource) {
-				m.watch(resource)
-				if o := m.holder(t, resource, nil); o != nil {
-					if on("F") {
-						m.claimQuiet(t, p.Resources)
-					}
-					return o
-				}
-			}
-			continue
+			o = m.turnUnderWay(t, resource)
+		} else {
+			m.watch(resource)
+			o = m.busy(t, resource, commutes)
 		}
-		m.watch(resource)
-		if o := m.busy(t, resource, commutes); o != nil {
+		if o != nil {
 			m.claimQuiet(t, p.Resources)
 			return o
 		}

@@ -31,7 +31,7 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 		r.Written, r.Position = m.written.after(body.WrittenAfter, m.cluster.Position)
 	case *wire.Query_Quiet:
 		look := &wire.Look{Resources: body.Quiet.Resources, Since: cmp.Or(body.Quiet.Since, m.cluster.Position)}
-		if !m.disturbed(m.lookUp(body.Quiet.Try), look) && !m.mustQueue(body.Quiet.Try, body.Quiet) {
+		if t := m.lookUp(body.Quiet.Try); !m.disturbed(t, look) && !m.looksTooSoon(t, body.Quiet) {
 			r.Position = m.cluster.Position
 		}
 	case *wire.Query_Assigned:

@@ -493,11 +493,11 @@ func (x *TryRow) GetContested() string {
 	return ""
 }
 
-// Setback is what a try that lost a deadlock leaves to the next try of its id.
+// Setback is what a try leaves to the next try of its id, if it lost a deadlock, or if its question expired and it has a contested resource.
 type Setback struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Since         uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`      // the birth of the first try in an unbroken row of such
-	Resource      string                 `protobuf:"bytes,2,opt,name=resource,proto3" json:"resource,omitempty"` // what it was waiting for
+	Since         uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`      // the birth of the first try in an unbroken row of lost deadlocks, or 0
+	Resource      string                 `protobuf:"bytes,2,opt,name=resource,proto3" json:"resource,omitempty"` // what it was waiting for, or had to yield
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
