@@ -3,10 +3,19 @@
 package txn
 
 import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"flag"
+	"hash/crc32"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"runtime"
+	"runtime/pprof"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -18,26 +27,47 @@ import (
 	"sluice/internal/wire"
 )
 
-// The warm-up outlasts the record memory, and the rest holds two checkpoints.
-const warmUpMs, measuredMs = 40_000, 20_000
+var paces = []pace{
+	// The warm-up outlasts the record memory, and the rest holds two checkpoints.
+	{name: "tidewater", scale: 1, entryMs: 1, warmUpMs: 40_000, measuredMs: 20_000, payloadBytes: 120},
+	// Entries as large as at 30,000 workflows a second, with today's state.
+	{name: "batched", scale: 1, entryMs: 10, warmUpMs: 40_000, measuredMs: 20_000, payloadBytes: 120},
+	{name: "no-payloads", scale: 1, entryMs: 10, warmUpMs: 40_000, measuredMs: 20_000},
+	// 30,000 a second. The warm-up fills the open tries and the outbox, but only a third of the shelf.
+	{name: "growth", scale: 10, entryMs: 1, warmUpMs: 10_000, measuredMs: 6_000, payloadBytes: 120},
+}
+
+var (
+	streams     = flag.String("streams", "", "a directory that keeps recorded streams, which only the same rules can replay")
+	taskEntries = flag.Int("task-entries", 1, "how many entries the leader is given at once")
+)
 
 // BenchmarkSteadyState is a leader's apply goroutine: it decodes and applies entries,
 // answers queries, encodes replies and takes checkpoints. See journal/state-machine-cost.md.
 func BenchmarkSteadyState(b *testing.B) {
 	defer runtime.KeepAlive(heap.Prepare())
-	stream := recordStream(warmUpMs + measuredMs)
+	for _, p := range paces {
+		b.Run(p.name, func(b *testing.B) { steadyState(b, p) })
+	}
+}
+
+func steadyState(b *testing.B, p pace) {
+	stream := keptStream(b, p)
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	for b.Loop() {
 		empty := collect()
-		l := newLeader(b)
-		l.play(stream[:warmUpMs])
+		l := newLeader(b, p)
+		l.play(stream[:p.warmUpMs/p.entryMs])
 		before := collect()
+		began, saving := time.Now(), l.saving
 		thread, process := cpuNs(unix.CLOCK_THREAD_CPUTIME_ID), cpuNs(unix.CLOCK_PROCESS_CPUTIME_ID)
-		l.play(stream[warmUpMs:])
+		pprof.Do(b.Context(), pprof.Labels("part", "measured"), func(context.Context) { l.play(stream[p.warmUpMs/p.entryMs:]) })
 		thread, process = cpuNs(unix.CLOCK_THREAD_CPUTIME_ID)-thread, cpuNs(unix.CLOCK_PROCESS_CPUTIME_ID)-process
+		wall := time.Since(began) - (l.saving - saving)
 		after := collect()
-		const workflows = measuredMs * startsPerMs
+		workflows := float64(p.measuredMs * startsPerMs * p.scale)
+		b.ReportMetric(float64(wall)/workflows, "wall-ns/workflow")
 		b.ReportMetric(float64(thread)/workflows, "apply-ns/workflow")
 		b.ReportMetric(float64(process)/workflows, "cpu-ns/workflow")
 		b.ReportMetric(float64(after.Mallocs-before.Mallocs)/workflows, "allocs/workflow")
@@ -47,6 +77,29 @@ func BenchmarkSteadyState(b *testing.B) {
 		runtime.KeepAlive(l)
 	}
 	runtime.KeepAlive(stream)
+}
+
+func keptStream(b *testing.B, p pace) (stream []moment) {
+	if *streams == "" {
+		return recordStream(p)
+	}
+	path := filepath.Join(*streams, p.name+".gob")
+	if file, err := os.Open(path); err == nil {
+		defer file.Close()
+		if err := gob.NewDecoder(file).Decode(&stream); err != nil {
+			b.Fatal(err)
+		}
+		return stream
+	}
+	stream = recordStream(p)
+	file, err := os.Create(path)
+	if err != nil {
+		b.Fatal(err)
+	}
+	if err := errors.Join(gob.NewEncoder(file).Encode(stream), file.Close()); err != nil {
+		b.Fatal(err)
+	}
+	return stream
 }
 
 func collect() (stats runtime.MemStats) {
@@ -66,36 +119,50 @@ type leader struct {
 	store   *store.Store
 	applier *core.Applier
 	index   uint64
-	buffer  []byte
+	steps   int           // of a checkpoint, for each entry
+	saving  time.Duration // spent waiting for the store, which a replica does not do
+
+	buffer   []byte
+	checksum uint32 // of the replies to commands, in any order
 }
 
-func newLeader(b *testing.B) *leader {
+func newLeader(b *testing.B, p pace) *leader {
 	s, at, err := store.Open(store.Config{FS: vfs.Default, Dir: b.TempDir(), CacheBytes: 256 << 20, Logger: slog.Default()})
 	if err != nil {
 		b.Fatal(err)
 	}
 	b.Cleanup(func() { _ = s.Close() })
-	return &leader{b: b, store: s, applier: core.NewApplier(Load(s), at, core.DefaultLimits())}
+	return &leader{b: b, steps: 4 * p.scale * p.entryMs, store: s, applier: core.NewApplier(Load(s), at, core.DefaultLimits())}
 }
 
 func (l *leader) play(stream []moment) {
-	for _, m := range stream {
-		for _, q := range m.queries {
-			l.send(0, l.applier.Query(decoded[wire.Query](q)))
+	for moments := range slices.Chunk(stream, *taskEntries) {
+		task := &core.Task{Leading: true}
+		for _, m := range moments {
+			for _, q := range m.Queries {
+				l.send(0, l.applier.Query(decoded[wire.Query](q)))
+			}
+			l.index++
+			task.Entries = append(task.Entries, &pb.Entry{Index: new(l.index), Data: m.Entry})
 		}
-		l.index++
-		l.applier.Apply(&core.Task{Entries: []*pb.Entry{{Index: &l.index, Data: m.entry}}, Leading: true}, l.send)
-		for range 4 {
+		l.applier.Apply(task, l.send)
+		if l.checksum != moments[len(moments)-1].Checksum {
+			l.b.Fatalf("by entry %d the replies are not those that were recorded", l.index)
+		}
+		for range l.steps * len(moments) {
 			l.save(l.applier.Step())
 		}
 	}
 }
 
-func (l *leader) send(_ uint64, reply *wire.Reply) {
+func (l *leader) send(gateway uint64, reply *wire.Reply) {
 	size := reply.SizeVT()
 	l.buffer = slices.Grow(l.buffer[:0], size)[:size]
 	if _, err := reply.MarshalToSizedBufferVT(l.buffer); err != nil {
 		l.b.Fatal(err)
+	}
+	if gateway != 0 {
+		l.checksum += crc32.ChecksumIEEE(l.buffer)
 	}
 }
 
@@ -104,6 +171,7 @@ func (l *leader) save(checkpoint *core.Checkpoint) {
 	if checkpoint == nil {
 		return
 	}
+	defer func(began time.Time) { l.saving += time.Since(began) }(time.Now())
 	saved := make(chan error)
 	go func() { saved <- l.store.Save(checkpoint) }()
 	if err := <-saved; err != nil {

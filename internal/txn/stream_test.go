@@ -5,6 +5,7 @@ package txn
 import (
 	"bytes"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"math/rand/v2"
 
@@ -13,21 +14,33 @@ import (
 	"sluice/internal/wire"
 )
 
-// The stream has the mix and the pace of workloads/tidewater.toml, with an entry every millisecond.
+// A stream has the mix of workloads/tidewater.toml.
 const (
 	startsPerMs    = 3
 	streamGateways = 3
 	streamWorkers  = 400
 )
 
-// moment is what a leader is given in one millisecond, still encoded.
+// pace is what differs between streams.
+type pace struct {
+	name                 string
+	scale                int // times Tidewater's rate, gateways, workers and keys
+	entryMs              int
+	warmUpMs, measuredMs int
+	payloadBytes         int
+}
+
+// moment is what a leader is given from one entry to the next, still encoded.
 type moment struct {
-	entry   []byte
-	queries [][]byte
+	Entry    []byte
+	Queries  [][]byte
+	Checksum uint32 // of the replies to all commands so far
 }
 
 // recorder plays gateways, workers and services against a machine, and keeps what it sent.
 type recorder struct {
+	pace
+	now      int // in milliseconds
 	machine  *Machine
 	rand     *rand.Rand
 	moments  []moment
@@ -36,24 +49,28 @@ type recorder struct {
 	batches  []*wire.Batch
 	handlers map[uint64]func(*wire.Reply)
 	commands uint64
+	checksum uint32
 	leases   []uint64
 }
 
-func recordStream(ms int) []moment {
-	r := &recorder{machine: Load(table.Memory{}), rand: rand.New(rand.NewPCG(1, 2)), due: map[int][]func(){}, handlers: map[uint64]func(*wire.Reply){}}
+func recordStream(p pace) []moment {
+	r := &recorder{pace: p, machine: Load(table.Memory{}), rand: rand.New(rand.NewPCG(1, 2)), due: map[int][]func(){}, handlers: map[uint64]func(*wire.Reply){}}
 	r.setUp()
-	for now := len(r.moments); now < ms; now++ {
-		for i := range startsPerMs {
-			r.start(now*startsPerMs + i)
+	for r.now < p.warmUpMs+p.measuredMs {
+		now := r.now
+		for i := range startsPerMs * p.scale {
+			r.start(now*startsPerMs*p.scale + i)
 		}
 		for _, event := range r.due[now] {
 			event()
 		}
 		delete(r.due, now)
-		if now%200 < streamGateways {
+		if now%200 < streamGateways*p.scale {
 			r.log(uint64(1+now%200), &wire.Command{Body: &wire.Command_Pulse{Pulse: &wire.Pulse{}}}, nil)
 		}
-		r.endMoment()
+		if r.now++; r.now%p.entryMs == 0 {
+			r.endMoment()
+		}
 	}
 	return r.moments
 }
@@ -61,20 +78,23 @@ func recordStream(ms int) []moment {
 func (r *recorder) setUp() {
 	settings := &wire.Settings{LeaseUs: 3600e6, CourierLeaseUs: 2e6, IdleUs: 30e6, BudgetUs: 250e3, QueueUs: 3e6, RecordMemoryUs: 30e6, OutcomeMemoryUs: 86400e6, MaxOpen: 500_000}
 	for _, name := range []string{"carrier", "email", "inventory", "ledger"} {
-		settings.Services = append(settings.Services, &wire.ServiceLimits{Name: name, Concurrency: 6144, MaxBacklog: 1 << 20})
+		settings.Services = append(settings.Services, &wire.ServiceLimits{Name: name, Concurrency: uint32(6144 * r.scale), MaxBacklog: 1 << 20})
 	}
 	r.log(1, &wire.Command{Body: &wire.Command_Join{Join: &wire.Join{Settings: settings}}}, nil)
-	for range streamWorkers {
+	for range streamWorkers * r.scale {
 		r.log(1, &wire.Command{Body: &wire.Command_Grant{Grant: &wire.Grant{}}}, func(reply *wire.Reply) { r.leases = append(r.leases, reply.Lease) })
 	}
+	r.now = r.entryMs
 	r.endMoment()
 }
 
 func (r *recorder) endMoment() {
-	r.next.entry, _ = (&wire.Entry{ElapsedUs: 1000, Batches: r.batches}).MarshalVT()
-	entry := decoded[wire.Entry](r.next.entry) // a copy, which the machine may keep
+	r.next.Entry, _ = (&wire.Entry{ElapsedUs: int64(1000 * r.entryMs), Batches: r.batches}).MarshalVT()
+	entry := decoded[wire.Entry](r.next.Entry) // a copy, which the machine may keep
 	r.moments, r.next, r.batches = append(r.moments, r.next), moment{}, nil
 	r.machine.Apply(entry, func(gateway uint64, reply *wire.Reply) {
+		encoded, _ := reply.MarshalVT()
+		r.checksum += crc32.ChecksumIEEE(encoded)
 		if handle := r.handlers[reply.Id]; handle != nil {
 			delete(r.handlers, reply.Id)
 			handle(reply)
@@ -82,6 +102,7 @@ func (r *recorder) endMoment() {
 			r.deliver(gateway, reply.Jobs[0], &wire.Result{}, func() {})
 		}
 	})
+	r.moments[len(r.moments)-1].Checksum = r.checksum
 }
 
 // log adds a command to the next entry. handle runs inside Apply, so it may only plan.
@@ -101,12 +122,12 @@ func (r *recorder) log(gateway uint64, command *wire.Command, handle func(*wire.
 
 func (r *recorder) ask(q *wire.Query) *wire.Reply {
 	encoded, _ := q.MarshalVT()
-	r.next.queries = append(r.next.queries, encoded)
+	r.next.Queries = append(r.next.Queries, encoded)
 	return r.machine.Query(q)
 }
 
 func (r *recorder) after(ms int, event func()) {
-	r.due[len(r.moments)+ms] = append(r.due[len(r.moments)+ms], event)
+	r.due[r.now+ms] = append(r.due[r.now+ms], event)
 }
 
 func (r *recorder) think() int { return 100 + r.rand.IntN(1400) }
@@ -114,7 +135,7 @@ func (r *recorder) think() int { return 100 + r.rand.IntN(1400) }
 func (r *recorder) latency() int { return int(50 * math.Pow(40, r.rand.Float64())) }
 
 func (r *recorder) key(prefix string, count, zipf float64) string {
-	return fmt.Sprint(prefix, int(count*math.Pow(r.rand.Float64(), 1/(1-zipf))))
+	return fmt.Sprint(prefix, int(count*float64(r.scale)*math.Pow(r.rand.Float64(), 1/(1-zipf))))
 }
 
 func (r *recorder) deliver(gateway uint64, job *wire.Job, result *wire.Result, then func()) {
@@ -134,14 +155,14 @@ type errand struct {
 	entries []*wire.Posting // still to be posted
 }
 
-var streamPayload = bytes.Repeat([]byte("x"), 120)
+func (r *recorder) payload() []byte { return bytes.Repeat([]byte("x"), r.payloadBytes) }
 
 func (r *recorder) start(n int) {
 	id := &wire.Try{
 		Workflow: fmt.Sprintf("run-%08x-%d", r.rand.Uint32(), n), Try: r.rand.Uint32(), Digest: r.rand.Uint64(),
-		Lease: r.leases[n%streamWorkers], DeadlineUs: r.machine.now() + 600e6,
+		Lease: r.leases[n%len(r.leases)], DeadlineUs: r.machine.now() + 600e6,
 	}
-	e := &errand{recorder: r, gateway: uint64(1 + n%streamGateways), id: id, seal: &wire.Seal{Result: []byte(`{"shipped":true}`)}}
+	e := &errand{recorder: r, gateway: uint64(1 + n%(streamGateways*r.scale)), id: id, seal: &wire.Seal{Result: []byte(`{"shipped":true}`)}}
 	r.ask(&wire.Query{Body: &wire.Query_Peek{Peek: id}})
 	order := r.key("order/", 2e6, 0.5)
 	e.use(order, &wire.Op{Kind: wire.Op_GET}, &wire.Op{Kind: wire.Op_PUT, Value: []byte("12345678")})
@@ -163,7 +184,7 @@ func (r *recorder) start(n int) {
 		e.use(stock(), &wire.Op{Kind: wire.Op_ADD, Delta: 10})
 		e.use(stock(), &wire.Op{Kind: wire.Op_ADD, Delta: 10})
 	}
-	e.seal.Held = append(e.seal.Held, &wire.Held{Service: "email", Payload: streamPayload, Resources: []string{"mail/" + order}, Lane: "mail/" + order, Chained: true, Index: 8})
+	e.seal.Held = append(e.seal.Held, &wire.Held{Service: "email", Payload: e.payload(), Resources: []string{"mail/" + order}, Lane: "mail/" + order, Chained: true, Index: 8})
 	r.after(r.think()+2*r.latency(), e.proceed)
 }
 
@@ -192,9 +213,9 @@ func (e *errand) ship(order string) {
 			op.Delta, op.Min = -7, new(int64)
 		}
 		e.seal.Records = append(e.seal.Records, &wire.Access{Base: &wire.Base{Resource: account}, Ops: []*wire.Op{op}, Account: true})
-		e.entries = append(e.entries, &wire.Posting{Name: uint64(i), Service: "ledger", Payload: streamPayload, Resources: []string{account}, Account: true, Delta: op.Delta})
+		e.entries = append(e.entries, &wire.Posting{Name: uint64(i), Service: "ledger", Payload: e.payload(), Resources: []string{account}, Account: true, Delta: op.Delta})
 	}
-	e.seal.Held = append(e.seal.Held, &wire.Held{Service: "carrier", Payload: streamPayload, Resources: []string{"booking/" + order}, Chained: true, Quoted: true, Index: 7})
+	e.seal.Held = append(e.seal.Held, &wire.Held{Service: "carrier", Payload: e.payload(), Resources: []string{"booking/" + order}, Chained: true, Quoted: true, Index: 7})
 }
 
 // proceed logs the errand's next command.
