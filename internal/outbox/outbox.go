@@ -17,9 +17,6 @@ import (
 	"sluice/internal/wire"
 )
 
-// kept is how many rows of each table stay in memory: those of an ordinary day, but not a backlog.
-const kept = 50_000
-
 // Owner is the state machine around an outbox.
 type Owner interface {
 	// Push hands a job to a gateway's courier. The job is valid only during the call.
@@ -51,6 +48,7 @@ type Outbox struct {
 	direct  map[string][]uint64 // the effects of direct jobs, by workflow
 	stirred map[string]bool     // services that may have work and room for it
 	leaving int                 // couriers that take no more jobs
+	flow    flow
 
 	given wire.Job // the job last given out, whose memory the next one uses
 }
@@ -59,9 +57,9 @@ type Outbox struct {
 func Load(set *table.Set, owner Owner) *Outbox {
 	o := &Outbox{
 		owner:    owner,
-		effects:  table.Spilling[uint64, effect](set, 'E', kept),
-		lanes:    table.Spilling[string, wire.Pointer](set, 'L', kept),
-		queues:   table.Spilling[string, wire.Pointer](set, 'Q', kept),
+		effects:  table.Spilling[uint64, effect](set, 'E', leastKept),
+		lanes:    table.Spilling[string, wire.Pointer](set, 'L', leastKept),
+		queues:   table.Spilling[string, wire.Pointer](set, 'Q', leastKept),
 		parked:   table.Resident[uint64, wire.Pointer](set, 'P'),
 		services: table.Resident[string, service](set, 'S'),
 		jobs:     table.Resident[uint64, wire.JobRow](set, 'J'),
@@ -165,6 +163,7 @@ func (o *Outbox) finishJob(head *wire.Effect, result *wire.Result) {
 func (o *Outbox) finish(e *wire.Effect, result *wire.Result, inJob uint64) {
 	o.effects.Delete(e.Id)
 	o.service(e.Service).Owed--
+	o.flow.finished++
 	for _, lane := range e.Links.Lanes {
 		if last := o.lanes.Get(lane); last != nil && last.Effect == e.Id {
 			o.lanes.Delete(lane)

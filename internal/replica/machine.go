@@ -10,7 +10,7 @@ import (
 	"sluice/internal/wire"
 )
 
-// decodeAheadBytes is a Task that only a follower that is catching up has. For less, a second thread does not pay.
+// decodeAheadBytes is a Task that only a machine that has fallen behind has. For less, a second thread does not pay.
 const decodeAheadBytes = 256 << 10
 
 // runner runs the machine. It has a goroutine, but while that is idle another
@@ -107,7 +107,7 @@ func (r *runner) run(task *core.Task) error {
 			return err
 		}
 	}
-	if !task.Leading && sizeOf(task) >= decodeAheadBytes {
+	if sizeOf(task) >= decodeAheadBytes {
 		go task.Decoder()()
 	}
 	at := r.apply(task)

@@ -158,6 +158,9 @@ func Spilling[K Key, T any, R Row[T]](set *Set, prefix byte, keep int) *Table[K,
 	return t
 }
 
+// Keep changes how many rows a spilling table keeps in memory.
+func (t *Table[K, T, R]) Keep(rows int) { t.keep = rows }
+
 // Cold returns a spilling table that is too large ever to be in memory, and whose
 // rows are never deleted, though they may be swept from the store. For a checkpoint
 // or two it remembers up to gaps keys that were asked for and have no row.

@@ -162,6 +162,7 @@ func (m *Machine) passTime() {
 	m.cluster.SweptUs = m.now()
 	m.outbox.Expire(m.now())
 	m.outbox.Stir()
+	m.outbox.Fit()
 	m.expireLeases()
 	m.settle()
 	m.abortIdlers()
