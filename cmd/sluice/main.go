@@ -69,13 +69,10 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 }
 
 func prepareHeap(cmd *cobra.Command) (ballast [][]byte) {
-	switch {
-	case cmd.Name() != "serve":
-		return heap.Prepare()
-	case cmd.Flags().Changed("id"):
+	if cmd.Name() == "serve" && cmd.Flags().Changed("id") {
 		return heap.PrepareReplica()
 	}
-	return heap.PrepareGateway()
+	return heap.Prepare()
 }
 
 // fitThreads is for a gateway, which waits only for the network. A stub keeps its

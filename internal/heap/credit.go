@@ -10,13 +10,13 @@ type creditBlock [blockBytes / stretchBytes]struct {
 	_ *byte
 }
 
-// credit spares a server's requests from marking.
+// credit spares a process's requests from marking.
 //
 // A goroutine that allocates during a collection, however little, must first mark 64 kB,
 // unless the background has done that much for it. A gateway has a goroutine for each request,
-// so the requests did most of the marking, and on few cores queued behind each other for it.
-// These blocks pay for some 4,000 goroutines. They are global so that they are marked first.
-// See journal/latency.md.
+// and a worker for each workflow, so those did most of the marking, and on few cores
+// queued behind each other for it. These blocks pay for some 4,000 goroutines.
+// They are global so that they are marked first. See journal/latency.md.
 var credit [ballastBytes / blockBytes]*creditBlock
 
 // allocateCredit stands in for ballastBytes of ballast.

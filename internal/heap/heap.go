@@ -34,28 +34,22 @@ const (
 // The state is also visited at random, which in a virtual machine misses the TLB
 // at great cost. Go does not ask for huge pages, so this asks for them on blocks
 // that it then frees, and that the heap grows into.
-func Prepare() (ballast [][]byte) { return prepare(ballastBytes, 0) }
+func Prepare() (ballast [][]byte) { return prepare(ballastBytes) }
 
-// PrepareGateway is Prepare for a process with a goroutine for each request.
-func PrepareGateway() (ballast [][]byte) {
-	allocateCredit()
-	return prepare(ballastBytes, ballastBytes)
-}
-
-// PrepareReplica is PrepareGateway for a process whose live heap doubles while a backlog
+// PrepareReplica is Prepare for a process whose live heap doubles while a backlog
 // drains. Each further live byte then costs it 1.25 bytes of memory, and not 2.
 // GOGC, if it is set, has the last word. See journal/outage.md.
 func PrepareReplica() (ballast [][]byte) {
 	if os.Getenv("GOGC") != "" {
-		return PrepareGateway()
+		return Prepare()
 	}
 	debug.SetGCPercent(replicaGCPercent)
-	allocateCredit()
-	return prepare(replicaBallastBytes, ballastBytes)
+	return prepare(replicaBallastBytes)
 }
 
-func prepare(bytes, inCredit int) (ballast [][]byte) {
-	ballast = allocate(bytes - inCredit)
+func prepare(bytes int) (ballast [][]byte) {
+	allocateCredit()
+	ballast = allocate(bytes - ballastBytes)
 	var pages []uintptr
 	for _, block := range allocate(hugeBytes) {
 		adviseHugePages(block)
