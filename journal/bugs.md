@@ -487,6 +487,18 @@ With the mitigation for F17, two steps of `TestThreadsFollowTheLoad` are 50 ms l
 
 Nothing bounds the flood's own backlog now, so on a busy machine it can fall behind and report a silence of its own. That can fail a run, but not pass one.
 
+## A person was asked the same thing again and again
+
+- **Symptom.** Seed 961121968001 took 203 s where it is allowed 124. One workflow ran over a hundred times, and a branch of another lost 47 deadlocks to it.
+- **Cause.** A new question wiped out the last yes, so effects that swung between nine values had to be the same twice in a row.
+- **Fix.** A try keeps its yeses. `approval_is_not_asked_twice`, and [approval.md](approval.md#asked-again-and-again).
+
+## Turns on a busy account were taken twice
+
+- **Symptom.** Seed 585077320448 took 134 s where it is allowed 122.
+- **Cause.** A try came back from its yes into another's turn, an expiry made an id deadlock anew, and a retry looked before it queued.
+- **Fix.** `txn/contest.go`. `approval_waits_for_its_turn`, `approval_expires_on_a_contested_account` and `contested_look_waits_for_its_turn`; [deadlocks.md](deadlocks.md#taking-turns). The simulator is unchanged.
+
 ## Known, and not fixed
 
 None of these is known to lose data or to give a wrong answer.
@@ -494,9 +506,8 @@ None of these is known to lose data or to give a wrong answer.
 - **A gateway that is starved of CPU and flooded can cost healthy workers their leases**, and so their open tries (the audit's F17). Heartbeats wait in Go's run queue behind HTTP requests and timers. A stalled gateway now takes every thread, which makes it rarer. [overload.md](overload.md#a-starved-gateway-under-a-flood-not-fixed)
 - **A dead HTTP client can still cost an `idle` for each queued try** if its gateway dies with it, or a proxy hides its death. A paused one costs a fraction of a second for each. [leases.md](leases.md#what-is-not-covered)
 - **The audit's `overload` plan once drew no refusal** (F18), though a Begin waited for 5.75 s. Whether admission or the plan's flood is at fault is not known. [../docs/audit.md](../docs/audit.md#findings)
-- **Two seeds of the simulator settle too late**, and so fail. Both have people approving work on one busy account. `sluice sim --seed 585077320448` takes 134 s where it is allowed 122: nobody starves in it
-  any more, but its work is all in series ([deadlocks.md](deadlocks.md#that-seed-still-fails)). Seed 961121968001, the one failure among the last 100,000, takes 203 s where it is allowed 124. One workflow in it
-  runs 104 times and is asked about again and again, which guarantee 7 seems to allow, and a branch of another loses 47 deadlocks. It passes at cf7810c, just. The cause is not confirmed.
+- **A fresh seed of the simulator can still settle too late**, if two dozen workflows all post on one account, look at it and need a yes within 1 s. No such seed is known, but the plan of 585077320448 is late with 3 of 40 other draws. [deadlocks.md](deadlocks.md#taking-turns)
+- **Effects that are new in every run are asked about in every run**, as guarantee 7 says. [approval.md](approval.md#asked-again-and-again)
 - **A restarted replica applies the log little faster than a busy leader does.** It votes within seconds, but near the cluster's limit it may be long before it could lead. At 8,000 workflows a second that took 15 s. [scaling.md](scaling.md#why-and-what-changed)
 - **A backlog's drain is paced, but does not yield.** It about doubles that service's deliveries, so a cluster with no slack will refuse new work meanwhile, unless `drain_rate` is lower. [outage.md](outage.md#third-round-a-pace)
 - **In a lasting overload, a patient workflow can still be refused for most of a minute.** Appointments halved the p99, but bound nothing while the backlog grows. [overload.md](overload.md#the-figures)

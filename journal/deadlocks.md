@@ -25,16 +25,47 @@ Age alone is the textbook answer, and it ends starvation but not the waste: the 
 A claim on a look does, so the retries stand in line *before* they hold anything. It is what `SELECT ... FOR UPDATE` does for a lock upgrade. `txn/deadlock.go` has it.
 
 **The price.** That claim lasts until the try is decided, like a scope, though nobody declared it. So after a deadlock on a busy account, entries wait for one workflow. The look that caused the deadlock
-had the same power already. The age and the claim are lost by any other ending, so a workflow that keeps failing for reasons of its own does not keep the head of the queue.
+had the same power already. The age is lost by any other ending, and so is the claim but for [one case](#taking-turns), so a workflow that keeps failing for reasons of its own does not keep the head of the queue.
 
 ## A second way to starve
 
 With more claims about, some entries waited for 116 s. An entry that waited behind a look took no ticket, so it was younger than every look that came later. It now takes one.
 The scripts are `deadlock_is_not_lost_twice` and `posting_behind_overlapping_looks`.
 
-## That seed still fails
+## That seed still failed
 
-It now settles, but 153 s into the run (134 s at 49db5b4), and the limit is two minutes after its 2 s of faults. The limit was left as it is. Every turn on the account takes over a second, most questions expire
+It now settled, but 153 s into the run (134 s at 49db5b4), and the limit is two minutes after its 2 s of faults. The limit was left as it is. Every turn on the account takes over a second, most questions expire
 unanswered, and three in ten workflows are never answered at all and ask again at once. They get their fair turns too. With other dice the plan took 116 to 666 s before (40 runs), and takes 72 to 204 s now (60).
 
 Two more rules were tried, and were not worth their code. With the median at 135 s, a retry that also queues before it looks gave 132, and sparing a try that has its yes gave 128. Both together gave 113.
+
+## Taking turns
+
+The work is in series, but the trace showed that much of it was done twice. The claim kept *younger* entries out, and nothing else.
+
+- A try that came back from its yes had an old ticket, so it posted in the middle of another's turn. One of the two then deadlocked or went stale. It had no claim itself, either.
+- An expiry made an id forget what its deadlock had taught, so it came back as a newcomer and lost another: 76 deadlocks and 55 `DEADLINE`s in that run.
+- A retry looked *before* it queued. That look was stale by its turn, so it needed a second.
+
+So a try now remembers a *contested* resource, from a deadlock or from having yielded an account that it also looked at. `txn/contest.go` has the rules.
+To compare them, the seed was played to the end of its faults and then given other dice, with the limit lifted in a private copy of the simulator. Times are seconds after the faults, where 120 are allowed.
+
+| rules | runs | late | median | worst | deadlocks, median |
+| --- | --- | --- | --- | --- | --- |
+| as before | 40 | 37 | 138 | 195 | 98 |
+| [every yes is kept](approval.md#asked-again-and-again) | 24 | 21 | 139 | 187 | 93 |
+| and an entry waits for the turn that is under way | 24 | 15 | 127 | 156 | 73 |
+| and the repair after a yes claims its reads | 24 | 12 | 123 | 134 | 66 |
+| and an expiry passes the resource on, but not the age | 24 | 6 | 110 | 150 | 35 |
+| and a look waits for the turns before it | 24 | 0 | 103 | 116 | 31 |
+| the same, but *every* look waits | 24 | 6 | 117 | 133 | 29 |
+| **kept: the row before that, told by a field and not by the try's claims** | **40** | **0** | **99** | **111** | **31** |
+
+The switches are in c0b9700 and 0b3c4f2. A claim runs out and the field does not. Two more lost there. A claim after the yes that lasts until the decision was as quick (99), but a caller
+who is gone by then would hold the account for an `idle`. Learning from every stale seal gained nothing (99), and would have touched workflows that have neither deadlocked nor asked.
+
+The seed itself takes 102 s. Of 5,000 seeds with approval, the p99.9 went from 56 s to 48 and the worst from 77 to 63. The most runs of one workflow did not move (p99.9 62 and 61).
+Of 4,000 seeds of any kind, the p99.9 went from 39 s to 32. `BenchmarkSteadyState` makes as many allocations, and its time is within its noise. Then 20,000 fresh seeds passed.
+
+**What is left.** With other dice from the start, which draws other workflows too, this plan was late in 25 runs of 40 and is now late in 3 (median 127 to 91, worst 243 to 144). Some forty branches
+each need the account for about a second, and most need it three times, since two requests may expire. So a fresh seed with a plan like this one can still be late.
