@@ -38,7 +38,7 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&options.Gateways, "gateways", 0, "how many gateways to start (default: by the rate, and at least 2)")
 	flags.StringVar(&options.Aged, "aged", "", "start the replicas on the disk that sluice age made in this `directory`, on the run's file system")
 	flags.BoolVar(&options.TLS, "tls", false, "use mutual TLS between the nodes, and TLS from the workers")
-	flags.StringToStringVar(&options.Pins, "pin", nil, "confine all gateways, or all replicas, to some cores with taskset, as in gateway=0-1")
+	flags.StringToStringVar(&options.Pins, "pin", nil, "confine gateways or replicas to some cores with taskset, as in replica=0-1,gateway-1=2")
 	flags.BoolVar(&options.Profile, "profile", false, "save CPU profiles of the runtime's processes, from the middle of the load")
 	return cmd
 }

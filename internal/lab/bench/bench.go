@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -81,9 +82,9 @@ func inDirectory(ctx context.Context, options Options, do func(*run) error) erro
 	if options.Gateways < 0 {
 		return fmt.Errorf("--gateways must not be negative, as %d is", options.Gateways)
 	}
-	for role := range options.Pins {
-		if !cluster.Role(role).Runtime() {
-			return fmt.Errorf("--pin takes %s or %s, and not %q", cluster.Gateway, cluster.Replica, role)
+	for name := range options.Pins {
+		if role, _, _ := strings.Cut(name, "-"); !cluster.Role(role).Runtime() {
+			return fmt.Errorf("--pin takes %s or %s, and not %q", cluster.Gateway, cluster.Replica, name)
 		}
 	}
 	r := &run{Options: options, workload: w, schedule: fault.NewSchedule(w, options.Seed), display: newDisplay(options.Progress)}

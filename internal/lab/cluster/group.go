@@ -14,7 +14,7 @@ import (
 
 // Group owns child processes that all run one binary.
 type Group struct {
-	// Pins confines the processes of a role to some cores, as taskset lists them. Set it before any starts.
+	// Pins confines the processes of a role, or one by its name, to some cores, as taskset lists them. Set it before any starts.
 	Pins map[string]string
 
 	binary string

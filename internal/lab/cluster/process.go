@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -84,7 +85,7 @@ func (p *Process) Start(extra ...string) error {
 }
 
 func (p *Process) command(args []string) *exec.Cmd {
-	if cores := p.group.Pins[string(p.Role)]; cores != "" {
+	if cores := cmp.Or(p.group.Pins[p.Name], p.group.Pins[string(p.Role)]); cores != "" {
 		return exec.Command("taskset", slices.Concat([]string{"--cpu-list", cores, p.group.binary}, args)...)
 	}
 	cmd := exec.Command(p.group.binary, args...)

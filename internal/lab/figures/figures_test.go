@@ -94,6 +94,17 @@ func recordStubs(t *testing.T, dir string, withMail bool) {
 	}
 }
 
+func TestEachPhaseOfTheLoadHasItsOwnFigures(t *testing.T) {
+	dir := smallRun(t, true)
+	must(t, history.WriteWorkload(dir, []byte(strings.Replace(file, `{ for = "5s"`, `{ for = "1100ms", rate = 2 }, { for = "3900ms"`, 1))))
+	r, err := Read(dir)
+	must(t, err)
+	first, second := r.Phases[0], r.Phases[1]
+	if first.Workflows != (Counts{Arrived: 1, Committed: 1}) || first.AddedWait.P99 != 30 || second.Workflows.Arrived != 3 || second.AddedWait.P50 != infinite {
+		t.Errorf("the phases are %+v", r.Phases)
+	}
+}
+
 func TestReport(t *testing.T) {
 	r, err := Read(smallRun(t, true))
 	must(t, err)

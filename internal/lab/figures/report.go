@@ -30,6 +30,7 @@ type Report struct {
 	ReleaseLag Waits             `json:"release_lag_ms"`
 	EndToEnd   Waits             `json:"end_to_end_ms"`
 	Shapes     map[string]*Group `json:"shapes"`
+	Phases     []Phase           `json:"phases"`
 
 	CPU             CPU     `json:"cpu_ms_per_workflow"`
 	PeakOpen        int     `json:"peak_open"`
@@ -57,7 +58,7 @@ type Report struct {
 	manifest history.Manifest
 }
 
-// Group is the figures of all workflows, or of one shape's.
+// Group is the figures of all workflows, or of one shape's or phase's.
 type Group struct {
 	Workflows          Counts  `json:"workflows"`
 	AddedWait          Waits   `json:"added_wait_ms"`
@@ -66,6 +67,14 @@ type Group struct {
 
 	waits   []Millis
 	repairs int
+}
+
+// Phase is the figures of those that arrived during one step of the load.
+type Phase struct {
+	Rate float64 `json:"rate"`
+	Group
+
+	end history.Time
 }
 
 // Counts says what became of the workflows that arrived.

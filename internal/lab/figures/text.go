@@ -57,6 +57,11 @@ func (r *Report) writeShapes(w io.Writer) {
 		row(name, r.Shapes[name])
 	}
 	row("all", &r.Group)
+	for _, phase := range r.Phases {
+		if len(r.Phases) > 1 {
+			row(fmt.Sprintf("at %.0f/s", phase.Rate), &phase.Group)
+		}
+	}
 }
 
 func (r *Report) writeRun(w io.Writer) {

@@ -45,6 +45,11 @@ func Compute(h *history.History, file *workload.Workload, verdict *check.Verdict
 	for _, shape := range file.Shapes {
 		t.Shapes[shape.Name] = new(Group)
 	}
+	end := m.Start
+	for _, phase := range file.Load {
+		end = end.Add(phase.For)
+		t.Phases = append(t.Phases, Phase{Rate: phase.Rate * m.Scale, end: end})
+	}
 	var w history.Workflow
 	for number := range h.Len() {
 		h.Read(number, &w)
@@ -78,6 +83,9 @@ func (t *tally) add(w *history.Workflow, delivery check.Delivery) {
 	t.Group.add(w.End, wait, waited)
 	if shape := t.Shapes[w.Shape]; shape != nil {
 		shape.add(w.End, wait, waited)
+	}
+	if i := slices.IndexFunc(t.Phases, func(p Phase) bool { return w.Scheduled < p.end }); i >= 0 {
+		t.Phases[i].add(w.End, wait, waited)
 	}
 	t.RepeatedModelSteps += int(w.End.RepeatedSteps)
 	if w.End.Status == history.Failed {
@@ -201,6 +209,9 @@ func (t *tally) second(at history.Time) *Second {
 
 func (t *tally) finishWorkflows() {
 	t.Group.finish()
+	for i := range t.Phases {
+		t.Phases[i].finish()
+	}
 	for _, shape := range t.Shapes {
 		shape.finish()
 	}
