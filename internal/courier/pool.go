@@ -15,6 +15,8 @@ import (
 type Pool struct {
 	// Delivered, if set before the first job, is told of each that was carried to its end.
 	Delivered func(job *wire.Job, result *wire.Result, took time.Duration)
+	// Pace, if set before the first job, may hold each delivery back before it starts.
+	Pace func()
 
 	courier *Courier
 	active  sync.WaitGroup
@@ -38,7 +40,14 @@ type run struct {
 // NewPool returns a Pool that delivers through courier.
 func NewPool(courier *Courier) *Pool {
 	p := NewPoolOn(courier, nil)
-	p.spawn = p.active.Go
+	p.spawn = func(delivery func()) {
+		p.active.Go(func() {
+			if p.Pace != nil {
+				p.Pace()
+			}
+			delivery()
+		})
+	}
 	return p
 }
 

@@ -13,6 +13,7 @@ import (
 	"sluice/api"
 	"sluice/internal/activity"
 	"sluice/internal/gateway"
+	"sluice/internal/turnstile"
 )
 
 // desk holds the open tries of one stream, or those that one caller began by unary calls.
@@ -129,6 +130,7 @@ func (d *desk) add(key tryKey, open *openTry, resumed bool) error {
 }
 
 func (d *desk) tend(key tryKey, t *openTry) {
+	d.turns.Yield(turnstile.Chores)
 	if t.Overdue() {
 		t.seen.End(t.Expire(d.ctx))
 		d.remove(key)

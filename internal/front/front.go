@@ -51,17 +51,12 @@ type server struct {
 }
 
 // Serve answers on listener until stop ends and the gateway has drained.
-func Serve(stop context.Context, g *gateway.Gateway, listener net.Listener, config Config, watch Watch) error {
+func Serve(stop context.Context, g *gateway.Gateway, turns *turnstile.Turnstile, listener net.Listener, config Config, watch Watch) error {
 	ctx, drained := context.WithCancel(context.WithoutCancel(stop))
 	defer drained()
 	group, ctx := errgroup.WithContext(ctx)
-	turns, err := turnstile.New()
-	if err != nil {
-		return err
-	}
-	defer turns.Close()
 	door := &door{started: time.Now()}
-	s := &server{Config: config, Watch: watch, gateway: g, life: ctx, turns: turns, door: door, pulse: &pulse{life: ctx, gateway: g, door: door}}
+	s := &server{Config: config, Watch: watch, gateway: g, life: ctx, turns: turns, door: door, pulse: &pulse{life: ctx, gateway: g, door: door, turns: turns}}
 	s.addCallers()
 	defer context.AfterFunc(stop, func() {
 		if s.Drain > 0 {
@@ -74,13 +69,13 @@ func Serve(stop context.Context, g *gateway.Gateway, listener net.Listener, conf
 	s.register(rpc)
 	web := &http.Server{Handler: s.routes(), ReadHeaderTimeout: greetingTimeout}
 
-	port := cmux.New(listener)
+	port := cmux.New(&pacedAccepts{Listener: listener, turns: turns})
 	port.SetReadTimeout(greetingTimeout)
 	frameListener := port.Match(cmux.PrefixMatcher(codec.Preface))
 	rpcListener, webListener := port.Match(cmux.HTTP2()), port.Match(cmux.Any())
 	group.Go(func() error { return s.serveFrames(frameListener) })
 	group.Go(func() error { return rpc.Serve(rpcListener) })
-	group.Go(func() error { return web.Serve(webListener) })
+	group.Go(func() error { return web.Serve(pacedRequests{webListener, turns}) })
 	group.Go(port.Serve)
 	group.Go(s.pulse.run)
 	group.Go(func() error { return s.probe(ctx) })

@@ -7,6 +7,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/gateway"
+	"sluice/internal/turnstile"
 )
 
 const (
@@ -26,6 +27,7 @@ type pulse struct {
 	life    context.Context
 	gateway *gateway.Gateway
 	door    *door
+	turns   *turnstile.Turnstile
 
 	mu         sync.Mutex
 	ticked     time.Time
@@ -87,7 +89,7 @@ func (p *pulse) send() {
 	ctx, cancel := context.WithTimeout(p.life, pulsePatience)
 	answers := p.answers
 	wait := p.gateway.Pulse(ctx, p.heartbeats, p.owners, func(renewal gateway.Renewals) {
-		busy := p.door.busy()
+		busy := p.door.busy() || p.turns.Starved()
 		for i, answer := range answers {
 			lease, err := renewal(i)
 			if err == nil {

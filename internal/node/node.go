@@ -24,6 +24,7 @@ import (
 	"sluice/internal/gateway"
 	"sluice/internal/replica"
 	"sluice/internal/socket"
+	"sluice/internal/turnstile"
 	"sluice/internal/txn"
 	"sluice/internal/uplink"
 	"sluice/internal/wire"
@@ -90,7 +91,13 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 		return fmt.Errorf("the OTEL_ environment variables: %w", err)
 	}
 	defer stopExport()
+	turns, err := turnstile.New()
+	if err != nil {
+		return err
+	}
+	defer turns.Close()
 	pool := courier.NewPool(g.Courier)
+	pool.Pace = func() { turns.Yield(turnstile.Chores) }
 	pool.Delivered = watch.Recorder.Released
 	defer pool.Close()
 	defer cancel() // first, so that no call meets a closed driver
@@ -98,7 +105,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	go followWrites(ctx, g)
 	slog.Info("gateway joined", "cluster", g.Identity.Cluster, "listen", config.Listener.Addr())
 	listener := socket.Listener(front.KeepAlive(config.Listener, g.Catalog.Runtime))
-	return front.Serve(stop, g, access.ForClients(listener, config.TLS), config.Config, watch)
+	return front.Serve(stop, g, turns, access.ForClients(listener, config.TLS), config.Config, watch)
 }
 
 func dial(id uint64, config GatewayConfig, jobs *jobFeed) *uplink.Link {

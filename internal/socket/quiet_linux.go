@@ -7,6 +7,8 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxCallBytes keeps one system call short, since nothing can preempt it.
@@ -24,11 +26,12 @@ func Quiet(conn net.Conn) net.Conn {
 	if err != nil {
 		return conn
 	}
-	return &quiet{Conn: conn, in: newDirection(syscall.SYS_READ, raw.Read), out: newDirection(syscall.SYS_WRITE, raw.Write)}
+	return &quiet{Conn: conn, raw: raw, in: newDirection(syscall.SYS_READ, raw.Read), out: newDirection(syscall.SYS_WRITE, raw.Write)}
 }
 
 type quiet struct {
 	net.Conn
+	raw     syscall.RawConn
 	in, out *direction
 	scrap   [1]byte
 }
@@ -69,6 +72,15 @@ func (q *quiet) silent() bool {
 	defer q.in.Unlock()
 	_, err := q.in.move(q.scrap[:], false)
 	return err == syscall.EAGAIN
+}
+
+func (q *quiet) hungUp() bool {
+	polled := []unix.PollFd{{Events: unix.POLLRDHUP}}
+	err := q.raw.Control(func(fd uintptr) {
+		polled[0].Fd = int32(fd)
+		_, _ = unix.Poll(polled, 0) // if it fails, there are no events
+	})
+	return err != nil || polled[0].Revents != 0
 }
 
 // explain gives a system call's error the form that package net would.

@@ -3,6 +3,7 @@
 package socket
 
 import (
+	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
@@ -42,6 +43,16 @@ func Silent(conn net.Conn) bool {
 	var peeked error
 	err = raw.Control(func(fd uintptr) { _, peeked = syscall.Read(int(fd), make([]byte, 1)) })
 	return err == nil && peeked == syscall.EAGAIN
+}
+
+// HungUp reports whether the other end of a connection from [Quiet], or of TLS over one, is
+// known to have closed it. Unlike a read, it sees past what is unread.
+func HungUp(conn net.Conn) bool {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	q, ok := conn.(interface{ hungUp() bool })
+	return ok && q.hungUp()
 }
 
 // Spool is a connection whose Write can be made never to block. It goes beneath

@@ -4,25 +4,49 @@
 // saturated gateway starts every request as it comes, its backlog stands there, and each of a
 // heartbeat's half a dozen hops waits for all of it. So does a service's answer, which then
 // times out. Behind a turnstile the backlog stands here instead, and whatever does
-// not go through the turnstile is served promptly. See journal/overload.md.
+// not go through the turnstile is served promptly.
+//
+// A process that is kept from running may need a second for what is otherwise one lap. Then
+// only a few tasks start in each, and all other work takes turns too. See journal/overload.md.
 package turnstile
 
 import (
 	"os"
 	"sync"
+	"time"
 )
 
-// perLap is how many tasks may start while one byte goes through the poller and the scheduler.
-const perLap = 128
+const (
+	// perLap is how many tasks of a line may start while one byte goes through the poller and the scheduler.
+	perLap = 128
+	// perStarvedLap takes its place in a starved process.
+	perStarvedLap = 2
+
+	// A process is starved for starvedFor after a look, or a lap, has taken over stall.
+	lookEvery, stall, starvedFor = 50 * time.Millisecond, 100 * time.Millisecond, time.Second
+)
+
+// Line is a kind of work. Each has its own places in a lap, so a flood of one does not shut out the others.
+type Line int
+
+const (
+	tasks       Line = iota // of Go and Pass
+	Connections             // that are yet to be accepted
+	Requests                // that are yet to be parsed
+	Chores                  // which no caller has just asked for
+	lines
+)
 
 // Turnstile is safe for concurrent use. Its callers bound how many tasks wait in it.
 type Turnstile struct {
 	in, out *os.File // a pipe
 
 	mu      sync.Mutex
-	waiting []func()
-	started int // since the last lap ended
-	lapping bool
+	waiting [lines][]func()
+	started int       // tasks, since the last lap ended
+	lapped  time.Time // when the present lap began, if there is one
+	looked  time.Time
+	stalled time.Time
 	closed  bool
 }
 
@@ -32,8 +56,9 @@ func New() (*Turnstile, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Turnstile{in: in, out: out}
+	t := &Turnstile{in: in, out: out, looked: time.Now()}
 	go t.run()
+	go t.watch()
 	return t, nil
 }
 
@@ -53,11 +78,33 @@ func (t *Turnstile) Pass() {
 	}
 }
 
-// Crowded reports whether more is waiting than the next lap will start.
+// Yield is Pass for work that takes turns only in a starved process. It reports whether it waited.
+func (t *Turnstile) Yield(line Line) (waited bool) {
+	t.mu.Lock()
+	if t.closed || len(t.waiting[line]) == 0 && !t.starved() {
+		t.mu.Unlock()
+		return false
+	}
+	turn := make(chan struct{})
+	t.waiting[line] = append(t.waiting[line], func() { close(turn) })
+	t.lap()
+	t.mu.Unlock()
+	<-turn
+	return true
+}
+
+// Crowded reports whether more tasks are waiting than a full lap will start.
 func (t *Turnstile) Crowded() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return len(t.waiting) > perLap
+	return len(t.waiting[tasks]) > perLap
+}
+
+// Starved reports whether the process has lately been kept from running.
+func (t *Turnstile) Starved() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.starved()
 }
 
 // Close starts all that waits, and from then on holds nothing back.
@@ -65,30 +112,65 @@ func (t *Turnstile) Close() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.closed = true
-	t.start(len(t.waiting))
+	for line := range lines {
+		t.start(line, len(t.waiting[line]))
+	}
 	t.in.Close()
 	t.out.Close()
+}
+
+// starved does not rely on watch to be the first that runs after a stall.
+func (t *Turnstile) starved() bool {
+	return time.Since(t.looked) > stall || time.Since(t.stalled) < starvedFor
+}
+
+func (t *Turnstile) width() int {
+	if t.starved() {
+		return perStarvedLap
+	}
+	return perLap
+}
+
+func (t *Turnstile) watch() {
+	for open := true; open; {
+		time.Sleep(lookEvery)
+		t.mu.Lock()
+		t.ended(t.looked)
+		t.looked, open = time.Now(), !t.closed
+		t.mu.Unlock()
+	}
+}
+
+// ended takes the start of a look or a lap that is over.
+func (t *Turnstile) ended(began time.Time) {
+	if time.Since(began) > stall {
+		t.stalled = time.Now()
+	}
 }
 
 // enter reports whether it is a task's turn at once. If not, it is started later.
 func (t *Turnstile) enter(task func()) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.started >= perLap && !t.closed {
-		t.waiting = append(t.waiting, task)
+	width := t.width()
+	if (t.started >= width || len(t.waiting[tasks]) > 0) && !t.closed {
+		t.waiting[tasks] = append(t.waiting[tasks], task)
+		t.lap()
 		return false
 	}
-	t.started++
-	t.lap()
+	// A lap begins while half of the tasks may still start, so that in an idle process none waits.
+	if t.started++; t.started >= width/2 {
+		t.lap()
+	}
 	return true
 }
 
-// lap begins one while half of the tasks may still start, so that in an idle process none waits.
+// lap begins one, unless one is under way.
 func (t *Turnstile) lap() {
-	if t.lapping || t.closed || t.started < perLap/2 {
+	if !t.lapped.IsZero() || t.closed {
 		return
 	}
-	t.lapping = true
+	t.lapped = time.Now()
 	// Not from here: run would find the byte without asking the poller for it.
 	go func() { _, _ = t.in.Write([]byte{0}) }() // fails only once it is closed
 }
@@ -99,17 +181,29 @@ func (t *Turnstile) run() {
 			return
 		}
 		t.mu.Lock()
-		t.started, t.lapping = min(len(t.waiting), perLap), false
-		t.start(t.started)
-		t.lap()
+		t.endLap()
 		t.mu.Unlock()
 	}
 }
 
-func (t *Turnstile) start(n int) {
-	for _, task := range t.waiting[:n] {
+func (t *Turnstile) endLap() {
+	t.ended(t.lapped)
+	width := t.width()
+	t.started, t.lapped = min(len(t.waiting[tasks]), width), time.Time{}
+	again := t.started >= width/2
+	for line := range lines {
+		t.start(line, min(len(t.waiting[line]), width))
+		again = again || len(t.waiting[line]) > 0
+	}
+	if again {
+		t.lap()
+	}
+}
+
+func (t *Turnstile) start(line Line, n int) {
+	for _, task := range t.waiting[line][:n] {
 		go task()
 	}
-	clear(t.waiting[:n])
-	t.waiting = t.waiting[n:]
+	clear(t.waiting[line][:n])
+	t.waiting[line] = t.waiting[line][n:]
 }
