@@ -44,21 +44,30 @@ func (l pacedRequests) Accept() (net.Conn, error) {
 
 type pacedConn struct {
 	*cmux.MuxConn
-	turns  *turnstile.Turnstile
-	asking atomic.Bool // a request has had its turn, and no answer has been written since
+	turns    *turnstile.Turnstile
+	answered atomic.Bool // ever
+	asking   atomic.Bool // a request has had its turn, and no answer has been written since
 }
 
 // Read drops a request whose caller gave up while it waited, and has probably sent it again.
 func (c *pacedConn) Read(p []byte) (int, error) {
 	n, err := c.MuxConn.Read(p)
-	if n > 0 && !c.asking.Swap(true) && c.turns.Yield(turnstile.Requests) && socket.HungUp(c.Conn) {
+	if n > 0 && !c.asking.Swap(true) && c.turns.Yield(c.line()) && socket.HungUp(c.Conn) {
 		c.Close()
 		return 0, io.EOF
 	}
 	return n, err
 }
 
+func (c *pacedConn) line() turnstile.Line {
+	if c.answered.Load() {
+		return turnstile.Requests
+	}
+	return turnstile.FirstRequests
+}
+
 func (c *pacedConn) Write(p []byte) (int, error) {
+	c.answered.Store(true)
 	c.asking.Store(false)
 	return c.MuxConn.Write(p)
 }

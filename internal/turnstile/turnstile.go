@@ -19,8 +19,6 @@ import (
 const (
 	// perLap is how many tasks of a line may start while one byte goes through the poller and the scheduler.
 	perLap = 128
-	// perStarvedLap takes its place in a starved process.
-	perStarvedLap = 2
 
 	// A process is starved for starvedFor after a look, or a lap, has taken over stall.
 	lookEvery, stall, starvedFor = 50 * time.Millisecond, 100 * time.Millisecond, time.Second
@@ -32,10 +30,16 @@ type Line int
 const (
 	tasks       Line = iota // of Go and Pass
 	Connections             // that are yet to be accepted
-	Requests                // that are yet to be parsed
-	Chores                  // which no caller has just asked for
+	Requests                // that are yet to be parsed, on connections that have been answered before
+	// FirstRequests get only the places that Requests leave. Otherwise all would wait until
+	// their callers gave up and connected again, which costs more than a request does.
+	FirstRequests
+	Chores // which no caller has just asked for
 	lines
 )
+
+// perStarvedLap takes the place of perLap in a starved process. All together are about a millisecond of work.
+var perStarvedLap = [lines]int{tasks: 2, Connections: 1, Requests: 8, FirstRequests: 8, Chores: 1}
 
 // Turnstile is safe for concurrent use. Its callers bound how many tasks wait in it.
 type Turnstile struct {
@@ -124,11 +128,11 @@ func (t *Turnstile) starved() bool {
 	return time.Since(t.looked) > stall || time.Since(t.stalled) < starvedFor
 }
 
-func (t *Turnstile) width() int {
+func (t *Turnstile) places() [lines]int {
 	if t.starved() {
 		return perStarvedLap
 	}
-	return perLap
+	return [...]int{perLap, perLap, perLap, perLap, perLap}
 }
 
 func (t *Turnstile) watch() {
@@ -152,7 +156,7 @@ func (t *Turnstile) ended(began time.Time) {
 func (t *Turnstile) enter(task func()) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	width := t.width()
+	width := t.places()[tasks]
 	if (t.started >= width || len(t.waiting[tasks]) > 0) && !t.closed {
 		t.waiting[tasks] = append(t.waiting[tasks], task)
 		t.lap()
@@ -188,11 +192,12 @@ func (t *Turnstile) run() {
 
 func (t *Turnstile) endLap() {
 	t.ended(t.lapped)
-	width := t.width()
-	t.started, t.lapped = min(len(t.waiting[tasks]), width), time.Time{}
-	again := t.started >= width/2
+	places := t.places()
+	places[FirstRequests] -= min(len(t.waiting[Requests]), places[Requests])
+	t.started, t.lapped = min(len(t.waiting[tasks]), places[tasks]), time.Time{}
+	again := t.started >= places[tasks]/2
 	for line := range lines {
-		t.start(line, min(len(t.waiting[line]), width))
+		t.start(line, min(len(t.waiting[line]), places[line]))
 		again = again || len(t.waiting[line]) > 0
 	}
 	if again {
