@@ -130,7 +130,7 @@ func (d *desk) add(key tryKey, open *openTry, resumed bool) error {
 }
 
 func (d *desk) tend(key tryKey, t *openTry) {
-	d.turns.Yield(turnstile.Chores)
+	d.turns.Yield(turnstile.Refreshes)
 	if t.Overdue() {
 		t.seen.End(t.Expire(d.ctx))
 		d.remove(key)

@@ -65,17 +65,18 @@ func Serve(stop context.Context, g *gateway.Gateway, turns *turnstile.Turnstile,
 		drained()
 	})()
 
-	rpc := grpc.NewServer(append(codec.ServerOptions(), pingCallers(g.Catalog.Runtime), grpc.InTapHandle(s.admitRPC), grpc.UnaryInterceptor(codec.StatusInterceptor))...)
+	rpc := grpc.NewServer(append(codec.ServerOptions(), pingCallers(g.Catalog.Runtime), grpc.InTapHandle(s.admitRPC),
+		grpc.ChainUnaryInterceptor(codec.StatusInterceptor, pacedCalls(turns.Yield)))...)
 	s.register(rpc)
 	web := &http.Server{Handler: s.routes(), ReadHeaderTimeout: greetingTimeout}
 
-	port := cmux.New(&pacedAccepts{Listener: listener, turns: turns})
+	port := cmux.New(&pacedAccepts{Listener: listener, yield: turns.Yield})
 	port.SetReadTimeout(greetingTimeout)
 	frameListener := port.Match(cmux.PrefixMatcher(codec.Preface))
 	rpcListener, webListener := port.Match(cmux.HTTP2()), port.Match(cmux.Any())
 	group.Go(func() error { return s.serveFrames(frameListener) })
 	group.Go(func() error { return rpc.Serve(rpcListener) })
-	group.Go(func() error { return web.Serve(pacedRequests{webListener, turns}) })
+	group.Go(func() error { return web.Serve(pacedRequests{webListener, turns.Yield}) })
 	group.Go(port.Serve)
 	group.Go(s.pulse.run)
 	group.Go(func() error { return s.probe(ctx) })

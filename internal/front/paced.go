@@ -1,15 +1,20 @@
 package front
 
 import (
+	"context"
 	"io"
 	"net"
 	"sync/atomic"
 
 	"github.com/soheilhy/cmux"
+	"google.golang.org/grpc"
 
 	"sluice/internal/socket"
 	"sluice/internal/turnstile"
 )
+
+// yield is Turnstile.Yield. It paces what net/http and gRPC would start of their own accord.
+type yield func(turnstile.Line) (waited bool)
 
 // acceptsPerTurn is generous, since a worker's new connection can be told from a flood's only once it is accepted.
 const acceptsPerTurn = 8
@@ -17,21 +22,31 @@ const acceptsPerTurn = 8
 // pacedAccepts leaves in the kernel the connections that a starved process has no time for yet.
 type pacedAccepts struct {
 	net.Listener
-	turns    *turnstile.Turnstile
+	yield    yield
 	accepted int
 }
 
 func (l *pacedAccepts) Accept() (net.Conn, error) {
 	if l.accepted++; l.accepted%acceptsPerTurn == 0 {
-		l.turns.Yield(turnstile.Connections)
+		l.yield(turnstile.Connections)
 	}
 	return l.Listener.Accept()
+}
+
+// pacedCalls has a starved process serve unary gRPC calls in turns, unless their callers give up first.
+func pacedCalls(yield yield) grpc.UnaryServerInterceptor {
+	return func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (any, error) {
+		if yield(turnstile.Requests) && ctx.Err() != nil {
+			return nil, asError(ctx.Err())
+		}
+		return serve(ctx, request)
+	}
 }
 
 // pacedRequests has a starved process parse HTTP requests in turns. Parsing is most of their cost.
 type pacedRequests struct {
 	net.Listener // of cmux
-	turns        *turnstile.Turnstile
+	yield        yield
 }
 
 func (l pacedRequests) Accept() (net.Conn, error) {
@@ -39,12 +54,12 @@ func (l pacedRequests) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &pacedConn{MuxConn: conn.(*cmux.MuxConn), turns: l.turns}, nil
+	return &pacedConn{MuxConn: conn.(*cmux.MuxConn), yield: l.yield}, nil
 }
 
 type pacedConn struct {
 	*cmux.MuxConn
-	turns    *turnstile.Turnstile
+	yield    yield
 	answered atomic.Bool // ever
 	asking   atomic.Bool // a request has had its turn, and no answer has been written since
 }
@@ -52,7 +67,7 @@ type pacedConn struct {
 // Read drops a request whose caller gave up while it waited, and has probably sent it again.
 func (c *pacedConn) Read(p []byte) (int, error) {
 	n, err := c.MuxConn.Read(p)
-	if n > 0 && !c.asking.Swap(true) && c.turns.Yield(c.line()) && socket.HungUp(c.Conn) {
+	if n > 0 && !c.asking.Swap(true) && c.yield(c.line()) && socket.HungUp(c.Conn) {
 		c.Close()
 		return 0, io.EOF
 	}

@@ -47,7 +47,7 @@ func TestNoLaterRequestOvertakesAHeartbeatInAStarvedGateway(t *testing.T) {
 	defer turns.Close()
 	s, l, out := overloadedServer(), new(leader), written{responses: make(chan *api.Response, heartbeats+1)}
 	s.gateway.Uplink, s.turns = l, turns
-	s.pulse = &pulse{life: t.Context(), gateway: s.gateway, door: s.door, ticked: time.Now().Add(-time.Second)}
+	s.pulse = &pulse{life: t.Context(), gateway: s.gateway, door: s.door, turns: turns, ticked: time.Now().Add(-time.Second)}
 	st := &stream{desk: s.deskOf("", 0), transport: out, room: make(chan struct{}, heartbeats+1)}
 	st.ctx = t.Context()
 	for range cap(st.room) {

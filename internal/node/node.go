@@ -97,7 +97,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	}
 	defer turns.Close()
 	pool := courier.NewPool(g.Courier)
-	pool.Pace = func() { turns.Yield(turnstile.Chores) }
+	pool.Pace = func() { turns.Yield(turnstile.Deliveries) }
 	pool.Delivered = watch.Recorder.Released
 	defer pool.Close()
 	defer cancel() // first, so that no call meets a closed driver

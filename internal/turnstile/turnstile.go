@@ -28,18 +28,23 @@ const (
 type Line int
 
 const (
-	tasks       Line = iota // of Go and Pass
-	Connections             // that are yet to be accepted
-	Requests                // that are yet to be parsed, on connections that have been answered before
+	tasks Line = iota // of Go and Pass
+	// Connections are yet to be accepted.
+	Connections
+	// Requests are unary ones, on connections that are known to be in use.
+	Requests
 	// FirstRequests get only the places that Requests leave. Otherwise all would wait until
 	// their callers gave up and connected again, which costs more than a request does.
 	FirstRequests
-	Chores // which no caller has just asked for
+	// Refreshes are of open tries.
+	Refreshes
+	// Deliveries are of effects.
+	Deliveries
 	lines
 )
 
 // perStarvedLap takes the place of perLap in a starved process. All together are about a millisecond of work.
-var perStarvedLap = [lines]int{tasks: 2, Connections: 1, Requests: 8, FirstRequests: 8, Chores: 1}
+var perStarvedLap = [lines]int{tasks: 2, Connections: 1, Requests: 8, FirstRequests: 8, Refreshes: 1, Deliveries: 1}
 
 // Turnstile is safe for concurrent use. Its callers bound how many tasks wait in it.
 type Turnstile struct {
@@ -128,11 +133,15 @@ func (t *Turnstile) starved() bool {
 	return time.Since(t.looked) > stall || time.Since(t.stalled) < starvedFor
 }
 
-func (t *Turnstile) places() [lines]int {
-	if t.starved() {
-		return perStarvedLap
+// places is how many of a line may start in a lap.
+func (t *Turnstile) places(line Line) int {
+	switch {
+	case !t.starved():
+		return perLap
+	case line == FirstRequests:
+		return max(0, perStarvedLap[line]-len(t.waiting[Requests]))
 	}
-	return [...]int{perLap, perLap, perLap, perLap, perLap}
+	return perStarvedLap[line]
 }
 
 func (t *Turnstile) watch() {
@@ -156,14 +165,14 @@ func (t *Turnstile) ended(began time.Time) {
 func (t *Turnstile) enter(task func()) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	width := t.places()[tasks]
-	if (t.started >= width || len(t.waiting[tasks]) > 0) && !t.closed {
+	places := t.places(tasks)
+	if (t.started >= places || len(t.waiting[tasks]) > 0) && !t.closed {
 		t.waiting[tasks] = append(t.waiting[tasks], task)
 		t.lap()
 		return false
 	}
 	// A lap begins while half of the tasks may still start, so that in an idle process none waits.
-	if t.started++; t.started >= width/2 {
+	if t.started++; t.started >= places/2 {
 		t.lap()
 	}
 	return true
@@ -192,12 +201,14 @@ func (t *Turnstile) run() {
 
 func (t *Turnstile) endLap() {
 	t.ended(t.lapped)
-	places := t.places()
-	places[FirstRequests] -= min(len(t.waiting[Requests]), places[Requests])
-	t.started, t.lapped = min(len(t.waiting[tasks]), places[tasks]), time.Time{}
-	again := t.started >= places[tasks]/2
+	var due [lines]int
 	for line := range lines {
-		t.start(line, min(len(t.waiting[line]), places[line]))
+		due[line] = min(len(t.waiting[line]), t.places(line))
+	}
+	t.started, t.lapped = due[tasks], time.Time{}
+	again := t.started >= t.places(tasks)/2
+	for line, n := range due {
+		t.start(Line(line), n)
 		again = again || len(t.waiting[line]) > 0
 	}
 	if again {

@@ -1,11 +1,13 @@
 package turnstile
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func open(t *testing.T) *Turnstile {
@@ -67,4 +69,96 @@ func TestEveryTaskRunsThoughOthersBlockOrItIsClosed(t *testing.T) {
 		}
 	}
 	ended.Wait()
+}
+
+// starve has a turnstile take its process for starved until the test ends.
+func starve(turns *Turnstile) {
+	turns.mu.Lock()
+	defer turns.mu.Unlock()
+	turns.stalled = time.Now().Add(time.Hour)
+}
+
+// queue fills lines, and returns how many of each start in each lap until they are empty.
+func queue(turns *Turnstile, each int, filled ...Line) (laps [][lines]int) {
+	turns.mu.Lock()
+	defer turns.mu.Unlock()
+	for _, line := range filled {
+		for range each {
+			turns.waiting[line] = append(turns.waiting[line], func() {})
+		}
+	}
+	for left := each * len(filled); left > 0; {
+		before, lap := turns.waiting, [lines]int{}
+		turns.lapped = time.Now()
+		turns.endLap()
+		for line := range lines {
+			lap[line] = len(before[line]) - len(turns.waiting[line])
+			left -= lap[line]
+		}
+		laps = append(laps, lap)
+	}
+	return laps
+}
+
+func TestInAStarvedProcessAHeartbeatWaitsForLittleOfAnyKind(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	turns := open(t)
+	starve(turns)
+	line, worker, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer line.Close()
+	defer worker.Close()
+
+	var all sync.WaitGroup
+	var done, before atomic.Int64
+	work := func() {
+		if done.Add(1) == 100 {
+			before.Store(math.MaxInt64) // in case this is preempted
+			_, _ = worker.Write([]byte{0})
+			before.Store(done.Load())
+		}
+	}
+	all.Go(func() {
+		for range 1000 {
+			all.Go(func() { turns.Pass(); work() })
+			for kind := Connections; kind < lines; kind++ {
+				all.Go(func() { turns.Yield(kind); work() })
+			}
+		}
+	})
+	if _, err := line.Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+	if n := done.Load() - before.Load(); n > perLap/2 {
+		t.Errorf("it waited for %d tasks", n)
+	}
+	all.Wait()
+}
+
+func TestAStarvedProcessServesKeptConnectionsFirstAndShutsOutNothingElse(t *testing.T) {
+	turns := open(t)
+	starve(turns)
+	laps := queue(turns, 12, tasks, Connections, Requests, FirstRequests, Refreshes, Deliveries)
+	for i, firsts := range []int{0, 4, 8} {
+		if laps[i][FirstRequests] != firsts || min(laps[i][tasks], laps[i][Connections], laps[i][Refreshes], laps[i][Deliveries]) == 0 {
+			t.Errorf("lap %d started %v", i, laps[i])
+		}
+	}
+}
+
+func TestAStallIsNoticedAtOnceAndThenForgotten(t *testing.T) {
+	turns := &Turnstile{looked: time.Now().Add(-2 * stall)}
+	if !turns.Starved() {
+		t.Error("not starved before the late look")
+	}
+	turns.ended(turns.looked)
+	if turns.stalled.IsZero() {
+		t.Error("the late look was not noted")
+	}
+	turns.looked, turns.stalled = time.Now().Add(time.Hour), time.Now().Add(-starvedFor)
+	if turns.Starved() || turns.Yield(Requests) {
+		t.Error("still starved")
+	}
 }
