@@ -499,11 +499,17 @@ Nothing bounds the flood's own backlog now, so on a busy machine it can fall beh
 - **Cause.** A try came back from its yes into another's turn, an expiry made an id deadlock anew, and a retry looked before it queued.
 - **Fix.** `txn/contest.go`. `approval_waits_for_its_turn`, `approval_expires_on_a_contested_account` and `contested_look_waits_for_its_turn`; [deadlocks.md](deadlocks.md#taking-turns). The simulator is unchanged.
 
+## A starved gateway under a flood cost healthy workers their leases
+
+- **Symptom.** The audit's F17: with 5 ms of CPU in every 205 and 600 Begins a second, heartbeats went unanswered for seconds.
+- **Cause.** They waited in Go's run queue. Accepting, HTTP requests, refreshes and deliveries did not pass the turnstile, and a lap of 128 tasks was too long for such a process.
+- **Fix.** After a stall all of those take turns, a few in each lap. `surge` then passed 12 records of 12. [overload.md](overload.md#the-second-everything-takes-turns)
+- **Tests.** `TestInAStarvedProcessAHeartbeatWaitsForLittleOfAnyKind`, `TestAStarvedProcessServesKeptConnectionsFirstAndShutsOutNothingElse` and `TestARequestTakesOneTurnAndIsDroppedIfItsCallerGivesUp`.
+
 ## Known, and not fixed
 
 None of these is known to lose data or to give a wrong answer.
 
-- **A gateway that is starved of CPU and flooded can cost healthy workers their leases**, and so their open tries (the audit's F17). Heartbeats wait in Go's run queue behind HTTP requests and timers. A stalled gateway now takes every thread, which makes it rarer. [overload.md](overload.md#a-starved-gateway-under-a-flood-not-fixed)
 - **A dead HTTP client can still cost an `idle` for each queued try** if its gateway dies with it, or a proxy hides its death. A paused one costs a fraction of a second for each. [leases.md](leases.md#what-is-not-covered)
 - **The audit's `overload` plan once drew no refusal** (F18), though a Begin waited for 5.75 s. Whether admission or the plan's flood is at fault is not known. [../docs/audit.md](../docs/audit.md#findings)
 - **A fresh seed of the simulator can still settle too late**, if two dozen workflows all post on one account, look at it and need a yes within 1 s. No such seed is known, but the plan of 585077320448 is late with 3 of 40 other draws. [deadlocks.md](deadlocks.md#taking-turns)

@@ -142,10 +142,10 @@ The waits outlast the surge because what was let in lives for 7 s, and retries u
 
 **No overload**, with that rule: the first 82 s of `failover.toml` at full rate had no refusal, 0 failed and a p99 of 473 ms. `disaster.toml` at 0.3 had no refusal and 0 failed.
 
-## A starved gateway under a flood: not fixed
+## A starved gateway under a flood
 
 The audit's F17 (`--plans surge`). Each gateway runs for 5 ms in every 205, on at most two threads, while 600 Begins a second come on one stream. Each refused one is followed by an `Abort` over HTTP,
-which is sent again on a new connection after 1.5 s. Healthy workers lose their leases. **The gateway is at fault**, as traces of four gateways showed:
+which is sent again on a new connection after 1.5 s. Healthy workers lost their leases. **The gateway was at fault**, as traces of four gateways showed:
 
 1. **Heartbeats wait in Go's run queue**, which reached 1,020 to 1,977 goroutines. One waited there for 4.6 s. With lazy claims, HTTP requests took 38% and 56% of the running time, besides
    accepting them. Accepting and parsing come before the turnstile, and a unary `Abort` never passes it. With claims at Begin, the timers that refresh open tries also weighed, and they do not pass it either.
@@ -153,6 +153,8 @@ which is sent again on a new connection after 1.5 s. Healthy workers lose their 
 
 Resumes follow the first silence, and then add to it. The harness is not the first cause: at a load average of 2 to 4 its flood never paused for over 0.41 s, and the silences were 6.1 and 8.0 s.
 But once thousands of its Aborts are being repeated, it can fall behind too: in one record it read no answer for 20 s, while another worker was served.
+
+### The first attempt
 
 Nothing that we tried passed every time. **Only the second row was kept**, since it helps most and is five lines. A run has two records, and the silence is the longest while the gateways starve (limit 2 s):
 
@@ -169,7 +171,47 @@ Nothing that we tried passed every time. **Only the second row was kept**, since
 Four more runs, of the last row with and without paced accepts, all failed. They ran at once, at a load average of 34 to 38, with heartbeats late before any fault, so they say little.
 
 The threads help most, but only where a second core is to be had. Pacing HTTP seems to move the trouble: Aborts outwait their caller and come again, and the probe, which then waits longer too,
-once said `busy` only after 9 s. Not tried: dropping a queued request whose caller has hung up, and serving heartbeats outside Go's scheduler.
+once said `busy` only after 9 s.
+
+### The second: everything takes turns
+
+Each of those paced some of the work, and the rest filled the run queue. A count of 128 is also wrong in such a process, where that can be several slices of work.
+
+- **A process is starved for a second after a timer of 50 ms, or a lap, has taken over 100 ms.** Otherwise all is as before.
+- **Then every source of work has a line at the turnstile**: requests on streams, accepting, unary requests (over HTTP before they are parsed), refreshes and deliveries.
+  A lap starts one to eight of each, about a millisecond of work, and then the poller is asked again. In traces, the readers of streams and of the leader's replies mostly ran within 3 ms of a slice's start.
+- **A request whose caller has hung up meanwhile is dropped** unparsed.
+- **A connection that has been answered before goes first.** New ones get the places that are left. Accepting has its own places, so a worker's new stream does not wait for their requests.
+- **Heartbeats are answered with `busy`** from the first stall.
+
+Go's tracer takes about an eighth of the running time, and slows the rest, so we used it as a harder test. The silence is the flood's, and includes its own delays:
+
+| | load average | records that failed | silence, s | workers that lost a lease |
+| --- | --- | --- | --- | --- |
+| before (d1292be, 3c122d3) | 5, 22 | 3 of 4 | 0.8 to 2.06 | 4 |
+| one line for all HTTP requests, two a lap (c546a9a) | 14 | 0 of 2 | 0.9 | 0 |
+| the same, traced | 19 | **2 of 2** | 3.3, 3.4 | 2 |
+| kept connections first, eight a lap (f9880c8) | 16 to 18 | 0 of 2 | 0.9, 1.0 | 0 |
+| the same, traced | 16 | 0 of 2 | 0.8, 1.0 | 0. One hung up, and came back in time |
+| **with unary gRPC, and a line for deliveries (c20fe4e)** | 19 to 24 | **0 of 12** | 0.55 to 1.02 | 0, and no try was resumed |
+
+The last row is six runs in a row, with the seeds 582799, 841554, 128873, 591760, 777362 and 187905. `overload`, `edges` and `callers` passed once each. A stalled worker lost its lease after 2.97 to 3.11 s.
+
+**One line for HTTP was our wrong guess.** Once its wait passed the callers' 1.5 s, every request was given up and came again on a new connection, and the Aborts that were answered fell from 500 a second to
+almost none. The other workers were still served, but the flood fell behind with its repeats and lost its own lease. With kept connections first, 500 to 600 a second are answered throughout.
+
+We did not build renewal from the kernel's count of bytes received. A worker that hears nothing hangs up, so answers must get out anyway, and by gRPC those go through the scheduler. What renews a lease is unchanged.
+
+**The cost.** Alternate runs of 3c122d3 and the new code, at a load average of about 20:
+
+| | before | now |
+| --- | --- | --- |
+| `tidewater.toml --scale 0.4 --for 35s`: CPU a commit, ms | 2.58, 2.46, 2.51 | 2.62, 2.70, 2.48 |
+| the same in the workers, which did not change | 0.84, 0.80, 0.82 | 0.85, 0.86, 0.81 |
+| added wait at the median, ms | 10.0, 9.8, 10.0 | 10.2, 10.2, 9.6 |
+| `overload.toml --gateways 1 --pin gateway=14`: commits | 116,993 and 108,900 | 109,237 and 110,679 |
+
+In one more run of that overload, for 50 s, we logged each time that the gateway took itself for starved. It never did.
 
 ## Limits
 
@@ -180,4 +222,7 @@ once said `busy` only after 9 s. Not tried: dropping a queued request whose call
 - A slow service that holds three quarters of a gateway's files counts as an overload. One that answers nothing is held to a quarter of that, once its first requests have timed out. Connections of other drivers than HTTP/1.1 are not in the budget.
 - Three replicas on one core once lost their leader in the first wave, at an earlier rule. No lease was lost.
 - In the model, a disk that turns slow costs refusals for up to 20 s before it is accepted.
-- If a busy gateway dies, its workers take 2 s to leave it.
+- If a busy gateway dies, its workers take 2 s to leave it. One that stalled in the last second counts as busy.
+- While a starved gateway has all that it can do on kept HTTP connections, a new one is not served at all, even for `/health`. Its caller may then be taken for absent.
+- A worker's new connection still waits to be accepted behind a flood's. TLS handshakes are paced only by the accepts, and unary gRPC is parsed before its turn. A flood of those was not tried.
+- A heartbeat is read after what its own worker sent before it, and takes two slices of running time. A gateway that gets no CPU for a second is left, as a dead one is.

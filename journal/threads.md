@@ -34,7 +34,7 @@ Gateways use it, and stubs did at first. A process that is a replica does not, a
 stayed on one thread that got 62% of a core, with its backlog out of sight in the sockets, and the median wait was 37 ms beside
 20 for the old code. Now a busy thread whose looks come late gets another. After that, at a load average of 39, the medians were 9.6 and 9.9 ms.
 
-Later, a look that is over 50 ms late was taken for a stall, after which it keeps every thread for 10 s ([overload.md](overload.md#a-starved-gateway-under-a-flood-not-fixed)).
+Later, a look that is over 50 ms late was taken for a stall, after which it keeps every thread for 10 s ([overload.md](overload.md#a-starved-gateway-under-a-flood)).
 
 The figures, with the other changes of the time, are in [gateway-cost.md](gateway-cost.md).
 

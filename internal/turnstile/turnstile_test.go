@@ -19,17 +19,21 @@ func open(t *testing.T) *Turnstile {
 	return turns
 }
 
+func connect(t *testing.T) (line, worker *os.File) {
+	line, worker, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { line.Close(); worker.Close() })
+	return line, worker
+}
+
 // With one processor the order is the scheduler's alone, however busy the machine is.
 func TestAHeartbeatDoesNotWaitForTheBacklog(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const backlog = 100 * perLap
 	turns := open(t)
-	line, worker, err := os.Pipe()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer line.Close()
-	defer worker.Close()
+	line, worker := connect(t)
 
 	var all sync.WaitGroup
 	var done atomic.Int64
@@ -104,12 +108,7 @@ func TestInAStarvedProcessAHeartbeatWaitsForLittleOfAnyKind(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	turns := open(t)
 	starve(turns)
-	line, worker, err := os.Pipe()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer line.Close()
-	defer worker.Close()
+	line, worker := connect(t)
 
 	var all sync.WaitGroup
 	var done, before atomic.Int64
