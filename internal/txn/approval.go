@@ -18,24 +18,11 @@ const (
 	person = "(approval)"
 	// keptVerdicts is how many of the latest answers are remembered.
 	keptVerdicts = maxPage
-	// keptYeses is how many approved previews a try remembers.
-	keptYeses = 64
 )
 
 // approved reports whether a seal needs no yes, or has one for these very effects.
 func (t *try) approved(seal *wire.Seal) bool {
-	return seal.Ask == nil || t.yes(seal.Ask) != nil
-}
-
-// yes returns the answer that approved a preview, or nil. A later question does not take it
-// back, or effects that swing between a few values would be asked about at every swing.
-func (t *try) yes(ask *wire.Ask) *api.Verdict {
-	for _, v := range t.Yeses {
-		if v.Digest == ask.Digest {
-			return v
-		}
-	}
-	return nil
+	return seal.Ask == nil || t.Yes != nil && t.Yes.Digest == seal.Ask.Digest
 }
 
 // denied reports whether an outcome holds for every try of its id. If a no ended
@@ -48,7 +35,7 @@ func (m *Machine) ask(t *try, ask *wire.Ask) *obstacle {
 		m.abort(t, api.Errorf(api.Error_OVERLOADED, "%d workflows are waiting for approval already", limit))
 		return nil
 	}
-	t.Question = &wire.Question{Ask: ask, Position: m.next(), SinceUs: m.now(), DeadlineUs: t.Id.DeadlineUs}
+	t.Yes, t.Question = nil, &wire.Question{Ask: ask, Position: m.next(), SinceUs: m.now(), DeadlineUs: t.Id.DeadlineUs}
 	m.asking[t] = true
 	// A worker cannot win more time by changing its question.
 	expiresUs := m.now() + ask.WaitUs - t.UnansweredUs
@@ -138,7 +125,7 @@ func (m *Machine) judge(command uint64, v *api.Verdict) *wire.Reply {
 	}
 	t := m.tries.Edit(branches[i].Born)
 	m.closeQuestion(t)
-	t.Yeses, t.UnansweredUs = keepLast(t.Yeses, v, keptYeses), 0
+	t.Yes, t.UnansweredUs = v, 0
 	m.wake(t)
 	return &wire.Reply{}
 }

@@ -20,7 +20,7 @@ const (
 func (m *Machine) commit(t *try, gateway uint64, seal *wire.Seal) {
 	outcome := &api.Outcome{State: api.Outcome_COMMITTED, Try: t.Id.Try, Epoch: m.next(), ResultJson: string(seal.Result)}
 	if seal.Ask != nil {
-		outcome.ApprovedBy = t.yes(seal.Ask).GetBy()
+		outcome.ApprovedBy = t.Yes.GetBy()
 	}
 	for _, a := range seal.Records {
 		if !a.Account && slices.ContainsFunc(a.Ops, record.Writes) {

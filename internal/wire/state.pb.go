@@ -263,7 +263,7 @@ type TryRow struct {
 	RefusedGateway uint64                 `protobuf:"fixed64,18,opt,name=refused_gateway,json=refusedGateway,proto3" json:"refused_gateway,omitempty"` // the last Post that was turned down, by its gateway and
 	RefusedCommand uint64                 `protobuf:"varint,19,opt,name=refused_command,json=refusedCommand,proto3" json:"refused_command,omitempty"`  // its id
 	Question       *Question              `protobuf:"bytes,20,opt,name=question,proto3" json:"question,omitempty"`                                     // while that has no answer
-	Yeses          []*api.Verdict         `protobuf:"bytes,21,rep,name=yeses,proto3" json:"yeses,omitempty"`                                           // to its latest questions, each for a preview of its own
+	Yes            *api.Verdict           `protobuf:"bytes,21,opt,name=yes,proto3" json:"yes,omitempty"`                                               // to its last question
 	UnansweredUs   int64                  `protobuf:"varint,22,opt,name=unanswered_us,json=unansweredUs,proto3" json:"unanswered_us,omitempty"`        // how long the questions that it has withdrawn since its last yes were open
 	Absent         bool                   `protobuf:"varint,23,opt,name=absent,proto3" json:"absent,omitempty"`                                        // as the last Touch said
 	Since          uint64                 `protobuf:"varint,24,opt,name=since,proto3" json:"since,omitempty"`                                          // the birth of an earlier try whose seniority in a deadlock it has, or 0
@@ -444,9 +444,9 @@ func (x *TryRow) GetQuestion() *Question {
 	return nil
 }
 
-func (x *TryRow) GetYeses() []*api.Verdict {
+func (x *TryRow) GetYes() *api.Verdict {
 	if x != nil {
-		return x.Yeses
+		return x.Yes
 	}
 	return nil
 }
@@ -1438,7 +1438,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xf5\x06\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xf1\x06\n" +
 	"\x06TryRow\x12 \n" +
 	"\x02id\x18\x01 \x01(\v2\x10.sluice.wire.TryR\x02id\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x04R\x04born\x12\x17\n" +
@@ -1461,8 +1461,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\tlast_undo\x18\x11 \x01(\x04R\blastUndo\x12'\n" +
 	"\x0frefused_gateway\x18\x12 \x01(\x06R\x0erefusedGateway\x12'\n" +
 	"\x0frefused_command\x18\x13 \x01(\x04R\x0erefusedCommand\x121\n" +
-	"\bquestion\x18\x14 \x01(\v2\x15.sluice.wire.QuestionR\bquestion\x12(\n" +
-	"\x05yeses\x18\x15 \x03(\v2\x12.sluice.v1.VerdictR\x05yeses\x12#\n" +
+	"\bquestion\x18\x14 \x01(\v2\x15.sluice.wire.QuestionR\bquestion\x12$\n" +
+	"\x03yes\x18\x15 \x01(\v2\x12.sluice.v1.VerdictR\x03yes\x12#\n" +
 	"\runanswered_us\x18\x16 \x01(\x03R\funansweredUs\x12\x16\n" +
 	"\x06absent\x18\x17 \x01(\bR\x06absent\x12\x14\n" +
 	"\x05since\x18\x18 \x01(\x04R\x05since\x12\x19\n" +
@@ -1603,7 +1603,7 @@ var file_internal_wire_state_proto_depIdxs = []int32{
 	20, // 7: sluice.wire.TryRow.postings:type_name -> sluice.wire.Posting
 	6,  // 8: sluice.wire.TryRow.waits:type_name -> sluice.wire.Wait
 	4,  // 9: sluice.wire.TryRow.question:type_name -> sluice.wire.Question
-	18, // 10: sluice.wire.TryRow.yeses:type_name -> sluice.v1.Verdict
+	18, // 10: sluice.wire.TryRow.yes:type_name -> sluice.v1.Verdict
 	21, // 11: sluice.wire.Question.ask:type_name -> sluice.wire.Ask
 	22, // 12: sluice.wire.Wait.command:type_name -> sluice.wire.Command
 	9,  // 13: sluice.wire.ResourceRow.reckoning:type_name -> sluice.wire.Reckoning

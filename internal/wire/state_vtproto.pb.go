@@ -322,31 +322,29 @@ func (m *TryRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
-	if len(m.Yeses) > 0 {
-		for iNdEx := len(m.Yeses) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Yeses[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Yeses[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+	if m.Yes != nil {
+		if vtmsg, ok := interface{}(m.Yes).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0xaa
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Yes)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.Question != nil {
 		size, err := m.Question.MarshalToSizedBufferVT(dAtA[:i])
@@ -1498,17 +1496,15 @@ func (m *TryRow) SizeVT() (n int) {
 		l = m.Question.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Yeses) > 0 {
-		for _, e := range m.Yeses {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.Yes != nil {
+		if size, ok := interface{}(m.Yes).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Yes)
 		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.UnansweredUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnansweredUs))
@@ -2952,7 +2948,7 @@ func (m *TryRow) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 21:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Yeses", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Yes", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2979,15 +2975,17 @@ func (m *TryRow) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Yeses = append(m.Yeses, &api.Verdict{})
-			if unmarshal, ok := interface{}(m.Yeses[len(m.Yeses)-1]).(interface {
+			if m.Yes == nil {
+				m.Yes = &api.Verdict{}
+			}
+			if unmarshal, ok := interface{}(m.Yes).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Yeses[len(m.Yeses)-1]); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Yes); err != nil {
 					return err
 				}
 			}

@@ -100,7 +100,7 @@ var mutants = []mutant{
 
 	// Nothing commits without its yes.
 	{name: "yes-covers-other-effects", file: "internal/txn/approval.go", edits: []edit{
-		{"if v.Digest == ask.Digest {", "if v != nil {"},
+		{"t.Yes != nil && t.Yes.Digest == seal.Ask.Digest", "t.Yes != nil"},
 	}},
 	{name: "request-expires-early", file: "internal/txn/approval.go", edits: []edit{
 		{"expiresUs := m.now() + ask.WaitUs - t.UnansweredUs", "expiresUs := m.now() + ask.WaitUs/2 - t.UnansweredUs"},
