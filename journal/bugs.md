@@ -506,12 +506,23 @@ Nothing bounds the flood's own backlog now, so on a busy machine it can fall beh
 - **Fix.** After a stall all of those take turns, a few in each lap. `surge` then passed 12 records of 12. [overload.md](overload.md#the-second-everything-takes-turns)
 - **Tests.** `TestInAStarvedProcessAHeartbeatWaitsForLittleOfAnyKind`, `TestAStarvedProcessServesKeptConnectionsFirstAndShutsOutNothingElse` and `TestARequestTakesOneTurnAndIsDroppedIfItsCallerGivesUp`.
 
+## The longer the queue, the later the refusals
+
+- **Symptom.** The audit's F18: nothing was refused on narrowed links, although a Begin waited for 5.75 s.
+- **Cause.** Admission learnt of a queue only when a probe came back, and gave each at most 250 ms of weight. Four came back in 9 s. [overload.md](overload.md#a-queue-so-long-that-no-probe-told-of-it)
+- **Fix.** After a slow probe, one that is still out counts too. Tests: `TestALossOfCapacityIsRefusedBeforeItsProbesReturn` and `TestAQueueThatGrowsFromTheFirstProbeIsNoStall`.
+- **A fixture changed with it.** `TestATokenAtItsBoundTakesNoPermitsFromOthers` skips a day to fill the door's permits, which now looked like a probe that was out for a day. It first observes a quick probe. Its expectations are the same.
+
+## Appointments never expired
+
+Found by reading. While a limit lasted, an appointment let its workflow in however late it came and however full the gateway was, so a worker that had been away could use all of its own at once.
+One now holds for 8 s. Test: `TestAMissedAppointmentExpires`.
+
 ## Known, and not fixed
 
 None of these is known to lose data or to give a wrong answer.
 
 - **A dead HTTP client can still cost an `idle` for each queued try** if its gateway dies with it, or a proxy hides its death. A paused one costs a fraction of a second for each. [leases.md](leases.md#what-is-not-covered)
-- **The audit's `overload` plan once drew no refusal** (F18), though a Begin waited for 5.75 s. Whether admission or the plan's flood is at fault is not known. [../docs/audit.md](../docs/audit.md#findings)
 - **A fresh seed of the simulator can still settle too late**, if two dozen workflows all post on one account, look at it and need a yes within 1 s. No such seed is known, but the plan of 585077320448 is late with 3 of 40 other draws. [deadlocks.md](deadlocks.md#taking-turns)
 - **Effects that are new in every run are asked about in every run**, as guarantee 7 says. [approval.md](approval.md#asked-again-and-again)
 - **A restarted replica applies the log little faster than a busy leader does.** It votes within seconds, but near the cluster's limit it may be long before it could lead. At 8,000 workflows a second that took 15 s. [scaling.md](scaling.md#why-and-what-changed)

@@ -43,12 +43,13 @@ The VM's logs cannot show which cause was the greater there.
 
 - **The signal** is a logged command that does nothing, sent 50 ms after the last. It waits for the turnstile, a file, the line, the log and the state
   machine, and never for a record or a service. The least delay seen counts as distance. Up to 100 ms above that is accepted, and a limit steers to 55.
+- **A probe that is still out counts**, every 250 ms, if the one before it took longer than that. See [below](#a-queue-so-long-that-no-probe-told-of-it).
 - **Steer the open tries, not the rate.** A workflow that is let in now makes its demands for the next 7 s, but the work asked for now follows what is open now.
   The delay moves a limit, slowly. The rate is that limit over a try's measured lifetime, and less if too many are open or the delay is far too long.
 - **There is no limit until a queue stands**: for a quarter to one second if the open tries have surged, and otherwise for two seconds at over 200 ms. A delay that comes all at once is an election
-  or a pause, and gets three times its length to clear, unless more tries open than it explains. A delay that refusals do not shorten is a slow disk, and the limit is lifted.
+  or a pause, and gets three times its length to clear, unless more tries open than it explains or a later probe takes longer still. A delay that refusals do not shorten is a slow disk, and the limit is lifted.
 - **A fifth of the rate is given out as appointments.** The hint is then the time of one, and a workflow that comes back after it goes before newcomers, whichever SDK sends it. Each refusal lets a workflow book 1.5 s further ahead,
-  so those who have waited longest find a place. Without one, the hint grows from 0.25 to 8 s, and a retry takes only spare capacity.
+  so those who have waited longest find a place. An appointment holds for 8 s. Without one, the hint grows from 0.25 to 8 s, and a retry takes only spare capacity.
 - **A busy gateway says so** in its answer to a heartbeat, and workers then give it 2 s and not 1. Resumed tries are never refused.
 
 ## The figures
@@ -80,6 +81,55 @@ committed, with a patience of 60 s, had a p99 of 37 s and a longest wait of 59 s
 The new committed 1,483/s, failed none and had a p99 of 29 s, but a longest wait of 54 s. **So waits are shared out better, but not bounded** while the backlog grows.
 
 **No overload.** The first 82 s of `failover.toml` at full rate, with the leader killed and paused and a gateway killed, had no refusal and 0 failed, at a load average of up to 39.
+
+## A queue so long that no probe told of it
+
+The audit's F18: its `overload` plan once drew no refusal, although a Begin waited for 5.75 s on narrowed links. **Admission was at fault.** We ran that seed again and traced the door. The record passed, but only
+by refusals during an earlier fault. On the narrow links there were again none:
+
+| s since the links narrowed, about | the probe took, ms | open tries | pressure (a limit needs 1) |
+| --- | --- | --- | --- |
+| 0.6 | 499 | 184 | 0 |
+| 1.7 | 1,053 | 306 | 0.12 |
+| 3.3 | 1,592 | 325 | 0.25 |
+| 9.1, when they were wide again | 5,681 | 324 | 0.38 |
+
+Probes go one at a time, and each spoke for at most 250 ms, so that no single pause counts for much. **So the worse the queue, the slower the door.** Gaps that long also hid the surge, since the
+average of the open tries had caught up with them by the next probe. We had also suspected the excuse for a stall, the rule for a slow disk, and a delay learnt as distance. None acted on those links, though
+the first would have if the probe before had taken 62 ms instead of 63.
+
+Now, after a slow probe, a Begin makes the door count the probe that is still out. Silence after a *quick* probe is still taken for an election. And a stall's excuse ends once a probe outlasts the stall, since a backlog that clears gets shorter.
+
+At ca90a6c, with a load average of 20 to 23, seven runs of the plan in a row passed: seed 970893, and then six new ones. So did the only three runs before them, of a traced build.
+
+| Begins refused | 970893 | 855470 | 411944 | 848727 | 958563 | 243889 | 764718 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `lazy` | 674 | 537 | 581 | 508 | 674 | 620 | 449 |
+| of them, on the narrow links | 48 | 126 | 45 | 86 | 230 | 113 | 129 |
+| `begin` | 1,301 | 972 | 706 | 1,255 | 701 | 1,515 | 1,601 |
+
+With lazy claims the first refusal came 1.0 to 1.9 s after the links narrowed. The price is that refusals go on after they are wide again, for 1.7 to 3.5 s.
+All of `failover.toml` at `--scale 0.4`, on four cores, set no limit and had 0 failed (one run).
+
+The plan's other two faults drew nothing in the audit's record for another reason, it seems: **there is no limit below 256 open tries**. In our trace a delay of 370 ms stood for 6 s with about 190 open. We kept that floor, and the guarantee now names it.
+
+## Two tunings for a quicker recovery, neither kept
+
+One gateway shared a core with a busy loop, and everything else had three cores, at a load average of 8 to 26. `overload.toml` at `--scale 0.5` offered 1,600/s, about 1.6 times what it committed. Three runs each, in turn:
+
+| | commits/s, from 10 s into the surge | the median wait was under 50 ms after, s | in the model |
+| --- | --- | --- | --- |
+| as it is | 1,020, 980, 896 | 2, 3, 4 | |
+| steer to 30 ms, not 55 | 1,016, 962, 997 | 3, 4, 4 | 2 s sooner, but two tests fail |
+| a surge counts from 17 ms, not 50; the brake from 100 ms, not 150; no faster growth when idle | 940, 742, 783 | 2, 5, 1 | the first refuses 1 s sooner; the second fails a test |
+
+The second gains nothing, and the third costs 15% of the commits. Letting retries in only below half of the limit, not 0.7, changed no delay in the model, and kept a workflow out for 23 s.
+
+At `--scale 0.65`, twice what it commits, **the aim is still missed**. The limit came 3 to 5 s into the surge. It committed 750, 970 and 999/s, and the median wait stayed under 100 ms only after 24, 6 and 7 s. The first of those runs had a probe of 2.9 s.
+
+**What the model lacks is the garbage collector.** In the first run, which we read against `GODEBUG=gctrace=1`, the gateway marked for 0.9 to 1.3 s in every 6 to 11. All its probes of over 250 ms, but for that one stall, fell in or beside a marking.
+In a trace at `--scale 0.5` the delay likewise rose to 500 ms about every 7 s, and was mostly under 80 between. So the door steers by collections, and the delay gives little warning: in that trace it went from 23 to 502 ms in a second.
+We guess that the wait after a surge depends on when the next collection falls, and would next try to make marking cheaper, not to tune the door.
 
 ## What failed in the second round
 
@@ -216,6 +266,7 @@ In one more run of that overload, for 50 s, we logged each time that the gateway
 ## Limits
 
 - Refusals begin 4 to 8 s into a surge of twice the capacity, and those who came in meanwhile wait for seconds. If the gateway also stalls then, it lets almost nobody in for ten seconds.
+- Nothing is refused while fewer than 256 tries are open, however long the queue. Nor is it when a quick probe is followed by silence, as when no leader can be reached.
 - A load that has just started is a surge, so a hiccup of the host in its first seconds can draw a few seconds of refusals.
 - Each gateway decides alone, and nothing makes their shares of a busy leader fair. Nor are callers kept apart. An appointment holds only at the gateway that gave it.
 - While more is offered than can be done, the backlog of patient callers grows, and so does their wait. Appointments only share it out.
