@@ -53,7 +53,10 @@ func simCommand() *cobra.Command {
 }
 
 func sweep(ctx context.Context, out io.Writer, first uint64, seeds, parallel int) error {
-	debug.SetGCPercent(800) // a seed keeps little and discards much
+	// A seed keeps little and discards much. But a share of what it discards outlives
+	// one collection, so without a limit each would leave more room than the last.
+	debug.SetGCPercent(800)
+	debug.SetMemoryLimit(int64(6+parallel) * 256 << 20)
 	fmt.Fprintf(out, "seeds %d to %d\n", first, first+uint64(seeds)-1)
 	summary := sim.Sweep(ctx, first, seeds, parallel, func(r sim.Result) {
 		fmt.Fprintf(out, "seed %d: %s\n\trepeat with: %s\n", r.Seed, r.Failure, r.Command())
