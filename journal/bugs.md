@@ -487,11 +487,11 @@ With the mitigation for F17, two steps of `TestThreadsFollowTheLoad` are 50 ms l
 
 Nothing bounds the flood's own backlog now, so on a busy machine it can fall behind and report a silence of its own. That can fail a run, but not pass one.
 
-## A person was asked the same thing again and again
+## A sweep of the simulator took all the memory
 
-- **Symptom.** Seed 961121968001 took 203 s where it is allowed 124. One workflow ran over a hundred times, and a branch of another lost 47 deadlocks to it.
-- **Cause.** A new question wiped out the last yes, so effects that swung between nine values had to be the same twice in a row.
-- **Fix.** A try keeps its yeses. `approval_is_not_asked_twice`, and [approval.md](approval.md#asked-again-and-again).
+- **Symptom.** 130,000 seeds in one process were killed at 127 GB. We feared a loop in the state machine, but the same seeds all ended when run 500 at a time.
+- **Cause.** About a tenth of the garbage outlives one collection, and the sweep leaves room for eight times what is live. So each collection left more room than the last.
+- **Fix.** A memory limit in `sluice sim`. 20,000 seeds on 20 cores now peak at 6 GB.
 
 ## Turns on a busy account were taken twice
 

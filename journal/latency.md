@@ -68,7 +68,7 @@ assists, both cores were full, and goroutines stood in the run queue for 10 ms a
 
 A goroutine that allocates anything during a collection must first mark 64 kB, unless the background has done that much for it. A gateway has a goroutine for each request to a service. So
 its marking is over after some 550 of those, whatever the cores can bear, and however early it starts. But Go counts a large object as marked up to its last pointer, and looks only at the pointers. So 256 MB
-of a server's ballast now has one nil pointer in every 128 kB (`heap/credit.go`), which pays for 4,000 goroutines. The real marking is then done while there is nothing else to do. Workers and stubs are as they were.
+of a server's ballast now has one nil pointer in every 128 kB (`heap/credit.go`), which pays for 4,000 goroutines. The real marking is then done while there is nothing else to do.
 
 A probe asked the gateway's debug port every 2 ms for 40 s. The first two rows were run alternately, on a shared machine.
 
@@ -85,6 +85,20 @@ Collecting by hand also cost a replica 150 MB, and was dropped. The credit costs
 
 **No gain in a workflow's p99 is shown.** `ship` had 40, 70 and 125 ms before, and 48, 131 and 25 after: the workers and stubs shared four cores, and the machine stalled. The VMs have not been run again, and there
 the marking also competes with the tunnels. The credit leans on how Go 1.26 counts, which a test checks; if that changes, the assists come back and nothing else does.
+
+### The load generator was the tail
+
+We had given the credit only to servers, and read what was left as noise. Then `tidewater.toml --scale 0.4` on seven cores had a p99 of 110 to 136 ms in six runs of six, with a median of 11.
+Commits stalled every 9.8 s, for 100 to 135 ms, and `GODEBUG=gctrace=1` showed whose collections those were: **the workers'**. One process of the bench holds thousands of workflows, each a goroutine, and they did the marking.
+Now every process has the credit. Side by side, with the same seed and seven cores each:
+
+| | the workers' assists in a collection, ms | added wait p50 | p99 |
+| --- | --- | --- | --- |
+| before | 104 to 139, in another run | 11.5, 10.3 | 123, 124 |
+| **with the credit** | 5 to 9 | 11.9, 10.0 | **37, 25** |
+
+**This makes Sluice no quicker.** It takes a fault of the measuring tool out of the figures, so those from before 0be5e78 are not comparable. It will have weighed on the VM runs that had a few large worker processes, which
+are the smallest cluster and the scaling curve, and not on those with 400 small ones. A Go program of a user's that holds thousands of open workflows on two cores will see the same stalls.
 
 ## Not built
 

@@ -89,3 +89,24 @@ anywhere from 21% quicker than before to 60% slower. So **only the memory is a r
 
 **What would reach it.** By the profile's shares, decoding (16%), lookups of outcomes (9%, since removed by a filter) and the outbox (33%) could each leave the
 thread. That leaves about 32 µs before the cost of handing work between cores, so a thread that is always busy, and no p99 of 50 ms. The order itself has to be partitioned, and that is not built.
+
+## Third round: what only a busy leader pays
+
+Two leads were left by [sharding.md](sharding.md), and neither needs a thread in the state machine.
+
+- **The outbox took a busy day for a backlog.** It kept 50,000 rows of each table in memory, which is passed below 10,000 workflows a second. From then on every new lane was looked for in Pebble.
+  A larger constant would cost memory in an outage. So it now keeps 2.5 s of what is being *delivered* (`outbox/flow.go`), which a backlog does not raise.
+- **A leader that is 256 kB behind decodes ahead**, as a follower already did.
+
+`go test ./internal/txn -run '^$' -bench SteadyState/growth -benchtime 1x -task-entries 8`, side by side on four cores each, which were swapped between rounds. Wall time, in µs a workflow:
+
+| | three rounds | live MB |
+| --- | --- | --- |
+| before (942a6d7) | 112, 121, 112 | 746 |
+| **both** (f61bb8c) | **99, 109, 96** | 680 |
+| and built with `-pgo` | 97, 106, 96 | 680 |
+
+That is 12%. The two were not measured apart, and **no cluster was run at its limit**.
+
+**Profile-guided optimisation was not kept.** The profile was that of `sluice bench --profile`, merged. A whole cluster at 1,200 workflows a second used 2.42, 2.31 and 2.47 ms a commit with it, and 2.47, 2.32 and 2.50 without.
+We had hoped for 5%, since the profile is so flat. But the time is in system calls and trips to memory, which inlining does not touch. One per cent is not worth a binary file that goes stale, and four CPU minutes more on a first build.
