@@ -111,6 +111,9 @@ At ca90a6c, with a load average of 20 to 23, seven runs of the plan in a row pas
 With lazy claims the first refusal came 1.0 to 1.9 s after the links narrowed. The price is that refusals go on after they are wide again, for 1.7 to 3.5 s.
 All of `failover.toml` at `--scale 0.4`, on four cores, set no limit and had 0 failed (one run).
 
+We repeated both at f5b3780, after the turnstile had changed. Seven runs of seven passed (970893, 189839, 913783, 328726, 100213, 186351 and 447959), with 486 to 591 Begins refused under `lazy`,
+24 to 151 of them on the narrow links, and 615 to 1,825 under `begin`. `failover.toml` again set no limit and had 0 failed.
+
 The plan's other two faults drew nothing in the audit's record for another reason, it seems: **there is no limit below 256 open tries**. In our trace a delay of 370 ms stood for 6 s with about 190 open. We kept that floor, and the guarantee now names it.
 
 ## Two tunings for a quicker recovery, neither kept
