@@ -518,11 +518,18 @@ Nothing bounds the flood's own backlog now, so on a busy machine it can fall beh
 Found by reading. While a limit lasted, an appointment let its workflow in however late it came and however full the gateway was, so a worker that had been away could use all of its own at once.
 One now holds for 8 s. Test: `TestAMissedAppointmentExpires`.
 
+## A try that yielded turned away the call that made it yield
+
+- **Symptom.** With other dice, the plan of seed 988493584132 had not settled after 20 minutes. One workflow was refused at try after try, because of another that nobody answered.
+- **Cause.** A waiting call was held to `max_backlog` each time it woke. The compensations that it had forced filled the backlog, and woke it.
+- **Fix.** It is held to that once, when it arrives. Script: `approval_yields_into_a_backlog`. The seed itself is [still late](deadlocks.md#a-seed-that-is-still-late).
+
 ## Known, and not fixed
 
 None of these is known to lose data or to give a wrong answer.
 
 - **A dead HTTP client can still cost an `idle` for each queued try** if its gateway dies with it, or a proxy hides its death. A paused one costs a fraction of a second for each. [leases.md](leases.md#what-is-not-covered)
+- **Seed 988493584132 settles too late**, after 139 s where 120 are allowed. Two dozen workflows make opaque reversible calls on one key and need a yes within 1 s, and each request costs a run and its undoing, in series. [deadlocks.md](deadlocks.md#a-seed-that-is-still-late)
 - **A fresh seed of the simulator can still settle too late**, if two dozen workflows all post on one account, look at it and need a yes within 1 s. No such seed is known, but the plan of 585077320448 is late with 3 of 40 other draws. [deadlocks.md](deadlocks.md#taking-turns)
 - **Effects that are new in every run are asked about in every run**, as guarantee 7 says. [approval.md](approval.md#asked-again-and-again)
 - **A restarted replica applies the log little faster than a busy leader does.** It votes within seconds, but near the cluster's limit it may be long before it could lead. At 8,000 workflows a second that took 15 s. [scaling.md](scaling.md#why-and-what-changed)

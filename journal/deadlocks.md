@@ -69,3 +69,46 @@ Of 4,000 seeds of any kind, the p99.9 went from 39 s to 32. `BenchmarkSteadyStat
 
 **What is left.** With other dice from the start, which draws other workflows too, this plan was late in 25 runs of 40 and is now late in 3 (median 127 to 91, worst 243 to 144). Some forty branches
 each need the account for about a second, and most need it three times, since two requests may expire. So a fresh seed with a plan like this one can still be late.
+
+## A seed that is still late
+
+Seed 988493584132 has two dozen workflows that make opaque reversible calls on one key. Requests expire after 1 s, the person takes up to 3 s, and the service has a `max_backlog` of 4.
+It took 126 s after its faults. A private copy of the simulator looked every 10 ms at who held the key, in the seed and in 40 runs with other dice after the faults.
+
+| the key was | the seed, s | mean, s |
+| --- | --- | --- |
+| being compensated | 38 | 36 |
+| held by a run whose request then expired | 25 | 29 |
+| held by a run that got a yes, and had to run again | 23 | 19 |
+| held by a run that committed | 12 | 12 |
+| held by nobody, as during looks and hand-overs | 10 | 12 |
+| held by a run that lost a deadlock | 9 | 7 |
+| held by a run that the service refused, or that ended otherwise | 8 | 6 |
+| held by a run that ended on the backlog | 0 | 0.5 |
+
+| tries that aborted | the seed | mean |
+| --- | --- | --- |
+| a call was refused for the backlog | 31 | 54 |
+| the request expired | 26 | 24 |
+| deadlock | 16 | 20 |
+| the service refused, or the caller gave up | 10 | 10 |
+
+So most of the time is the price of blocking nobody. Somebody always waits for the key, so each request costs a run and then its compensations, one at a time at about 0.2 s each. The commit costs another run.
+
+**The wrong guess** was the backlog, since it ends the most tries. Those tries hold next to nothing. With no limit at all the median of 40 runs *rose*, from 117 s to 134: a simulated
+workflow often carries on without a call that failed, so a refusal spares the key some work. But the refusals made the tail. Each row is 200 runs.
+
+| rules | other dice after the faults: late | median | p95 | worst | from the start: late | median | p95 | worst |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| as before | 104 | 122 | 226 | 510 | 70 | 104 | 232 | over 1,200 |
+| a waiting call is held to the backlog only when it could go | 142 | 133 | 185 | 218 | 70 | 109 | 164 | 258 |
+| **kept: only when it arrives** | **142** | **134** | **190** | **213** | **65** | **105** | **155** | **237** |
+| and a try that yields opaque calls contests their whole first segment | 103 | 122 | 161 | 180 | 50 | 105 | 146 | 187 |
+
+The run that did not end was a livelock. A workflow that nobody answered had six calls to compensate. Another waited for it, made it yield, and was refused for that backlog, over and over.
+That breaks "it blocks nobody", so the rule was kept, although **this seed now takes 139 s and is late more often**. The second row keeps the limit exact, but still refuses a call whose resource is the first to be freed.
+With 40 runs each, 585077320448 did not move (3 late, median 108, worst 124), and 961121968001 went from a median of 30 and a worst of 71 to 29 and 66. Then 20,000 fresh seeds passed.
+
+The last row lost. It would put calls on unrelated resources in one queue, and half of the runs are still late. Contesting only an opaque resource that was also looked at gained nothing (median 127 against 117, 40 runs).
+
+**What is left.** A call that *arrives* while such compensations fill the backlog is refused, like any other.

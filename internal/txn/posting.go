@@ -33,7 +33,7 @@ func (t *try) briefPostings() (brief []*wire.Posting) {
 
 // post logs a reversible call and gives its job to the caller's gateway. From
 // here on the call is in the outbox, so it is resolved even if that gateway dies.
-func (m *Machine) post(t *try, gateway, command uint64, p *wire.Posting) (*wire.Reply, *obstacle) {
+func (m *Machine) post(t *try, gateway, command uint64, p *wire.Posting, waited bool) (*wire.Reply, *obstacle) {
 	if p == nil || p.Account && len(p.Resources) != 1 {
 		return failure(api.Error_INVALID, "workflow %q sent a malformed posting", t.Id.Workflow), nil
 	}
@@ -44,7 +44,7 @@ func (m *Machine) post(t *try, gateway, command uint64, p *wire.Posting) (*wire.
 		// It may be the second copy of one that was turned down, and then nobody waits for its job.
 		return failure(api.Error_OVERLOADED, "workflow %q has just had a reversible call turned down", t.Id.Workflow), nil
 	}
-	if err := m.refusePosting(p); err != nil {
+	if err := m.refusePosting(p, waited); err != nil {
 		t.RefusedGateway, t.RefusedCommand = gateway, command
 		return &wire.Reply{Error: err}, nil
 	}
@@ -69,7 +69,9 @@ func (m *Machine) post(t *try, gateway, command uint64, p *wire.Posting) (*wire.
 	return m.handOver(p, gateway, command), nil
 }
 
-func (m *Machine) refusePosting(p *wire.Posting) *api.Error {
+// refusePosting holds a call to the backlog only when it arrives, as a seal is. Later the backlog may be
+// the very compensations that it waits for, and a try that yields would turn away all who made it yield.
+func (m *Machine) refusePosting(p *wire.Posting, waited bool) *api.Error {
 	for _, name := range p.Resources {
 		if r := m.resources.Get(name); r != nil && r.Foreign {
 			return foreign(r)
@@ -77,6 +79,9 @@ func (m *Machine) refusePosting(p *wire.Posting) *api.Error {
 	}
 	if !m.outbox.MayCall(p.Service) && m.lineIsFull(p.Service) {
 		return api.Errorf(api.Error_OVERLOADED, "service %s has %d requests in flight, and a full line for more", p.Service, m.outbox.InFlight(p.Service))
+	}
+	if waited {
+		return nil
 	}
 	return m.backlogged(p.Service)
 }

@@ -77,8 +77,9 @@ func (m *Machine) run(t *try, mayRepair bool) {
 		m.tries.Edit(t.Born)
 		// One that did not read what it waited for will not claim that, so its repair holds up nobody there.
 		bystander := w.AtGate && !readsExactly(w.Command.GetSeal(), w.Resource)
+		waited := w.Resource != ""
 		m.unindexWait(t, w)
-		switch reply, o := m.advance(t, w, mayRepair || bystander); {
+		switch reply, o := m.advance(t, w, waited, mayRepair || bystander); {
 		case t.decided:
 		case reply != nil:
 			t.Waits = slices.DeleteFunc(t.Waits, func(other *wire.Wait) bool { return other == w })
@@ -94,14 +95,14 @@ func (m *Machine) run(t *try, mayRepair bool) {
 
 // advance tries a waiting command again. It may decide the try. With neither a
 // reply nor an obstacle, the command is a stale seal that must be run again with mayRepair.
-func (m *Machine) advance(t *try, w *wire.Wait, mayRepair bool) (*wire.Reply, *obstacle) {
+func (m *Machine) advance(t *try, w *wire.Wait, waited, mayRepair bool) (*wire.Reply, *obstacle) {
 	switch body := w.Command.Body.(type) {
 	case *wire.Command_Read:
 		return m.read(t, body.Read, w.SinceUs)
 	case *wire.Command_Look:
 		return m.look(t, body.Look)
 	case *wire.Command_Post:
-		return m.post(t, w.Gateway, w.Command.Id, body.Post.Posting)
+		return m.post(t, w.Gateway, w.Command.Id, body.Post.Posting, waited)
 	case *wire.Command_Undo:
 		return m.withdraw(t, body.Undo.Effects)
 	case *wire.Command_Seal:
