@@ -38,20 +38,25 @@ on a busy resource a digest that covered it would ask for ever. The price is tha
 
 ## Asked again and again
 
-In seed 961121968001 one workflow charged an amount from 1 to 9 that followed from a record which changed many times a second. A try kept only its last yes, so it
+In seed 961121968001 one workflow charged an amount from 1 to 9 that followed from a record which changed many times a second. Only a try's latest yes counts, so it
 could commit only if two runs in a row agreed, one time in nine. It was the oldest try, so each time it came back it also won a deadlock against a branch of another workflow, which lost 47.
 
 | option | |
 | --- | --- |
 | keep its claims after a few questions | it would finish, but a person who thinks would block others |
 | abort it after a few questions | a bound, but the work is not done, and a caller who tries again starts the questions again |
-| **keep every yes of the try** | chosen. The person did approve those very effects, for this try, and validation is unchanged |
+| keep every yes of the try (fe3a2a6) | built, and taken out again. A person who approved 5 and then 7 could see 5 commit, and the rule is that changed effects ask again |
+| **ask again, and [take turns](deadlocks.md#taking-turns)** | chosen. It asks as often, but no longer ruins the others' work each time |
 
-Only the last was built. With other dice after its faults (40 runs), the slowest run took 198 s before and takes 58 s now, and the median went from 40 to 22. The most yeses for one workflow
-went from 49 to 16, and for one preview from 8 to 1. In 5,000 seeds with approval, no try got two yeses for one preview, where one had needed four. These figures include [taking turns](deadlocks.md#taking-turns);
-without that, the slowest of 24 runs took 52 s.
+The seed, with other dice after its faults, 40 runs each. Times are in seconds, where 120 are allowed:
 
-**The price.** A person who approves 5 and then 7 may see 5 commit. And it does nothing for effects that never repeat. Nothing can: to commit what was shown, its inputs must stay as they are
+| | median | worst |
+| --- | --- | --- |
+| before | 40 | 198 |
+| turns, and every yes kept | 22 | 58 |
+| **turns alone** | **29** | **66** |
+
+So the turns were most of the gain. **A person may still be asked many times**, and for effects that never repeat nothing can help: to commit what was shown, its inputs must stay as they are
 while the person thinks, and that is to block whoever writes them.
 
 ## The check

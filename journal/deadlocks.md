@@ -67,6 +67,8 @@ who is gone by then would hold the account for an `idle`. Learning from every st
 The seed itself takes 102 s. Of 5,000 seeds with approval, the p99.9 went from 56 s to 48 and the worst from 77 to 63. The most runs of one workflow did not move (p99.9 62 and 61).
 Of 4,000 seeds of any kind, the p99.9 went from 39 s to 32. `BenchmarkSteadyState` makes as many allocations, and its time is within its noise. Then 20,000 fresh seeds passed.
 
+**Every yes is no longer kept** (58bf555), and all those figures had it. Without it the seed takes 104 s, and 3 of 40 runs with other dice are late: the median is 108 and the worst 124.
+
 **What is left.** With other dice from the start, which draws other workflows too, this plan was late in 25 runs of 40 and is now late in 3 (median 127 to 91, worst 243 to 144). Some forty branches
 each need the account for about a second, and most need it three times, since two requests may expire. So a fresh seed with a plan like this one can still be late.
 
