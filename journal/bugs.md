@@ -524,6 +524,13 @@ One now holds for 8 s. Test: `TestAMissedAppointmentExpires`.
 - **Cause.** A waiting call was held to `max_backlog` each time it woke. The compensations that it had forced filled the backlog, and woke it.
 - **Fix.** It is held to that once, when it arrives. Script: `approval_yields_into_a_backlog`. The seed itself is [still late](deadlocks.md#a-seed-that-is-still-late).
 
+## After any pause, a client that closed its sending half got no answer
+
+- **Symptom.** A gateway was paused for 150 ms, four times in 4 s. Meanwhile 31 requests for `/health` from a client that calls `shutdown` after sending were dropped. At d1292be none was.
+- **Cause.** A starved gateway dropped a request whose caller seemed to have gone, after however short a wait. TCP shows a half-closed connection in the same way.
+- **Fix.** Only a request that has waited for over 100 ms is dropped. Test: `TestOnlyALongWaitIsLate`. `surge` still passed, in two runs of two.
+- **A test was weak.** With full laps in a starved process, `TestInAStarvedProcessAHeartbeatWaitsForLittleOfAnyKind` still passed 6 times in 20. It now makes ten floods, with the same limit, and fails 10 times in 10.
+
 ## Known, and not fixed
 
 None of these is known to lose data or to give a wrong answer.

@@ -233,7 +233,7 @@ Each of those paced some of the work, and the rest filled the run queue. A count
 - **A process is starved for a second after a timer of 50 ms, or a lap, has taken over 100 ms.** Otherwise all is as before.
 - **Then every source of work has a line at the turnstile**: requests on streams, accepting, unary requests (over HTTP before they are parsed), refreshes and deliveries.
   A lap starts one to eight of each, about a millisecond of work, and then the poller is asked again. In traces, the readers of streams and of the leader's replies mostly ran within 3 ms of a slice's start.
-- **A request whose caller has hung up meanwhile is dropped** unparsed.
+- **A request whose caller has hung up meanwhile is dropped** unparsed, if it waited for over 100 ms.
 - **A connection that has been answered before goes first.** New ones get the places that are left. Accepting has its own places, so a worker's new stream does not wait for their requests.
 - **Heartbeats are answered with `busy`** from the first stall.
 
@@ -270,6 +270,8 @@ In one more run of that overload, for 50 s, we logged each time that the gateway
 
 - Refusals begin 4 to 8 s into a surge of twice the capacity, and those who came in meanwhile wait for seconds. If the gateway also stalls then, it lets almost nobody in for ten seconds.
 - Nothing is refused while fewer than 256 tries are open, however long the queue. Nor is it when a quick probe is followed by silence, as when no leader can be reached.
+- A second stall, before the backlog of the first has cleared, looks like a queue that grows, and can draw refusals. In the model at 0.6 of the capacity, stalls of 1 and 2 s that are 0.3 s apart draw 4,654.
+  They drew none before a probe that is out counted. With 1 s between them, or with one stall of up to 3 s, there are still none. Not counting the probe after a stall left 2,670, so we did not keep that.
 - A load that has just started is a surge, so a hiccup of the host in its first seconds can draw a few seconds of refusals.
 - Each gateway decides alone, and nothing makes their shares of a busy leader fair. Nor are callers kept apart. An appointment holds only at the gateway that gave it.
 - While more is offered than can be done, the backlog of patient callers grows, and so does their wait. Appointments only share it out.
@@ -278,5 +280,6 @@ In one more run of that overload, for 50 s, we logged each time that the gateway
 - In the model, a disk that turns slow costs refusals for up to 20 s before it is accepted.
 - If a busy gateway dies, its workers take 2 s to leave it. One that stalled in the last second counts as busy.
 - While a starved gateway has all that it can do on kept HTTP connections, a new one is not served at all, even for `/health`. Its caller may then be taken for absent.
+- An HTTP client that closes its sending half is taken for gone if its request waits for over 100 ms in a starved gateway.
 - A worker's new connection still waits to be accepted behind a flood's. TLS handshakes are paced only by the accepts, and unary gRPC is parsed before its turn. A flood of those was not tried.
 - A heartbeat is read after what its own worker sent before it, and takes two slices of running time. A gateway that gets no CPU for a second is left, as a dead one is.

@@ -14,7 +14,7 @@ import (
 )
 
 // yield is Turnstile.Yield. It paces what net/http and gRPC would start of their own accord.
-type yield func(turnstile.Line) (waited bool)
+type yield func(turnstile.Line) (late bool)
 
 // acceptsPerTurn is generous, since a worker's new connection can be told from a flood's only once it is accepted.
 const acceptsPerTurn = 8
@@ -64,7 +64,8 @@ type pacedConn struct {
 	asking   atomic.Bool // a request has had its turn, and no answer has been written since
 }
 
-// Read drops a request whose caller gave up while it waited, and has probably sent it again.
+// Read drops a request whose caller gave up while it waited, and has probably sent it again. One who
+// has only closed its sending half looks the same, so nothing is dropped after a short wait.
 func (c *pacedConn) Read(p []byte) (int, error) {
 	n, err := c.MuxConn.Read(p)
 	if n > 0 && !c.asking.Swap(true) && c.yield(c.line()) && socket.HungUp(c.Conn) {

@@ -87,19 +87,20 @@ func (t *Turnstile) Pass() {
 	}
 }
 
-// Yield is Pass for work that takes turns only in a starved process. It reports whether it waited.
-func (t *Turnstile) Yield(line Line) (waited bool) {
+// Yield is Pass for work that takes turns only in a starved process. It reports
+// whether it waited for so long that whoever asked for the work may have given up.
+func (t *Turnstile) Yield(line Line) (late bool) {
 	t.mu.Lock()
 	if t.closed || len(t.waiting[line]) == 0 && !t.starved() {
 		t.mu.Unlock()
 		return false
 	}
-	turn := make(chan struct{})
+	turn, began := make(chan struct{}), time.Now()
 	t.waiting[line] = append(t.waiting[line], func() { close(turn) })
 	t.lap()
 	t.mu.Unlock()
 	<-turn
-	return true
+	return time.Since(began) > stall
 }
 
 // Crowded reports whether more tasks are waiting than a full lap will start.

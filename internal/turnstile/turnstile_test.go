@@ -106,6 +106,12 @@ func queue(turns *Turnstile, each int, filled ...Line) (laps [][lines]int) {
 
 func TestInAStarvedProcessAHeartbeatWaitsForLittleOfAnyKind(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	for range 10 { // even with full laps, a heartbeat is often lucky
+		floodAroundAHeartbeat(t)
+	}
+}
+
+func floodAroundAHeartbeat(t *testing.T) {
 	turns := open(t)
 	starve(turns)
 	line, worker := connect(t)
@@ -144,6 +150,28 @@ func TestAStarvedProcessServesKeptConnectionsFirstAndShutsOutNothingElse(t *test
 		if laps[i][FirstRequests] != firsts || min(laps[i][tasks], laps[i][Connections], laps[i][Refreshes], laps[i][Deliveries]) == 0 {
 			t.Errorf("lap %d started %v", i, laps[i])
 		}
+	}
+}
+
+func TestOnlyALongWaitIsLate(t *testing.T) {
+	turns := open(t)
+	starve(turns)
+	for range 10 {
+		if began := time.Now(); turns.Yield(Requests) && time.Since(began) <= stall {
+			t.Fatal("a short wait was late")
+		}
+	}
+
+	stuck := &Turnstile{lapped: time.Now()} // in a lap that nothing ends
+	late := make(chan bool)
+	go func() { late <- stuck.Yield(Requests) }()
+	for waiting := 0; waiting == 0; time.Sleep(stall + time.Millisecond) {
+		stuck.mu.Lock()
+		waiting = len(stuck.waiting[Requests])
+		stuck.mu.Unlock()
+	}
+	if stuck.start(Requests, 1); !<-late {
+		t.Error("a long wait was not late")
 	}
 }
 
