@@ -536,8 +536,9 @@ One now holds for 8 s. Test: `TestAMissedAppointmentExpires`.
 None of these is known to lose data or to give a wrong answer.
 
 - **A dead HTTP client can still cost an `idle` for each queued try** if its gateway dies with it, or a proxy hides its death. A paused one costs a fraction of a second for each. [leases.md](leases.md#what-is-not-covered)
-- **Seed 988493584132 settles too late**, after 139 s where 120 are allowed. Two dozen workflows make opaque reversible calls on one key and need a yes within 1 s, and each request costs a run and its undoing, in series. [deadlocks.md](deadlocks.md#a-seed-that-is-still-late)
-- **A fresh seed of the simulator can still settle too late**, if two dozen workflows all post on one account, look at it and need a yes within 1 s. No such seed is known, but the plan of 585077320448 is late with 3 of 40 other draws. [deadlocks.md](deadlocks.md#taking-turns)
+- **About one seed of the simulator in 100,000 settles too late**, and so fails. Two are known: 988493584132 takes 139 s where 120 are allowed, and 408974677167 takes 126. Both failed at d1292be too.
+  In each, two dozen workflows make reversible calls on one or two keys, and need a yes within 1 s from a person who takes up to 3. Each request costs a run and its undoing, in series. The limit has been left alone. [deadlocks.md](deadlocks.md#a-seed-that-is-still-late)
+- **Admission can refuse after two stalls in a row**, though the load is well within its capacity. [overload.md](overload.md#limits)
 - **A workflow whose effects keep changing keeps asking for approval**, as guarantee 7 says. [approval.md](approval.md#asked-again-and-again)
 - **A restarted replica applies the log little faster than a busy leader does.** It votes within seconds, but near the cluster's limit it may be long before it could lead. At 8,000 workflows a second that took 15 s. [scaling.md](scaling.md#why-and-what-changed)
 - **A backlog's drain is paced, but does not yield.** It about doubles that service's deliveries, so a cluster with no slack will refuse new work meanwhile, unless `drain_rate` is lower. [outage.md](outage.md#third-round-a-pace)
