@@ -33,6 +33,7 @@ type tryKey struct {
 
 type openTry struct {
 	*gateway.Try
+	hop      uint32
 	refresh  *time.Timer
 	seen     activity.Try
 	presence *presence          // nil on a stream
@@ -99,21 +100,25 @@ func (d *desk) begin(r *api.BeginRequest, asked time.Duration) (*api.BeginRespon
 	}
 	if t != nil {
 		outcome = &api.Outcome{State: api.Outcome_OPEN, Try: r.Try}
-		open := &openTry{Try: t}
+		open := &openTry{Try: t, hop: r.Hop}
 		open.seen.Begin(d.Recorder, r, asked)
-		if err := d.add(tryKey{r.Workflow, r.Try}, open, r.Hop > 0); err != nil {
+		if err := d.add(tryKey{r.Workflow, r.Try}, open); err != nil {
 			return nil, err
 		}
 	}
 	return &api.BeginResponse{Try: r.Try, Outcome: outcome}, nil
 }
 
-// add keeps the try that it has when a Begin is merely repeated.
-func (d *desk) add(key tryKey, open *openTry, resumed bool) error {
+// add keeps the try that it has when a Begin is merely repeated, or was overtaken by one with a later hop.
+func (d *desk) add(key tryKey, open *openTry) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if old := d.tries[key]; old != nil && !resumed {
+	switch old := d.tries[key]; {
+	case old == nil:
+	case open.hop == 0:
 		return old.Repeats(open.Try) // which the log cannot tell, if it has not heard of the try
+	case open.hop < old.hop:
+		return api.Errorf(api.Error_UNAVAILABLE, "workflow %q has been resumed since", key.workflow)
 	}
 	if d.ctx.Err() != nil {
 		return nil

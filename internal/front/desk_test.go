@@ -48,3 +48,17 @@ func TestATokenAtItsBoundTakesNoPermitsFromOthers(t *testing.T) {
 		t.Errorf("%d were let in, and %d count against the token", admitted, counted)
 	}
 }
+
+func TestABeginThatWasOvertakenDoesNotDisplaceTheLaterHop(t *testing.T) {
+	d, key, later := overloadedServer().deskOf("ann", 2), tryKey{"w", 1}, &openTry{hop: 2}
+	d.tries = map[tryKey]*openTry{key: later}
+	d.ctx, later.refresh = t.Context(), time.NewTimer(time.Hour)
+	d.gateway.Catalog.Runtime = catalog.Runtime{Idle: time.Hour, RecordMemory: time.Hour}
+	if err := d.add(key, &openTry{hop: 1}); err == nil || d.find(key) != later {
+		t.Errorf("hop %d is open, and hop 1 was told %v", d.find(key).hop, err)
+	}
+	if err := d.add(key, &openTry{hop: 3}); err != nil || d.find(key).hop != 3 {
+		t.Errorf("hop %d is open, and hop 3 was told %v", d.find(key).hop, err)
+	}
+	d.remove(key)
+}

@@ -31,14 +31,22 @@ func (t *try) postsAndLooks(seal *wire.Seal) string {
 	return ""
 }
 
-// turnUnderWay returns a try that an entry must let finish. An older ticket, such as
-// a try has after its yes, puts it at the head of the queue but not in another's turn.
-func (m *Machine) turnUnderWay(t *try, account string) *obstacle {
-	if !t.queuesFor(account) {
+// awaitTurn returns a try that the first posting must wait for, whatever resource that is on. An older
+// ticket, such as a try has after its yes, puts it at the head of the queue but not in another's turn.
+func (m *Machine) awaitTurn(t *try) *obstacle {
+	if !t.queuesFor(t.Contested) {
 		return nil
 	}
-	m.watch(account)
-	return m.holder(t, account, nil)
+	if o := m.blocker(t, t.Contested, frontier.Post); o != nil {
+		m.takeTicket(t)
+		return o
+	}
+	m.watch(t.Contested)
+	o := m.holder(t, t.Contested, nil)
+	if o != nil {
+		m.claimQuiet(t, []string{t.Contested})
+	}
+	return o
 }
 
 // turnBefore returns a try that a look must let go first. What it saw

@@ -86,9 +86,12 @@ func (m *Machine) refusePosting(p *wire.Posting, waited bool) *api.Error {
 	return m.backlogged(p.Service)
 }
 
-// admit returns what a new posting must wait for. Entries on an account commute, unless
-// it is contested; an opaque call has its resources to itself and the tools it commutes with.
+// admit returns what a new posting must wait for. Once its try has its turn, entries on an
+// account commute; an opaque call has its resources to itself and the tools it commutes with.
 func (m *Machine) admit(t *try, p *wire.Posting) *obstacle {
+	if o := m.awaitTurn(t); o != nil {
+		return o
+	}
 	commutes := func(other *wire.Posting) bool {
 		return slices.Contains(p.Commutes, other.Tool) || slices.Contains(other.Commutes, p.Tool)
 	}
@@ -99,14 +102,11 @@ func (m *Machine) admit(t *try, p *wire.Posting) *obstacle {
 			m.takeTicket(t) // or claims that overlap in time could keep it out for ever
 			return o
 		}
-		var o *obstacle
 		if p.Account {
-			o = m.turnUnderWay(t, resource)
-		} else {
-			m.watch(resource)
-			o = m.busy(t, resource, commutes)
+			continue
 		}
-		if o != nil {
+		m.watch(resource)
+		if o := m.busy(t, resource, commutes); o != nil {
 			m.claimQuiet(t, p.Resources)
 			return o
 		}
