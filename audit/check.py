@@ -110,7 +110,7 @@ class Check:
         self.winner = {name(seal): seal for seal in self.committed}
         for part in (self.harness, self.outcomes, self.real_time, self.replay, self.effects, self.compensations,
                      self.cut_short_repairs, self.delivery_order, self.release, self.claims, self.minorities, self.leases,
-                     self.drains, self.approvals, self.denials, self.batches, self.admission, self.surge):
+                     self.drains, self.approvals, self.denials, self.batches, self.admission, self.surge, self.hangups):
             if self.of["state"] or part == self.harness:
                 part()
 
@@ -455,6 +455,15 @@ class Check:
             heard = [fault["start"], *(e["t"] for e in self.of["beat"] if fault["start"] < e["t"] < fault["t"]), fault["t"]]
             silence = max(b - a for a, b in zip(heard, heard[1:]))
             self.expect("heartbeats are answered in an overload", silence <= BUSY_SILENCE_S, fault["name"], silence)
+
+    def hangups(self):
+        if self.plan != "hangups":
+            return
+        self.expect("coverage: callers hung up", {e["method"] for e in self.of["hung_up"]} == {"Begin", "Call", "Commit"})
+        self.expect("hanging up costs no lease", not self.of["lease_lost"], self.of["lease_lost"])
+        for attempt in self.begun:
+            if attempt[0].startswith("lone-"):
+                self.expect("a caller that hangs up and asks again commits", attempt in self.winner, self.heard.get(attempt))
 
     def figures(self):
         loads = [e["load"] for e in self.of["fault"]]

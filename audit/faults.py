@@ -376,6 +376,13 @@ class Trial:
             async with self.fault(f"starve the {name}"):
                 await self.stutter(nodes, 12)
 
+    async def hangups(self):
+        """The same as surge, while HTTP callers hang up on their requests and send them again."""
+        for name in ("lone", "hasty"):
+            self.workers.append(name)
+            self.c.script(name, "hangups.py", name, self.c.seed, *self.c.gateways)
+        await self.surge()
+
     async def resolve_parked(self):
         """Plays the operator, who looks at the service first. Only the service with no dedupe may need one."""
         applied = {e["args"]["memo"] for e in (await self.c.services())["effects"] if e["tool"] == "fax"}

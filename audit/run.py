@@ -18,7 +18,8 @@ from check import Check
 
 HERE = Path(__file__).resolve().parent
 PLANS = ["edges", "probes", "replicas", "approvals", "chaos", "disks", "operations", "rolling", "queues", "machines",
-         "verdicts", "memory", "overload", "moves", "consent", "shortcuts", "callers", "progress", "surge"]
+         "verdicts", "memory", "overload", "moves", "consent", "shortcuts", "callers", "progress", "surge",
+         "hangups", "turns"]
 CLAIMS, CLUSTERS_AT_ONCE = ["begin", "lazy"], 6
 
 

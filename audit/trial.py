@@ -11,6 +11,7 @@ from operations import Operations
 from probes import Probes
 from progress import ProgressProbes
 from shortcuts import ShortcutProbes
+from turns import TurnProbes
 
 LIMIT_S = 200
 NARROW = [(f"[services.{name}]\n", f"[services.{name}]\nconcurrency = 2\n") for name in ("bank", "venue", "board")]
@@ -34,6 +35,9 @@ async def prepare(cluster, plan):
     if plan == "progress":
         await cluster.boot(["sluice.toml", "progress.toml"])
         return ProgressProbes(cluster).run()
+    if plan == "turns":
+        await cluster.boot(["sluice.toml", "progress.toml", "approval.toml"])
+        return TurnProbes(cluster).run()
     if plan == "consent":
         await cluster.boot(["sluice.toml", "approval.toml"], [("[runtime]\n", "[runtime]\nmax_approvals = 3\n")])
         return ApprovalProbes(cluster).run()

@@ -531,13 +531,31 @@ One now holds for 8 s. Test: `TestAMissedAppointmentExpires`.
 - **Fix.** Only a request that has waited for over 100 ms is dropped. Test: `TestOnlyALongWaitIsLate`. `surge` still passed, in two runs of two.
 - **A test was weak.** With full laps in a starved process, `TestInAStarvedProcessAHeartbeatWaitsForLittleOfAnyKind` still passed 6 times in 20. It now makes ten floods, with the same limit, and fails 10 times in 10.
 
+## A Begin that was overtaken displaced the later one
+
+- **Symptom.** The audit's F20. An HTTP caller hung up on its Begin twice, and sent it again with a higher `hop` each time. The try was `OPEN`, but every call got `UNAVAILABLE`.
+- **Cause.** The log took hops 1 and 2 in order, and their goroutines then raced to the gateway's desk. If hop 1 came second, the desk kept the one that the log had fenced.
+- **Fix.** The desk keeps the higher hop. `TestABeginThatWasOvertakenDoesNotDisplaceTheLaterHop`.
+
+## A deadlock's loser did not always wait for its turn
+
+- **Symptom.** The audit's F19. Guarantee 5 says that it waits before its first reversible call, and it did so only if that was an entry on the account itself.
+- **Fix.** Any first call waits. Script: `contested_call_waits_for_its_turn`. It was made to keep the promise, and we have not shown that it saves time: the two seeds below that were late before are now 36 and 9 s later.
+
+## A break survived the tests
+
+`waiting-is-silence` changes something only if a timer fires late, so the test that had caught it did so by luck. `TestALateTimerDoesNotTakeWaitingForSilence` needs none.
+
 ## Known, and not fixed
 
 None of these is known to lose data or to give a wrong answer.
 
 - **A dead HTTP client can still cost an `idle` for each queued try** if its gateway dies with it, or a proxy hides its death. A paused one costs a fraction of a second for each. [leases.md](leases.md#what-is-not-covered)
-- **About one seed of the simulator in 100,000 settles too late**, and so fails. Two are known: 988493584132 takes 139 s where 120 are allowed, and 408974677167 takes 126. Both failed at d1292be too.
-  In each, two dozen workflows make reversible calls on one or two keys, and need a yes within 1 s from a person who takes up to 3. Each request costs a run and its undoing, in series. The limit has been left alone. [deadlocks.md](deadlocks.md#a-seed-that-is-still-late)
+- **About one seed of the simulator in 80,000 settles too late**, and so fails. The limit of 120 s has been left alone. With it lifted, all three that we know pass every check.
+  - 988493584132 takes 175 s and 408974677167 takes 135. Both failed at d1292be too. Two dozen workflows make reversible calls on one or two keys, and need a yes within 1 s from a person who takes up to 3.
+    Each request costs a run and its undoing, in series. [deadlocks.md](deadlocks.md#a-seed-that-is-still-late)
+  - 935626156939 takes 160 s, and passed at d1292be with other dice. **`max_approvals` is not shared out fairly**: it is 2 there, two callers ask again as soon as they are answered, and a third is refused 69 times.
+  - One more failed in a sweep of 30,000 at 58bf555, whose output we lost. We know neither the seed nor how it failed.
 - **Admission can refuse after two stalls in a row**, though the load is well within its capacity. [overload.md](overload.md#limits)
 - **A workflow whose effects keep changing keeps asking for approval**, as guarantee 7 says. [approval.md](approval.md#asked-again-and-again)
 - **A restarted replica applies the log little faster than a busy leader does.** It votes within seconds, but near the cluster's limit it may be long before it could lead. At 8,000 workflows a second that took 15 s. [scaling.md](scaling.md#why-and-what-changed)
