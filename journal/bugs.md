@@ -540,7 +540,7 @@ One now holds for 8 s. Test: `TestAMissedAppointmentExpires`.
 ## A deadlock's loser did not always wait for its turn
 
 - **Symptom.** The audit's F19. Guarantee 5 says that it waits before its first reversible call, and it did so only if that was an entry on the account itself.
-- **Fix.** Any first call waits. Script: `contested_call_waits_for_its_turn`. It was made to keep the promise, and we have not shown that it saves time: the two seeds below that were late before are now 36 and 9 s later.
+- **Fix.** Any first call waits. Script: `contested_call_waits_for_its_turn`. It keeps the promise, and saves no time: of 20,000 seeds it changed 2,791, whose mean went from 10.3 s to 10.2 and whose p99 from 31.5 to 32.5.
 
 ## A break survived the tests
 
