@@ -37,7 +37,8 @@ func (t *Try) Accept(r *api.CallRequest) (*Call, error) {
 		t.restore(before)
 		return nil, err
 	}
-	c.done, t.unheard = make(chan struct{}), true
+	c.done = make(chan struct{})
+	t.stir()
 	return c, nil
 }
 
@@ -66,7 +67,7 @@ func (t *Try) Note(r *api.Note) (calls []*Call) {
 		t.restore(before)
 		return nil
 	}
-	t.unheard = true
+	t.stir()
 	for _, m := range r.Made {
 		calls = append(calls, t.calls[m.Index])
 	}

@@ -62,9 +62,19 @@ func (t *Try) reportAbsence() {
 	}
 }
 
+// stir notes a call. The next Refresh would tell txn, but in a starved gateway that comes too late.
+func (t *Try) stir() {
+	t.unheard = true
+	if t.gateway.clockUs.Load()-t.heardUs > t.gateway.Catalog.Runtime.Idle.Microseconds()/4 {
+		t.touch()
+	}
+}
+
+func (t *Try) heard() { t.unheard, t.heardUs = false, t.gateway.clockUs.Load() }
+
 func (t *Try) touch() {
 	if t.logged && t.unheard {
-		t.unheard = false
+		t.heard()
 		t.gateway.Uplink.Send(&wire.Command{Try: t.id, Body: t.touchBody()})
 	}
 }
@@ -96,7 +106,7 @@ func (t *Try) refreshBases(ctx context.Context) {
 		for i, fresh := range reply.Bases {
 			switch had := t.bases[fresh.Resource]; {
 			case had == nil || had.Base != asked[i] || fresh.State != wire.Base_KNOWN:
-			case t.sealed: // a review may be under way, and no value may change beneath it
+			case t.pinned():
 				if bytes.Equal(had.Value, fresh.Value) {
 					t.bases[fresh.Resource] = &base{Base: fresh, firm: had.firm}
 				}
@@ -107,6 +117,11 @@ func (t *Try) refreshBases(ctx context.Context) {
 		asked = asked[len(reply.Bases):]
 	}
 }
+
+// pinned reports whether the values that the try has read must stay as they are. A review may be under way.
+// Or the worker may be answering calls from a repair, unknown to this gateway: with a newer
+// value the review would send it back again and again, and the log would never give it a claim.
+func (t *Try) pinned() bool { return t.sealed || t.repair != nil || t.run > 1 }
 
 // opsOn returns what the run has done to a record so far, and what it was told.
 func (t *Try) opsOn(resource string) (ops []*wire.Op) {

@@ -46,9 +46,10 @@ type Try struct {
 	sealed   bool
 	repair   *api.Repair // set from the end of a stale run to the start of the next
 	outcome  *api.Outcome
-	logged   bool // txn knows of it
-	unheard  bool // it has made calls since txn last heard of it
-	absent   bool // its caller is
+	logged   bool  // txn knows of it
+	unheard  bool  // it has made calls since txn last heard of it
+	heardUs  int64 // when that was, by the log's clock
+	absent   bool  // its caller is
 }
 
 // errDecided unwinds a call or a commit once Try.outcome is set.
@@ -208,7 +209,8 @@ func (t *Try) expire(ctx context.Context) {
 // log sends a command on the try's behalf, and waits for its reply.
 func (t *Try) log(ctx context.Context, command *wire.Command) (*wire.Reply, error) {
 	command.Try = t.id
-	t.logged, t.unheard = true, false
+	t.logged = true
+	t.heard()
 	return t.await(func() (*wire.Reply, error) { return t.gateway.Uplink.Do(ctx, command) })
 }
 
