@@ -542,6 +542,26 @@ One now holds for 8 s. Test: `TestAMissedAppointmentExpires`.
 - **Symptom.** The audit's F19. Guarantee 5 says that it waits before its first reversible call, and it did so only if that was an entry on the account itself.
 - **Fix.** Any first call waits. Script: `contested_call_waits_for_its_turn`. It keeps the promise, and saves no time: of 20,000 seeds it changed 2,791, whose mean went from 10.3 s to 10.2 and whose p99 from 31.5 to 32.5.
 
+## A long repair never got its claim
+
+- **Symptom.** In seed 227975267484 one workflow ran 234 times, and the log heard of only the first. The seed failed at d1292be too. **This is the starvation that guarantee 5 rules out.**
+- **Cause.** The worker answered a read from its repair, so the gateway did not know that the value was in use, and a refresh replaced it. The gateway's own review then sent the run back, with no seal, and so with no claim.
+  It takes a repair that outlasts a refresh, which is 15 s by default, on a record that keeps changing.
+- **Fix.** From the first repair on, a refresh never changes a value (`Try.pinned`). The seed now takes 5 s, and is a regression seed.
+
+## A backlog turned a repair away
+
+- **Symptom.** The last fix gave the regression seed 961121968001 other dice, and it was late again. Sixteen of a workflow's tries had been refused for `max_backlog` in the middle of a repair, and each next one began with the least budget.
+- **What did not help.** Sparing a try that has a yes, and then any repair, but in the log only: the gateway has a check of its own. Keeping every yes was ruled out, as changed effects must ask again.
+- **Fix.** Neither check refuses a repair. Script: `repair_passes_a_backlog`. In 200 runs with other dice that seed went from 2 late to none (p90 71 s to 61, worst 165 to 110), and 408974677167 from 58 late to 33.
+  Two other slow seeds did not move. The person must still be lucky to finish, so other dice could make it late again.
+
+## A starved gateway let live tries be taken for idle
+
+- **Symptom.** The audit's F21: 14 tries in four runs were aborted as idle, though they were making calls. No rule of the audit looked for that.
+- **Cause.** Only the refresh told the log of calls that the gateway answers alone, and since the fix for F17 refreshes take turns.
+- **Fix.** A call does so itself, if the log has heard nothing for a quarter of `idle`. `TestCallsKeepATryFromIdlingThoughItIsNeverRefreshed`. **A request that the gateway has not read yet still does not count**, and guarantee 5 now says so.
+
 ## A break survived the tests
 
 `waiting-is-silence` changes something only if a timer fires late, so the test that had caught it did so by luck. `TestALateTimerDoesNotTakeWaitingForSilence` needs none.
@@ -551,10 +571,10 @@ One now holds for 8 s. Test: `TestAMissedAppointmentExpires`.
 None of these is known to lose data or to give a wrong answer.
 
 - **A dead HTTP client can still cost an `idle` for each queued try** if its gateway dies with it, or a proxy hides its death. A paused one costs a fraction of a second for each. [leases.md](leases.md#what-is-not-covered)
-- **About one seed of the simulator in 80,000 settles too late**, and so fails. The limit of 120 s has been left alone. With it lifted, all three that we know pass every check.
-  - 988493584132 takes 175 s and 408974677167 takes 135. Both failed at d1292be too. Two dozen workflows make reversible calls on one or two keys, and need a yes within 1 s from a person who takes up to 3.
-    Each request costs a run and its undoing, in series. [deadlocks.md](deadlocks.md#a-seed-that-is-still-late)
-  - 935626156939 takes 160 s, and passed at d1292be with other dice. **`max_approvals` is not shared out fairly**: it is 2 there, two callers ask again as soon as they are answered, and a third is refused 69 times.
+- **A few seeds of the simulator in 100,000 settle too late**, and so fail. The limit of 120 s has been left alone. All that we know have people approving work under very small limits.
+  - 988493584132 failed at d1292be too. Two dozen workflows make reversible calls on one key, and need a yes within 1 s from a person who takes up to 3. Each request costs a run and its undoing, in series.
+    585077320448 and 408974677167 are alike, and pass, but are late with 5% and 17% of other dice. [deadlocks.md](deadlocks.md#a-seed-that-is-still-late)
+  - 935626156939 passed at d1292be, with other dice. **Refusals at a bound are not shared out fairly**: `max_approvals` is 2 there, two callers ask again as soon as they are answered, and a third is refused 69 times. A `max_backlog` of 4 can do the like.
   - One more failed in a sweep of 30,000 at 58bf555, whose output we lost. We know neither the seed nor how it failed.
 - **Admission can refuse after two stalls in a row**, though the load is well within its capacity. [overload.md](overload.md#limits)
 - **A workflow whose effects keep changing keeps asking for approval**, as guarantee 7 says. [approval.md](approval.md#asked-again-and-again)

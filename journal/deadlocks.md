@@ -113,6 +113,6 @@ With 40 runs each, 585077320448 did not move (3 late, median 108, worst 124), an
 
 The last row lost. It would put calls on unrelated resources in one queue, and half of the runs are still late. Contesting only an opaque resource that was also looked at gained nothing (median 127 against 117, 40 runs).
 
-Since then any first call waits for its turn (the audit's F19), and the seed takes 175 s. That is one draw; over 20,000 other seeds the rule made no difference.
+Since then any first call waits for its turn (the audit's F19), and a repair passes the backlog ([bugs.md](bugs.md#a-backlog-turned-a-repair-away)). The seed is still late, as are 124 of 200 runs with other dice (median 129 s).
 
 **What is left.** A call that *arrives* while such compensations fill the backlog is refused, like any other.

@@ -216,7 +216,7 @@ func (t *Try) make(ctx context.Context, c *Call) (*api.Answer, error) {
 	case c.invalid != nil:
 		return nil, c.invalid
 	case c.Tool.Tier != catalog.Read:
-		if err := t.gateway.backlogged(c.Tool.Service); err != nil {
+		if err := t.gateway.backlogged(c.Tool.Service); err != nil && t.run == 1 {
 			return nil, err
 		}
 	}

@@ -120,3 +120,29 @@ func TestReadsThatTakeLongerThanTheRecordMemoryAreRepeatedOnlyOnce(t *testing.T)
 		t.Errorf("%v, after repeating %d reads", verdict, again)
 	}
 }
+
+type touchedLog struct {
+	Uplink
+	touches int
+}
+
+func (l *touchedLog) Send(*wire.Command) { l.touches++ }
+
+func TestCallsKeepATryFromIdlingThoughItIsNeverRefreshed(t *testing.T) {
+	config, err := catalog.Parse("sluice.toml", []byte(slowShop))
+	if err != nil {
+		t.Fatal(err)
+	}
+	log := new(touchedLog)
+	g := &Gateway{Config: Config{Catalog: config, Uplink: log}}
+	try := &Try{gateway: g, id: &wire.Try{}, tools: config.Tools, logged: true}
+	for range 10 { // in one idle limit
+		g.clockUs.Add(config.Runtime.Idle.Microseconds() / 10)
+		if _, err := try.Accept(&api.CallRequest{Tool: "get", ArgumentsJson: `{"key":"1"}`}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if log.touches != 3 {
+		t.Errorf("the log heard of it %d times", log.touches)
+	}
+}

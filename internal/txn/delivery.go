@@ -70,8 +70,9 @@ func (m *Machine) limits(service string) *wire.ServiceLimits {
 	return unlisted
 }
 
-func (m *Machine) backlogged(service string) *api.Error {
-	if owed := m.outbox.Owed(service); owed >= m.limits(service).MaxBacklog {
+// backlogged refuses new work. A repair is not that: turned away, it would have to earn its budget again.
+func (m *Machine) backlogged(t *try, service string) *api.Error {
+	if owed := m.outbox.Owed(service); owed >= m.limits(service).MaxBacklog && t.Repairs == 0 {
 		return api.Errorf(api.Error_OVERLOADED, "service %s has a backlog of %d effects", service, owed)
 	}
 	return nil

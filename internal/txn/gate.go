@@ -60,12 +60,12 @@ func (m *Machine) inadmissible(t *try, seal *wire.Seal) *api.Error {
 		if a.Base == nil || a.Base.Resource == "" {
 			return api.Errorf(api.Error_INVALID, "workflow %q used a record with no name", t.Id.Workflow)
 		}
-		if err := m.backlogged(a.Service); err != nil && slices.ContainsFunc(a.Ops, record.Writes) && !a.Account {
+		if err := m.backlogged(t, a.Service); err != nil && slices.ContainsFunc(a.Ops, record.Writes) && !a.Account {
 			return err
 		}
 	}
 	for _, held := range seal.Held {
-		if err := m.backlogged(held.Service); err != nil {
+		if err := m.backlogged(t, held.Service); err != nil {
 			return err
 		}
 	}

@@ -44,7 +44,7 @@ func (m *Machine) post(t *try, gateway, command uint64, p *wire.Posting, waited 
 		// It may be the second copy of one that was turned down, and then nobody waits for its job.
 		return failure(api.Error_OVERLOADED, "workflow %q has just had a reversible call turned down", t.Id.Workflow), nil
 	}
-	if err := m.refusePosting(p, waited); err != nil {
+	if err := m.refusePosting(t, p, waited); err != nil {
 		t.RefusedGateway, t.RefusedCommand = gateway, command
 		return &wire.Reply{Error: err}, nil
 	}
@@ -71,7 +71,7 @@ func (m *Machine) post(t *try, gateway, command uint64, p *wire.Posting, waited 
 
 // refusePosting holds a call to the backlog only when it arrives, as a seal is. Later the backlog may be
 // the very compensations that it waits for, and a try that yields would turn away all who made it yield.
-func (m *Machine) refusePosting(p *wire.Posting, waited bool) *api.Error {
+func (m *Machine) refusePosting(t *try, p *wire.Posting, waited bool) *api.Error {
 	for _, name := range p.Resources {
 		if r := m.resources.Get(name); r != nil && r.Foreign {
 			return foreign(r)
@@ -83,7 +83,7 @@ func (m *Machine) refusePosting(p *wire.Posting, waited bool) *api.Error {
 	if waited {
 		return nil
 	}
-	return m.backlogged(p.Service)
+	return m.backlogged(t, p.Service)
 }
 
 // admit returns what a new posting must wait for. Once its try has its turn, entries on an
