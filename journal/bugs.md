@@ -562,6 +562,12 @@ One now holds for 8 s. Test: `TestAMissedAppointmentExpires`.
 - **Cause.** Only the refresh told the log of calls that the gateway answers alone, and since the fix for F17 refreshes take turns.
 - **Fix.** A call does so itself, if the log has heard nothing for a quarter of `idle`. `TestCallsKeepATryFromIdlingThoughItIsNeverRefreshed`. **A request that the gateway has not read yet still does not count**, and guarantee 5 now says so.
 
+## A drain stranded a call whose try had ended
+
+- **Symptom.** The audit's F22: during a drain nothing committed for 22 s under `claims = "begin"`, and the drain ran into its limit. Two reversible calls reached their service only after the gateway had gone.
+- **Cause.** A draining gateway does not send a call that could not be repeated safely, and leaves its job for the try to take on its next gateway. These tries lost a deadlock first. So the jobs were nobody's, and their resource stayed busy.
+- **Fix.** The gateway gives such a job back once its try has ended. `TestADrainGivesBackAnUnsentCallOnceItsTryHasEnded`.
+
 ## A break survived the tests
 
 `waiting-is-silence` changes something only if a timer fires late, so the test that had caught it did so by luck. `TestALateTimerDoesNotTakeWaitingForSilence` needs none.

@@ -252,7 +252,8 @@ func (t *Try) post(ctx context.Context, c *Call) error {
 		return t.awaitMove(ctx)
 	}
 	p := t.newPosting(c)
-	reply, err := t.log(t.gateway.life, &wire.Command{Body: &wire.Command_Post{Post: &wire.Post{Posting: p}}})
+	post := &wire.Command{Body: &wire.Command_Post{Post: &wire.Post{Posting: p}}}
+	reply, err := t.log(t.gateway.life, post)
 	if err != nil {
 		return err
 	}
@@ -264,6 +265,7 @@ func (t *Try) post(ctx context.Context, c *Call) error {
 		if fragile {
 			if t.gateway.fragile.Add(1); t.gateway.leaving.Load() {
 				t.gateway.fragile.Add(-1)
+				t.gateway.keepUnsent(post)
 				return t.awaitMove(ctx)
 			}
 			defer t.gateway.endFragile()

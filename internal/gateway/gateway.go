@@ -68,6 +68,9 @@ type Gateway struct {
 	status           atomic.Pointer[api.Status]
 	guesses          guesses
 	macs             sync.Pool // of hash.Hash, keyed with the cluster's secret
+
+	mu     sync.Mutex
+	unsent []*wire.Command // Posts whose jobs came after HoldFragile
 }
 
 // Join announces a gateway to the cluster, and returns once that is logged. The gateway works until life ends.
@@ -149,8 +152,33 @@ func (g *Gateway) endFragile() {
 	g.fragile.Add(-1)
 }
 
+func (g *Gateway) keepUnsent(post *wire.Command) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.unsent = append(g.unsent, post)
+}
+
+// returnUnsent gives back the jobs of tries that ended before they could make the call elsewhere.
+// Nobody else would take those. A Post that comes after its try's end has the log give its job out anew.
+func (g *Gateway) returnUnsent(ctx context.Context) {
+	g.mu.Lock()
+	unsent := g.unsent
+	g.unsent = nil
+	g.mu.Unlock()
+	for _, post := range unsent {
+		reply, err := g.Uplink.Ask(ctx, &wire.Query{Body: &wire.Query_Peek{Peek: post.Try}})
+		if reply.GetOutcome() != nil {
+			_, err = g.Uplink.Do(ctx, &wire.Command{Try: post.Try, Body: post.Body})
+		}
+		if err != nil || reply.GetOutcome() == nil {
+			g.keepUnsent(post)
+		}
+	}
+}
+
 // Leave asks for no more jobs, and returns how many of this gateway's have no logged result yet.
 func (g *Gateway) Leave(ctx context.Context) (jobs uint32, err error) {
+	g.returnUnsent(ctx)
 	answered := g.answered.Load() // their reports are ahead of this in the line
 	reply, err := g.Uplink.Do(ctx, &wire.Command{Body: &wire.Command_Leave{Leave: &wire.Leave{}}})
 	if err == nil {

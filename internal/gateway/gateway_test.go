@@ -6,6 +6,11 @@ import (
 	"slices"
 	"testing"
 
+	"sluice/api"
+	"sluice/internal/catalog"
+	"sluice/internal/driver"
+	"sluice/internal/table"
+	"sluice/internal/txn"
 	"sluice/internal/wire"
 )
 
@@ -29,5 +34,66 @@ func TestARecoveryEndsWhileJobsKeepComing(t *testing.T) {
 	err := g.listJobs(t.Context(), func(jobs []*wire.Job) { taken = append(taken, jobs[0].Effects[0].Id) })
 	if want := []uint64{1, 2, 3}; err != nil || !slices.Equal(taken, want) {
 		t.Fatalf("took jobs %v with error %v, want %v", taken, err, want)
+	}
+}
+
+const fragileShop = `
+[services.shop]
+url = "http://shop.invalid"
+dedupe = "key"
+[tools.bump]
+service = "shop"
+tier = "reversible"
+resources = ["tally"]
+request = { path = "/bump" }
+undo = { path = "/undo" }
+`
+
+// drainedWorld has its gateway start to drain, and lose its worker, while a Post is in the log.
+type drainedWorld struct {
+	*slowWorld
+	drain func()
+}
+
+func (w *drainedWorld) Do(ctx context.Context, c *wire.Command) (*wire.Reply, error) {
+	if c.GetPost() != nil {
+		w.drain()
+	}
+	return w.slowWorld.Do(ctx, c)
+}
+
+func TestADrainGivesBackAnUnsentCallOnceItsTryHasEnded(t *testing.T) {
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	config, err := catalog.Parse("sluice.toml", []byte(fragileShop))
+	must(err)
+	w := &drainedWorld{slowWorld: &slowWorld{machine: txn.Load(table.Memory{})}}
+	g, err := Join(t.Context(), Config{
+		ID: 1, Catalog: config, Drivers: map[string]driver.Driver{"shop": slowService{}},
+		Uplink: w, Clock: w, Identity: &wire.Identity{Secret: []byte("s")},
+	})
+	must(err)
+	stream, hangUp := context.WithCancel(t.Context())
+	w.drain = func() { g.HoldFragile(); hangUp() }
+	lease, err := g.Grant(stream, "worker", "")
+	must(err)
+	try, _, err := g.Begin(stream, &api.BeginRequest{Workflow: "w", Try: 1, Lease: lease.Id}, config.Tools)
+	must(err)
+	call, err := try.Accept(&api.CallRequest{Tool: "bump", ArgumentsJson: "{}"})
+	must(err)
+	if _, err := try.Answer(stream, call); err == nil {
+		t.Fatal("the call was answered")
+	}
+
+	if jobs, err := g.Leave(t.Context()); jobs != 1 {
+		t.Fatalf("while its try may yet make the call, %d jobs are left: %v", jobs, err)
+	}
+	_, err = g.Abort(t.Context(), &api.AbortRequest{Workflow: "w", Try: 1})
+	must(err)
+	if jobs, err := g.Leave(t.Context()); jobs != 0 || err != nil {
+		t.Errorf("after the abort, %d jobs are left: %v", jobs, err)
 	}
 }
