@@ -16,6 +16,7 @@ HELD = IRREVERSIBLE | {"note", "flag"}
 CHANGES = REVERSIBLE | HELD | {"put", "delete", "take", "give"}
 LEASE_S, MOST_GATHERED, VERDICTS_KEPT = 5, 128, 1000
 BUSY_SILENCE_S = 2
+LEAST_IDLE_S = 0.75 * 6  # a starved gateway may count `idle` from a quarter of it too early
 
 
 def content(tool, args):
@@ -110,7 +111,8 @@ class Check:
         self.winner = {name(seal): seal for seal in self.committed}
         for part in (self.harness, self.outcomes, self.real_time, self.replay, self.effects, self.compensations,
                      self.cut_short_repairs, self.delivery_order, self.release, self.claims, self.minorities, self.leases,
-                     self.drains, self.approvals, self.denials, self.batches, self.admission, self.surge, self.hangups):
+                     self.drains, self.approvals, self.denials, self.batches, self.admission, self.surge, self.hangups,
+                     self.idleness):
             if self.of["state"] or part == self.harness:
                 part()
 
@@ -464,6 +466,25 @@ class Check:
         for attempt in self.begun:
             if attempt[0].startswith("lone-"):
                 self.expect("a caller that hangs up and asks again commits", attempt in self.winner, self.heard.get(attempt))
+
+    def idleness(self):
+        """An answered request was taken in between its sending and its answer, which bounds each silence of its try."""
+        if self.plan not in ("surge", "hangups"):
+            return
+        answered = defaultdict(list)
+        for e in self.of["begun"]:
+            answered[name(e)].append((self.begin[name(e)]["t"], e["t"]))
+        for e in self.of["call"]:
+            answered[name(e)].append((e["sent"], e["t"]))
+        for e in self.of["repair"]:
+            answered[name(e)].append((self.seals[*name(e), e["run"] - 1]["t"], e["t"]))
+        for attempt, requests in answered.items():
+            heard = self.heard.get(attempt)
+            if heard and "was idle" in (heard["outcome"].get("error") or {}).get("message", ""):
+                sent, answers = zip(*sorted(requests))
+                decided = self.decided_by(attempt)
+                silence = max(min(end, decided) - start for start, end in zip(sent, (*answers[1:], decided)))
+                self.expect("a try that is being answered is not idle", silence >= LEAST_IDLE_S, attempt, silence)
 
     def figures(self):
         loads = [e["load"] for e in self.of["fault"]]
