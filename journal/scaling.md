@@ -52,6 +52,33 @@ slow to answer a probe, which may be part of that column's tail.
 The starting design expected log bytes to run out first. Moving payloads to other logs would not help: 30,000/s needs a state machine that is three times cheaper, or an order that is
 partitioned. [sharding.md](sharding.md) has how far we got.
 
+## Gateways of one core, on one machine
+
+No rate on the VMs had a p99 of 50 ms, so the curve that was asked for could not be drawn there. This is the same mix on the 32-core EPYC, at 41eefbe, with a core of its own for each gateway. For two:
+
+    taskset -c 2-31 sluice bench workloads/extra/ramp.toml --gateways 2 --scale 2 --pin gateway-1=0,gateway-2=1
+
+Added wait p99 in ms, of all that arrived in each 15 s step, in three runs. Every run had 0 violations. The seeds were fresh.
+
+| workflows/s for each gateway | 1 gateway | 2 | 4 | 8 |
+| --- | --- | --- | --- | --- |
+| 300 | 25, 16, 17 | 25, 18, 19 | 31, 48, 26 | 34, 37, 34 |
+| 400 | 21, 19, 18 | 31, 20, 20 | 50.3, 103, 39 | 140, 81, 98 |
+| 500 | 50.2, 30, 24 | 48, 44, 52 | 84, 299, 96 | 334, 175, 187 |
+| 600 | 58, 27, 27 | 49.8, 37, 27 | 213, 327, 228 | 905, 469, 526 |
+| 750 | 99, 68, 123 | 110, 87, 68 | 726, 948, 700 | 2,485, 1,026, 1,647 |
+| 900 | 139, 111, 162 | 212, 240, 134 | 2,248, ∞, 1,759 | ∞, 2,097, 3,298 |
+| 1,100 | 304, 216, 238 | 626, 335, 256 | ∞, ∞, 5,187 | ∞, ∞, ∞ |
+| **the cluster's rate up to which every step held 50** | **400, 600, 600** | **1,200, 1,200, 800** | **1,200, 1,200, 1,600** | **2,400 each time** |
+| CPU in the whole run, s: the first gateway | 79–80 | 78–80 | 101–108 | 106–109 |
+| the leader | 56–57 | 90–92 | 148–154 | 250–253 |
+| the workers | 91–92 | 173–175 | 350–364 | 619–626 |
+
+∞ means that over 1% failed, all as `OVERLOADED`. **The doublings gave 2.0, 1.0 and 2.0 times, so the 1.7 is missed in the middle.** The limit is the gateways' cores throughout.
+
+The middle step is not a fair one, by our mistake. To save time, one and two gateways ran side by side, so the other processes had 14 or 15 cores, and four or five threads each. With four and eight they had 24 or 28, and eight or nine.
+A gateway then used 30% more CPU for the same rate, and a stub 70% more. We suspect that each packet to a process with idle threads costs its sender a wake-up ([threads.md](threads.md)), but have not tested it.
+
 ## The leader loses power
 
 Eight gateways at 8,000/s for 60 s (seed 653164). Commits paused for **0.53 s** and were then at once back at 90%, where the aim is 2 s.
