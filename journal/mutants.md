@@ -12,19 +12,19 @@ file changes, and the shipped binary has no switch that could turn one on. `make
 or seed that fails first changes with almost any commit. In it `-` means that the suite passed, an empty cell that it was not run, and `?` a failure that
 does not count. The simulator gets seeds 1 to 200. *bench* is a real `sluice bench` of the broken binary, with what the checker found.
 
-**The last whole run** was at 737daf0, and took 5 minutes on 17 cores with `ARGS="-parallel 9"`.
+**The last whole run** was at 1d95a64, and took 6 minutes on 18 cores with `ARGS="-parallel 8"`. Every break was caught, and no cell was unclear.
 
 | suite | breaks caught, of 32 |
 | --- | --- |
 | scripts | 20 |
 | replica | 5 |
 | courier | 3 |
-| node | 8 |
+| front | 1 |
+| node | 16 |
 | simulator | 22 |
 | bench | 6 |
 
-**That run failed.** One test of `node` failed by itself about half of the time, which left fifteen of that suite's cells unclear, and so one break uncaught. It was [a real bug](bugs.md#a-drain-moved-a-worker-just-before-its-calls-answer-was-logged).
-With that fixed, the break was tried again and was caught. The whole run was not repeated.
+The two whole runs before it failed. One met [a real bug](bugs.md#a-drain-moved-a-worker-just-before-its-calls-answer-was-logged), and in the other [a break survived](bugs.md#a-break-survived-the-tests).
 
 ## What it showed
 
@@ -63,3 +63,4 @@ exceeded", after 118,773 inputs. It saved no input, so that seems to have come f
 
 A later run, of 15 s for each target and a minute from an empty cache for those two, failed once. `codec.FuzzFrames` compared messages by their `String`,
 which panics in the protobuf library on an unknown field that is malformed. The decoder keeps such a field as it came. The target now compares bytes, and keeps that input.
+At 1d95a64 all eleven targets passed 15 s each.
