@@ -581,7 +581,7 @@ None of these is known to lose data or to give a wrong answer.
   - 988493584132 failed at d1292be too. Two dozen workflows make reversible calls on one key, and need a yes within 1 s from a person who takes up to 3. Each request costs a run and its undoing, in series.
     585077320448 and 408974677167 are alike, and pass, but are late with 5% and 17% of other dice. [deadlocks.md](deadlocks.md#a-seed-that-is-still-late)
   - 935626156939 passed at d1292be, with other dice. **Refusals at a bound are not shared out fairly**: `max_approvals` is 2 there, two callers ask again as soon as they are answered, and a third is refused 69 times. A `max_backlog` of 4 can do the like.
-  - After the last fixes 100,000 fresh seeds passed at d0ee7ba, and 40,000 at 7c6126d. Before them, five failed in about 500,000.
+  - After the last fixes 100,000 fresh seeds passed at d0ee7ba, and 40,000 at 7c6126d. Before them, five failed in over 400,000.
   - One more failed in a sweep of 30,000 at 58bf555, whose output we lost. We know neither the seed nor how it failed.
 - **A starved gateway can still have a live caller's try aborted as idle**, if it leaves a request unread for that long. The error says that it is not retryable, though a new try may well succeed. Guarantee 5 allows it (the audit's F21).
 - **The audit's `surge` and `hangups` fail on five cores or fewer.** Its own client then falls behind with its heartbeats (F23). [../docs/audit.md](../docs/audit.md#findings)

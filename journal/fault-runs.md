@@ -88,3 +88,24 @@ On the EPYC, at full rate and length. All had 0 violations, 0 in doubt and no re
 | `overload`, replicas on one core | 604105030 | 31,923 | 729 / ∞ | | | 1 |
 | `extra/rolling` | 3833422668 | 0 | 16 / 1,169 | 101 | | 20 |
 | `extra/aged` | 680803335 | 0 | 20 / 144 | | | 52 |
+
+## Every workload again, at 7c6126d
+
+One run each, at full rate and, but for `growth`, full length. All had 0 violations, 0 in doubt and no repeated model step. Every failure is `OVERLOADED`. [../docs/performance.md](../docs/performance.md) has `tidewater`.
+
+| workload | machine | seed | failed | added wait p50 / p99 | |
+| --- | --- | --- | --- | --- | --- |
+| `hot-exact` | Xeon | 1412399614 | 0 | 7.3 / 20 | |
+| `stalls` | Xeon | 3296387894 | 0 | 10 / 22 | the slowest lease expiry was 3,159 |
+| `failover` | Xeon | 558663549 | 0 | 11 / 846 | the slowest recovery was 747 |
+| `disaster` | Xeon | 3882645828 | 0 | 12 / 5,786 | recovery 640, lease expiry 2,982 |
+| `extra/aged` | Xeon | 4108509923 | 0 | 11 / 45 | a restart took 3.4 s, and a blank replica 53 s |
+| `overload`, one gateway on one core | Xeon | 1320216350 | 68,052 | 2,875 / ∞ | 1,631 commits/s in the surge; the median wait was normal 7 s after it |
+| `growth --for 40s` | Xeon | 64992126 | 274,901 | 54,497 / ∞ | far beyond one machine: 2,000 to 13,000 commits/s |
+| `model-heavy` | EPYC | 3085014624 | 0 | 11 / 26 | |
+| `edges` | EPYC | 2113898748 | 0 | 8.6 / 1,077 | |
+| `overwritten` | EPYC | 2034791638 | 556 | 11 / 23 | |
+| `smoke` | EPYC | 3957812068 | 0 | 7.8 / 93 | |
+| `extra/rolling` | EPYC | 1312946099 | 0 | 16 / 1,190 | |
+
+`disaster` was first started on the EPYC, and cut off with no report by our own limit of 170 s, having waited 597 s for the host's CPUs.
