@@ -128,6 +128,64 @@ func (Op_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_wire_log_proto_rawDescGZIP(), []int{17, 0}
 }
 
+type Verdict_Kind int32
+
+const (
+	Verdict_UNSPECIFIED Verdict_Kind = 0
+	Verdict_ACCEPTED    Verdict_Kind = 1 // every step was applied; with any other kind, none was
+	Verdict_STALE       Verdict_Kind = 2 // a step would get another answer than the run was given
+	Verdict_REFUSED     Verdict_Kind = 3 // by a constraint, a type or a trigger
+	Verdict_BUSY        Verdict_Kind = 4 // another program holds a lock that a step needs
+	Verdict_REVOKED     Verdict_Kind = 5 // the log withdrew the intent before the service had decided it
+)
+
+// Enum value maps for Verdict_Kind.
+var (
+	Verdict_Kind_name = map[int32]string{
+		0: "UNSPECIFIED",
+		1: "ACCEPTED",
+		2: "STALE",
+		3: "REFUSED",
+		4: "BUSY",
+		5: "REVOKED",
+	}
+	Verdict_Kind_value = map[string]int32{
+		"UNSPECIFIED": 0,
+		"ACCEPTED":    1,
+		"STALE":       2,
+		"REFUSED":     3,
+		"BUSY":        4,
+		"REVOKED":     5,
+	}
+)
+
+func (x Verdict_Kind) Enum() *Verdict_Kind {
+	p := new(Verdict_Kind)
+	*p = x
+	return p
+}
+
+func (x Verdict_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Verdict_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_log_proto_enumTypes[2].Descriptor()
+}
+
+func (Verdict_Kind) Type() protoreflect.EnumType {
+	return &file_internal_wire_log_proto_enumTypes[2]
+}
+
+func (x Verdict_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Verdict_Kind.Descriptor instead.
+func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{24, 0}
+}
+
 type Result_Kind int32
 
 const (
@@ -164,11 +222,11 @@ func (x Result_Kind) String() string {
 }
 
 func (Result_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_wire_log_proto_enumTypes[2].Descriptor()
+	return file_internal_wire_log_proto_enumTypes[3].Descriptor()
 }
 
 func (Result_Kind) Type() protoreflect.EnumType {
-	return &file_internal_wire_log_proto_enumTypes[2]
+	return &file_internal_wire_log_proto_enumTypes[3]
 }
 
 func (x Result_Kind) Number() protoreflect.EnumNumber {
@@ -177,7 +235,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{39, 0}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{43, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -2316,6 +2374,277 @@ func (x *Abort) GetReason() *api.Error {
 	return nil
 }
 
+// Steps is what a run did on the service that decides its commit, in the order in which that service must redo it.
+type Steps struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Steps         []*Step                `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Steps) Reset() {
+	*x = Steps{}
+	mi := &file_internal_wire_log_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Steps) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Steps) ProtoMessage() {}
+
+func (x *Steps) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Steps.ProtoReflect.Descriptor instead.
+func (*Steps) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Steps) GetSteps() []*Step {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+// Step is an operation on a record, or else an opaque call.
+type Step struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Resource string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
+	Op       *Op                    `protobuf:"bytes,2,opt,name=op,proto3" json:"op,omitempty"`
+	// The value from which op was answered, or empty if there was no such record. It is
+	// set only if `exact` is: then the step is stale unless the record holds this very value.
+	Before        []byte  `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
+	Exact         bool    `protobuf:"varint,4,opt,name=exact,proto3" json:"exact,omitempty"`
+	Payload       []byte  `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
+	Result        *Result `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"` // of a read, which must get it again
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Step) Reset() {
+	*x = Step{}
+	mi := &file_internal_wire_log_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Step) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Step) ProtoMessage() {}
+
+func (x *Step) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Step.ProtoReflect.Descriptor instead.
+func (*Step) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Step) GetResource() string {
+	if x != nil {
+		return x.Resource
+	}
+	return ""
+}
+
+func (x *Step) GetOp() *Op {
+	if x != nil {
+		return x.Op
+	}
+	return nil
+}
+
+func (x *Step) GetBefore() []byte {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *Step) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
+}
+
+func (x *Step) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *Step) GetResult() *Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+// Verdict is a deciding service's answer to one intent.
+type Verdict struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Kind   Verdict_Kind           `protobuf:"varint,1,opt,name=kind,proto3,enum=sluice.wire.Verdict_Kind" json:"kind,omitempty"`
+	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"` // of the intent in its lane
+	Reason string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// If accepted, the records that it wrote, as they were stored. If stale, the records that it
+	// used, as they are without it. Any may be left out, and gateways then load them again.
+	Rows          []*Row `protobuf:"bytes,4,rep,name=rows,proto3" json:"rows,omitempty"`
+	Step          uint32 `protobuf:"varint,5,opt,name=step,proto3" json:"step,omitempty"`  // the step that was stale, refused or busy, counted from 1; 0 if that is not known
+	Found         []byte `protobuf:"bytes,6,opt,name=found,proto3" json:"found,omitempty"` // what a stale step found in its record, after the earlier steps
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Verdict) Reset() {
+	*x = Verdict{}
+	mi := &file_internal_wire_log_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Verdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Verdict) ProtoMessage() {}
+
+func (x *Verdict) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
+func (*Verdict) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Verdict) GetKind() Verdict_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Verdict_UNSPECIFIED
+}
+
+func (x *Verdict) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Verdict) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Verdict) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *Verdict) GetStep() uint32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Verdict) GetFound() []byte {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
+type Row struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Resource      string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"` // JSON; empty if there is no such record
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Row) Reset() {
+	*x = Row{}
+	mi := &file_internal_wire_log_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Row) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Row) ProtoMessage() {}
+
+func (x *Row) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Row.ProtoReflect.Descriptor instead.
+func (*Row) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Row) GetResource() string {
+	if x != nil {
+		return x.Resource
+	}
+	return ""
+}
+
+func (x *Row) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 // Join replaces the cluster's settings, and replies with its identity.
 type Join struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2327,7 +2656,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_wire_log_proto_msgTypes[22]
+	mi := &file_internal_wire_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2668,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[22]
+	mi := &file_internal_wire_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2681,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Join) GetSettings() *Settings {
@@ -2378,7 +2707,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_wire_log_proto_msgTypes[23]
+	mi := &file_internal_wire_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2719,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[23]
+	mi := &file_internal_wire_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2732,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{27}
 }
 
 type Identity struct {
@@ -2416,7 +2745,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_wire_log_proto_msgTypes[24]
+	mi := &file_internal_wire_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2757,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[24]
+	mi := &file_internal_wire_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2770,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Identity) GetCluster() string {
@@ -2477,7 +2806,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_wire_log_proto_msgTypes[25]
+	mi := &file_internal_wire_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2818,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[25]
+	mi := &file_internal_wire_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2831,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -2594,7 +2923,7 @@ type Duty struct {
 
 func (x *Duty) Reset() {
 	*x = Duty{}
-	mi := &file_internal_wire_log_proto_msgTypes[26]
+	mi := &file_internal_wire_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2935,7 @@ func (x *Duty) String() string {
 func (*Duty) ProtoMessage() {}
 
 func (x *Duty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[26]
+	mi := &file_internal_wire_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2948,7 @@ func (x *Duty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duty.ProtoReflect.Descriptor instead.
 func (*Duty) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Duty) GetTool() string {
@@ -2655,7 +2984,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_wire_log_proto_msgTypes[27]
+	mi := &file_internal_wire_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2996,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[27]
+	mi := &file_internal_wire_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +3009,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -2724,7 +3053,7 @@ type Pulse struct {
 
 func (x *Pulse) Reset() {
 	*x = Pulse{}
-	mi := &file_internal_wire_log_proto_msgTypes[28]
+	mi := &file_internal_wire_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2736,7 +3065,7 @@ func (x *Pulse) String() string {
 func (*Pulse) ProtoMessage() {}
 
 func (x *Pulse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[28]
+	mi := &file_internal_wire_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2749,7 +3078,7 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
 func (*Pulse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Pulse) GetLeases() []uint64 {
@@ -2784,7 +3113,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_wire_log_proto_msgTypes[29]
+	mi := &file_internal_wire_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +3125,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[29]
+	mi := &file_internal_wire_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +3138,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Grant) GetWorker() string {
@@ -2838,7 +3167,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_wire_log_proto_msgTypes[30]
+	mi := &file_internal_wire_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2850,7 +3179,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[30]
+	mi := &file_internal_wire_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2863,7 +3192,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Payload) GetTool() string {
@@ -2910,7 +3239,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_wire_log_proto_msgTypes[31]
+	mi := &file_internal_wire_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +3251,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[31]
+	mi := &file_internal_wire_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3264,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -3060,7 +3389,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_wire_log_proto_msgTypes[32]
+	mi := &file_internal_wire_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3401,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[32]
+	mi := &file_internal_wire_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3085,7 +3414,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Links) GetLanes() []string {
@@ -3206,7 +3535,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_wire_log_proto_msgTypes[33]
+	mi := &file_internal_wire_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3218,7 +3547,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[33]
+	mi := &file_internal_wire_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3231,7 +3560,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Write) GetResource() string {
@@ -3272,7 +3601,7 @@ type Quote struct {
 
 func (x *Quote) Reset() {
 	*x = Quote{}
-	mi := &file_internal_wire_log_proto_msgTypes[34]
+	mi := &file_internal_wire_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3284,7 +3613,7 @@ func (x *Quote) String() string {
 func (*Quote) ProtoMessage() {}
 
 func (x *Quote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[34]
+	mi := &file_internal_wire_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3297,7 +3626,7 @@ func (x *Quote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quote.ProtoReflect.Descriptor instead.
 func (*Quote) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Quote) GetIndex() uint32 {
@@ -3327,7 +3656,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_wire_log_proto_msgTypes[35]
+	mi := &file_internal_wire_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3668,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[35]
+	mi := &file_internal_wire_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3681,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -3387,7 +3716,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_wire_log_proto_msgTypes[36]
+	mi := &file_internal_wire_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3728,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[36]
+	mi := &file_internal_wire_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3741,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -3443,7 +3772,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_wire_log_proto_msgTypes[37]
+	mi := &file_internal_wire_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3455,7 +3784,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[37]
+	mi := &file_internal_wire_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3468,7 +3797,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Attempt) GetEffect() uint64 {
@@ -3512,7 +3841,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_wire_log_proto_msgTypes[38]
+	mi := &file_internal_wire_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3524,7 +3853,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[38]
+	mi := &file_internal_wire_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +3866,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -3582,7 +3911,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_wire_log_proto_msgTypes[39]
+	mi := &file_internal_wire_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3594,7 +3923,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[39]
+	mi := &file_internal_wire_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3607,7 +3936,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{39}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -3665,7 +3994,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_wire_log_proto_msgTypes[40]
+	mi := &file_internal_wire_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3677,7 +4006,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[40]
+	mi := &file_internal_wire_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3690,7 +4019,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{40}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -3902,7 +4231,33 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05Touch\x12\x16\n" +
 	"\x06absent\x18\x01 \x01(\bR\x06absent\"1\n" +
 	"\x05Abort\x12(\n" +
-	"\x06reason\x18\x01 \x01(\v2\x10.sluice.v1.ErrorR\x06reason\"l\n" +
+	"\x06reason\x18\x01 \x01(\v2\x10.sluice.v1.ErrorR\x06reason\"0\n" +
+	"\x05Steps\x12'\n" +
+	"\x05steps\x18\x01 \x03(\v2\x11.sluice.wire.StepR\x05steps\"\xb8\x01\n" +
+	"\x04Step\x12\x1a\n" +
+	"\bresource\x18\x01 \x01(\tR\bresource\x12\x1f\n" +
+	"\x02op\x18\x02 \x01(\v2\x0f.sluice.wire.OpR\x02op\x12\x16\n" +
+	"\x06before\x18\x03 \x01(\fR\x06before\x12\x14\n" +
+	"\x05exact\x18\x04 \x01(\bR\x05exact\x12\x18\n" +
+	"\apayload\x18\x05 \x01(\fR\apayload\x12+\n" +
+	"\x06result\x18\x06 \x01(\v2\x13.sluice.wire.ResultR\x06result\"\x8e\x02\n" +
+	"\aVerdict\x12-\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Verdict.KindR\x04kind\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12$\n" +
+	"\x04rows\x18\x04 \x03(\v2\x10.sluice.wire.RowR\x04rows\x12\x12\n" +
+	"\x04step\x18\x05 \x01(\rR\x04step\x12\x14\n" +
+	"\x05found\x18\x06 \x01(\fR\x05found\"T\n" +
+	"\x04Kind\x12\x0f\n" +
+	"\vUNSPECIFIED\x10\x00\x12\f\n" +
+	"\bACCEPTED\x10\x01\x12\t\n" +
+	"\x05STALE\x10\x02\x12\v\n" +
+	"\aREFUSED\x10\x03\x12\b\n" +
+	"\x04BUSY\x10\x04\x12\v\n" +
+	"\aREVOKED\x10\x05\"7\n" +
+	"\x03Row\x12\x1a\n" +
+	"\bresource\x18\x01 \x01(\tR\bresource\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"l\n" +
 	"\x04Join\x121\n" +
 	"\bsettings\x18\x01 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\x121\n" +
 	"\bidentity\x18\x02 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\"\a\n" +
@@ -4039,157 +4394,167 @@ func file_internal_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_wire_log_proto_rawDescData
 }
 
-var file_internal_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_internal_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_internal_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
-	(Result_Kind)(0),                    // 2: sluice.wire.Result.Kind
-	(*Entry)(nil),                       // 3: sluice.wire.Entry
-	(*Batch)(nil),                       // 4: sluice.wire.Batch
-	(*Command)(nil),                     // 5: sluice.wire.Command
-	(*Query)(nil),                       // 6: sluice.wire.Query
-	(*Reply)(nil),                       // 7: sluice.wire.Reply
-	(*Try)(nil),                         // 8: sluice.wire.Try
-	(*Begin)(nil),                       // 9: sluice.wire.Begin
-	(*Base)(nil),                        // 10: sluice.wire.Base
-	(*Probe)(nil),                       // 11: sluice.wire.Probe
-	(*Read)(nil),                        // 12: sluice.wire.Read
-	(*Look)(nil),                        // 13: sluice.wire.Look
-	(*Post)(nil),                        // 14: sluice.wire.Post
-	(*Posting)(nil),                     // 15: sluice.wire.Posting
-	(*Undo)(nil),                        // 16: sluice.wire.Undo
-	(*Seal)(nil),                        // 17: sluice.wire.Seal
-	(*Ask)(nil),                         // 18: sluice.wire.Ask
-	(*Access)(nil),                      // 19: sluice.wire.Access
-	(*Op)(nil),                          // 20: sluice.wire.Op
-	(*Held)(nil),                        // 21: sluice.wire.Held
-	(*Stale)(nil),                       // 22: sluice.wire.Stale
-	(*Touch)(nil),                       // 23: sluice.wire.Touch
-	(*Abort)(nil),                       // 24: sluice.wire.Abort
-	(*Join)(nil),                        // 25: sluice.wire.Join
-	(*Leave)(nil),                       // 26: sluice.wire.Leave
-	(*Identity)(nil),                    // 27: sluice.wire.Identity
-	(*Settings)(nil),                    // 28: sluice.wire.Settings
-	(*Duty)(nil),                        // 29: sluice.wire.Duty
-	(*ServiceLimits)(nil),               // 30: sluice.wire.ServiceLimits
-	(*Pulse)(nil),                       // 31: sluice.wire.Pulse
-	(*Grant)(nil),                       // 32: sluice.wire.Grant
-	(*Payload)(nil),                     // 33: sluice.wire.Payload
-	(*Effect)(nil),                      // 34: sluice.wire.Effect
-	(*Links)(nil),                       // 35: sluice.wire.Links
-	(*Write)(nil),                       // 36: sluice.wire.Write
-	(*Quote)(nil),                       // 37: sluice.wire.Quote
-	(*Job)(nil),                         // 38: sluice.wire.Job
-	(*Assigned)(nil),                    // 39: sluice.wire.Assigned
-	(*Attempt)(nil),                     // 40: sluice.wire.Attempt
-	(*Report)(nil),                      // 41: sluice.wire.Report
-	(*Result)(nil),                      // 42: sluice.wire.Result
-	(*Receipt)(nil),                     // 43: sluice.wire.Receipt
-	(*api.ResolveRequest)(nil),          // 44: sluice.v1.ResolveRequest
-	(*api.Verdict)(nil),                 // 45: sluice.v1.Verdict
-	(*api.GetOutcomeRequest)(nil),       // 46: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 47: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 48: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 49: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 50: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 51: sluice.v1.ListParkedRequest
-	(*api.ListResolutionsRequest)(nil),  // 52: sluice.v1.ListResolutionsRequest
-	(*api.ListApprovalsRequest)(nil),    // 53: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 54: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 55: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 56: sluice.v1.Status
-	(*api.HotResource)(nil),             // 57: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 58: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 59: sluice.v1.ListWorkflowsResponse
-	(*api.ListResolutionsResponse)(nil), // 60: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 61: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 62: sluice.v1.Preview
+	(Verdict_Kind)(0),                   // 2: sluice.wire.Verdict.Kind
+	(Result_Kind)(0),                    // 3: sluice.wire.Result.Kind
+	(*Entry)(nil),                       // 4: sluice.wire.Entry
+	(*Batch)(nil),                       // 5: sluice.wire.Batch
+	(*Command)(nil),                     // 6: sluice.wire.Command
+	(*Query)(nil),                       // 7: sluice.wire.Query
+	(*Reply)(nil),                       // 8: sluice.wire.Reply
+	(*Try)(nil),                         // 9: sluice.wire.Try
+	(*Begin)(nil),                       // 10: sluice.wire.Begin
+	(*Base)(nil),                        // 11: sluice.wire.Base
+	(*Probe)(nil),                       // 12: sluice.wire.Probe
+	(*Read)(nil),                        // 13: sluice.wire.Read
+	(*Look)(nil),                        // 14: sluice.wire.Look
+	(*Post)(nil),                        // 15: sluice.wire.Post
+	(*Posting)(nil),                     // 16: sluice.wire.Posting
+	(*Undo)(nil),                        // 17: sluice.wire.Undo
+	(*Seal)(nil),                        // 18: sluice.wire.Seal
+	(*Ask)(nil),                         // 19: sluice.wire.Ask
+	(*Access)(nil),                      // 20: sluice.wire.Access
+	(*Op)(nil),                          // 21: sluice.wire.Op
+	(*Held)(nil),                        // 22: sluice.wire.Held
+	(*Stale)(nil),                       // 23: sluice.wire.Stale
+	(*Touch)(nil),                       // 24: sluice.wire.Touch
+	(*Abort)(nil),                       // 25: sluice.wire.Abort
+	(*Steps)(nil),                       // 26: sluice.wire.Steps
+	(*Step)(nil),                        // 27: sluice.wire.Step
+	(*Verdict)(nil),                     // 28: sluice.wire.Verdict
+	(*Row)(nil),                         // 29: sluice.wire.Row
+	(*Join)(nil),                        // 30: sluice.wire.Join
+	(*Leave)(nil),                       // 31: sluice.wire.Leave
+	(*Identity)(nil),                    // 32: sluice.wire.Identity
+	(*Settings)(nil),                    // 33: sluice.wire.Settings
+	(*Duty)(nil),                        // 34: sluice.wire.Duty
+	(*ServiceLimits)(nil),               // 35: sluice.wire.ServiceLimits
+	(*Pulse)(nil),                       // 36: sluice.wire.Pulse
+	(*Grant)(nil),                       // 37: sluice.wire.Grant
+	(*Payload)(nil),                     // 38: sluice.wire.Payload
+	(*Effect)(nil),                      // 39: sluice.wire.Effect
+	(*Links)(nil),                       // 40: sluice.wire.Links
+	(*Write)(nil),                       // 41: sluice.wire.Write
+	(*Quote)(nil),                       // 42: sluice.wire.Quote
+	(*Job)(nil),                         // 43: sluice.wire.Job
+	(*Assigned)(nil),                    // 44: sluice.wire.Assigned
+	(*Attempt)(nil),                     // 45: sluice.wire.Attempt
+	(*Report)(nil),                      // 46: sluice.wire.Report
+	(*Result)(nil),                      // 47: sluice.wire.Result
+	(*Receipt)(nil),                     // 48: sluice.wire.Receipt
+	(*api.ResolveRequest)(nil),          // 49: sluice.v1.ResolveRequest
+	(*api.Verdict)(nil),                 // 50: sluice.v1.Verdict
+	(*api.GetOutcomeRequest)(nil),       // 51: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 52: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 53: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 54: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 55: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 56: sluice.v1.ListParkedRequest
+	(*api.ListResolutionsRequest)(nil),  // 57: sluice.v1.ListResolutionsRequest
+	(*api.ListApprovalsRequest)(nil),    // 58: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 59: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 60: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 61: sluice.v1.Status
+	(*api.HotResource)(nil),             // 62: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 63: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 64: sluice.v1.ListWorkflowsResponse
+	(*api.ListResolutionsResponse)(nil), // 65: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 66: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 67: sluice.v1.Preview
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
-	4,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
-	5,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
-	8,  // 2: sluice.wire.Command.try:type_name -> sluice.wire.Try
-	9,  // 3: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
-	12, // 4: sluice.wire.Command.read:type_name -> sluice.wire.Read
-	13, // 5: sluice.wire.Command.look:type_name -> sluice.wire.Look
-	14, // 6: sluice.wire.Command.post:type_name -> sluice.wire.Post
-	16, // 7: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
-	17, // 8: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	23, // 9: sluice.wire.Command.touch:type_name -> sluice.wire.Touch
-	24, // 10: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	25, // 11: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	31, // 12: sluice.wire.Command.pulse:type_name -> sluice.wire.Pulse
-	32, // 13: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	40, // 14: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
-	41, // 15: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	44, // 16: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	6,  // 17: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	26, // 18: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	45, // 19: sluice.wire.Command.verdict:type_name -> sluice.v1.Verdict
-	8,  // 20: sluice.wire.Query.peek:type_name -> sluice.wire.Try
-	11, // 21: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	13, // 22: sluice.wire.Query.quiet:type_name -> sluice.wire.Look
-	39, // 23: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	46, // 24: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	47, // 25: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	48, // 26: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	49, // 27: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	50, // 28: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	51, // 29: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	52, // 30: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	28, // 31: sluice.wire.Query.stranded:type_name -> sluice.wire.Settings
-	53, // 32: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	54, // 33: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	55, // 34: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	10, // 35: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	15, // 36: sluice.wire.Reply.postings:type_name -> sluice.wire.Posting
-	38, // 37: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	22, // 38: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	27, // 39: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	56, // 40: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	57, // 41: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	58, // 42: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	59, // 43: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	34, // 44: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	60, // 45: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	29, // 46: sluice.wire.Reply.stranded:type_name -> sluice.wire.Duty
-	61, // 47: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	5,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
+	6,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
+	9,  // 2: sluice.wire.Command.try:type_name -> sluice.wire.Try
+	10, // 3: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
+	13, // 4: sluice.wire.Command.read:type_name -> sluice.wire.Read
+	14, // 5: sluice.wire.Command.look:type_name -> sluice.wire.Look
+	15, // 6: sluice.wire.Command.post:type_name -> sluice.wire.Post
+	17, // 7: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
+	18, // 8: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
+	24, // 9: sluice.wire.Command.touch:type_name -> sluice.wire.Touch
+	25, // 10: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	30, // 11: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	36, // 12: sluice.wire.Command.pulse:type_name -> sluice.wire.Pulse
+	37, // 13: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	45, // 14: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
+	46, // 15: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	49, // 16: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	7,  // 17: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	31, // 18: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	50, // 19: sluice.wire.Command.verdict:type_name -> sluice.v1.Verdict
+	9,  // 20: sluice.wire.Query.peek:type_name -> sluice.wire.Try
+	12, // 21: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	14, // 22: sluice.wire.Query.quiet:type_name -> sluice.wire.Look
+	44, // 23: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	51, // 24: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	52, // 25: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	53, // 26: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	54, // 27: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	55, // 28: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	56, // 29: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	57, // 30: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	33, // 31: sluice.wire.Query.stranded:type_name -> sluice.wire.Settings
+	58, // 32: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	59, // 33: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	60, // 34: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	11, // 35: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	16, // 36: sluice.wire.Reply.postings:type_name -> sluice.wire.Posting
+	43, // 37: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	23, // 38: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	32, // 39: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	61, // 40: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	62, // 41: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	63, // 42: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	64, // 43: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	39, // 44: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	65, // 45: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	34, // 46: sluice.wire.Reply.stranded:type_name -> sluice.wire.Duty
+	66, // 47: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
 	0,  // 48: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	10, // 49: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	10, // 50: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	20, // 51: sluice.wire.Read.debit:type_name -> sluice.wire.Op
-	8,  // 52: sluice.wire.Look.try:type_name -> sluice.wire.Try
-	15, // 53: sluice.wire.Post.posting:type_name -> sluice.wire.Posting
-	42, // 54: sluice.wire.Posting.result:type_name -> sluice.wire.Result
-	19, // 55: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	13, // 56: sluice.wire.Seal.looks:type_name -> sluice.wire.Look
-	21, // 57: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	18, // 58: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	62, // 59: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	10, // 60: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	20, // 61: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	11, // 49: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	11, // 50: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	21, // 51: sluice.wire.Read.debit:type_name -> sluice.wire.Op
+	9,  // 52: sluice.wire.Look.try:type_name -> sluice.wire.Try
+	16, // 53: sluice.wire.Post.posting:type_name -> sluice.wire.Posting
+	47, // 54: sluice.wire.Posting.result:type_name -> sluice.wire.Result
+	20, // 55: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	14, // 56: sluice.wire.Seal.looks:type_name -> sluice.wire.Look
+	22, // 57: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	19, // 58: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	67, // 59: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	11, // 60: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	21, // 61: sluice.wire.Access.ops:type_name -> sluice.wire.Op
 	1,  // 62: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	54, // 63: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	28, // 64: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	27, // 65: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	30, // 66: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	29, // 67: sluice.wire.Settings.duties:type_name -> sluice.wire.Duty
-	36, // 68: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	37, // 69: sluice.wire.Effect.quotes:type_name -> sluice.wire.Quote
-	42, // 70: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	35, // 71: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	34, // 72: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	42, // 73: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	2,  // 74: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	10, // 75: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	13, // 76: sluice.wire.Receipt.look:type_name -> sluice.wire.Look
-	42, // 77: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	59, // 63: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	27, // 64: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	21, // 65: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	47, // 66: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	2,  // 67: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	29, // 68: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	33, // 69: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	32, // 70: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	35, // 71: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	34, // 72: sluice.wire.Settings.duties:type_name -> sluice.wire.Duty
+	41, // 73: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	42, // 74: sluice.wire.Effect.quotes:type_name -> sluice.wire.Quote
+	47, // 75: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	40, // 76: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	39, // 77: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	47, // 78: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	3,  // 79: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	11, // 80: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	14, // 81: sluice.wire.Receipt.look:type_name -> sluice.wire.Look
+	47, // 82: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -4233,14 +4598,14 @@ func file_internal_wire_log_proto_init() {
 		(*Query_Approvals)(nil),
 	}
 	file_internal_wire_log_proto_msgTypes[17].OneofWrappers = []any{}
-	file_internal_wire_log_proto_msgTypes[39].OneofWrappers = []any{}
+	file_internal_wire_log_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_log_proto_rawDesc), len(file_internal_wire_log_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   41,
+			NumEnums:      4,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -349,6 +349,7 @@ class Error(_message.Message):
         FOREIGN_WRITE: _ClassVar[Error.Code]
         UNAVAILABLE: _ClassVar[Error.Code]
         DENIED: _ClassVar[Error.Code]
+        REFUSED_AT_COMMIT: _ClassVar[Error.Code]
     CODE_UNSPECIFIED: Error.Code
     INVALID: Error.Code
     UNKNOWN_TOOL: Error.Code
@@ -366,6 +367,7 @@ class Error(_message.Message):
     FOREIGN_WRITE: Error.Code
     UNAVAILABLE: Error.Code
     DENIED: Error.Code
+    REFUSED_AT_COMMIT: Error.Code
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRYABLE_FIELD_NUMBER: _ClassVar[int]
