@@ -23,14 +23,16 @@ const Newest Ticket = math.MaxUint64
 // Mode is how a resource is used.
 type Mode uint8
 
-// The first four can be claimed. The last two only ever ask.
+// The first five can be claimed. The last three only ever ask.
 const (
 	Read      Mode = iota // its exact committed value
 	Look                  // an opaque read, which also sees uncommitted reversible effects
-	Add                   // a bounded add or a predicate, evaluated again at the gate
+	Add                   // a bounded add, evaluated again at the gate
 	Write                 // anything else
+	Answers               // the yes or no of predicates and bounded adds. Whether an Add conflicts depends on values: see Older
 	Post                  // sending a reversible effect
 	Settle                // committing one, which a Look is waiting for and must not block
+	Check                 // predicates and refused adds, which change nothing and are evaluated again at the gate
 	claimable = Post
 )
 
@@ -39,9 +41,10 @@ var conflicts = [...][]Mode{
 	Read:   {Add, Write},
 	Look:   {Add, Write},
 	Add:    {Read, Look, Write},
-	Write:  {Read, Look, Add, Write},
+	Write:  {Read, Look, Add, Write, Answers},
 	Post:   {Look},
 	Settle: {Read, Write},
+	Check:  {Write},
 }
 
 // Claim is a ticket's use of a resource.
@@ -107,6 +110,16 @@ func (t *Table) Blocker(c Claim) (blocker Ticket) {
 		}
 	}
 	return blocker
+}
+
+// Older yields the tickets that are older than c's and have a claim of the same mode on the very same resource,
+// the oldest first.
+func (t *Table) Older(c Claim) iter.Seq[Ticket] {
+	return func(yield func(Ticket) bool) {
+		if claims := t.on[c.Resource]; claims != nil {
+			claims.AscendRange(held{mode: c.Mode}, held{mode: c.Mode, ticket: c.Ticket}, func(h held) bool { return yield(h.ticket) })
+		}
+	}
 }
 
 // Frontier returns the oldest ticket with a claim that overlaps resource, or Newest.

@@ -20,6 +20,16 @@ func (n naive) blocker(c Claim) (blocker Ticket) {
 	return blocker
 }
 
+func (n naive) older(c Claim) (tickets []Ticket) {
+	for _, other := range n {
+		if other.Ticket < c.Ticket && other.Resource == c.Resource && other.Mode == c.Mode {
+			tickets = append(tickets, other.Ticket)
+		}
+	}
+	slices.Sort(tickets)
+	return slices.Compact(tickets)
+}
+
 func (n naive) frontier(resource string) Ticket {
 	oldest := Newest
 	for _, c := range n {
@@ -43,6 +53,13 @@ func naiveConflict(asks, claimed Mode) bool {
 		return claimed == Look
 	case Settle:
 		return claimed == Read || claimed == Write
+	case Check:
+		return claimed == Write
+	case Answers:
+		return false
+	}
+	if claimed == Answers {
+		return asks == Write
 	}
 	return !(reads(asks) && reads(claimed)) && !(asks == Add && claimed == Add)
 }
@@ -66,7 +83,7 @@ func TestATableAgreesWithAListOfClaims(t *testing.T) {
 		var twin naive
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(t *rapid.T) {
-				c := drawClaim(t, Write)
+				c := drawClaim(t, Answers)
 				table.Add(c)
 				twin = append(twin, c)
 			},
@@ -78,9 +95,12 @@ func TestATableAgreesWithAListOfClaims(t *testing.T) {
 				}
 			},
 			"": func(t *rapid.T) {
-				c := drawClaim(t, Settle)
+				c := drawClaim(t, Check)
 				if got, want := table.Blocker(c), twin.blocker(c); got != want {
 					t.Fatalf("the blocker of %v among %v is %d, not %d", c, twin, want, got)
+				}
+				if got, want := slices.Collect(table.Older(c)), twin.older(c); !slices.Equal(got, want) {
+					t.Fatalf("the claims before %v among %v are %d, not %d", c, twin, want, got)
 				}
 				if got, want := table.Frontier(c.Resource), twin.frontier(c.Resource); got != want {
 					t.Fatalf("the frontier of %q among %v is %d, not %d", c.Resource, twin, want, got)

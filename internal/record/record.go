@@ -52,6 +52,30 @@ func Holds(base, current []byte, ops []*wire.Op) bool {
 	return true
 }
 
+// Replay returns a record's value after ops, and whether each gets the yes or no that its run was told.
+func Replay(value []byte, ops []*wire.Op) (after []byte, same bool) {
+	same = true
+	for _, op := range ops {
+		var refused bool
+		value, refused = Apply(value, op)
+		same = same && refused == op.Refused
+	}
+	return value, same
+}
+
+// Answers returns the predicates and adds at the start of ops, each with the yes or no that value gives it.
+func Answers(value []byte, ops []*wire.Op) (answered []*wire.Op) {
+	for _, op := range ops {
+		if op.Kind != wire.Op_CHECK && op.Kind != wire.Op_ADD {
+			break
+		}
+		again := &wire.Op{Kind: op.Kind, Field: op.Field, Delta: op.Delta, Min: op.Min, Max: op.Max}
+		value, again.Refused = Apply(value, op)
+		answered = append(answered, again)
+	}
+	return answered
+}
+
 // Exact reports whether ops saw the committed value itself, so that any commit makes them stale.
 func Exact(ops []*wire.Op) bool {
 	for _, op := range ops {

@@ -43,12 +43,21 @@ func (m *Machine) blocker(t *try, resource string, mode frontier.Mode) *obstacle
 
 // addClaim makes a claim live and adds it to list, unless it is there.
 func (m *Machine) addClaim(t *try, list *[]*wire.Claim, resource string, mode frontier.Mode) {
-	if slices.ContainsFunc(*list, func(c *wire.Claim) bool { return c.Resource == resource && c.Mode == uint32(mode) }) {
+	if findClaim(*list, resource, mode) != nil {
 		return
 	}
 	claim := &wire.Claim{Resource: resource, Mode: uint32(mode)}
 	*list = append(*list, claim)
 	m.claims.Add(t.claim(claim))
+}
+
+func findClaim(list []*wire.Claim, resource string, mode frontier.Mode) *wire.Claim {
+	for _, c := range list {
+		if c.Resource == resource && c.Mode == uint32(mode) {
+			return c
+		}
+	}
+	return nil
 }
 
 func (m *Machine) removeClaims(t *try, list *[]*wire.Claim) {
@@ -83,7 +92,7 @@ func (m *Machine) narrowScope(t *try, seal *wire.Seal) {
 		switch mode {
 		case frontier.Look:
 			mode = frontier.Read // so that younger reversible effects cannot commit first
-		case frontier.Settle:
+		case frontier.Settle, frontier.Check: // a repair may turn a refused add into a granted one
 			mode = frontier.Add
 		}
 		m.addClaim(t, &t.Scope, resource, mode)
@@ -126,7 +135,7 @@ func (m *Machine) releaseClaims(t *try) {
 		return
 	}
 	for _, claim := range t.Claims {
-		if r := m.resources.Edit(claim.Resource); r != nil {
+		if r := m.resources.Edit(claim.Resource); r != nil && claim.Mode != uint32(frontier.Answers) {
 			r.HoldsUs = keepLast(r.HoldsUs, m.now()-t.ClaimedUs, holdsKept)
 		}
 	}

@@ -122,6 +122,8 @@ func (t *try) footprint(seal *wire.Seal) iter.Seq2[string, frontier.Mode] {
 func modeOf(a *wire.Access) frontier.Mode {
 	writes := slices.ContainsFunc(a.Ops, record.Writes)
 	switch commutes := record.Commutes(a.Ops); {
+	case commutes && !writes:
+		return frontier.Check
 	case commutes && a.Account:
 		return frontier.Settle
 	case commutes:
@@ -161,6 +163,9 @@ func (m *Machine) decide(t *try, gateway uint64, seal *wire.Seal, mayRepair bool
 	case valid && !t.approved(seal):
 		return nil, m.ask(t, seal.Ask)
 	case valid:
+		if o := m.displaced(t, seal); o != nil {
+			return nil, o
+		}
 		m.commit(t, gateway, seal)
 	case mayRepair:
 		m.startRepair(t, seal, reply)
@@ -296,17 +301,14 @@ func (m *Machine) outwaited(t *try, repair *wire.Reply) bool {
 // more would let one model pause build a convoy across the keyspace.
 func (m *Machine) claimReads(t *try, seal *wire.Seal) {
 	for _, a := range seal.Records {
-		if record.Exact(a.Ops) || !record.Unconditional(a.Ops) && m.flipped(a) {
+		if record.Exact(a.Ops) {
 			m.addClaim(t, &t.Claims, a.Base.Resource, frontier.Read)
+		} else if t.Repairs >= unclaimedRepairs {
+			m.claimAnswers(t, a)
 		}
 	}
 	for _, look := range seal.Looks {
 		m.claimQuiet(t, look.Resources)
 	}
 	m.startBudget(t, seal.BudgetMs)
-}
-
-func (m *Machine) flipped(a *wire.Access) bool {
-	current := m.base(a.Base)
-	return current.State == wire.Base_KNOWN && !holds(a, current)
 }

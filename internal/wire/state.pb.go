@@ -619,6 +619,7 @@ type Claim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Resource      string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
 	Mode          uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
+	Answers       []*Op                  `protobuf:"bytes,120,rep,name=answers,proto3" json:"answers,omitempty"` // in a claim on answers: the calls, and what the repair was told
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +666,13 @@ func (x *Claim) GetMode() uint32 {
 		return x.Mode
 	}
 	return 0
+}
+
+func (x *Claim) GetAnswers() []*Op {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
 }
 
 // Wait is a command that has no reply yet.
@@ -1477,10 +1485,11 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +
 	"\bsince_us\x18\x03 \x01(\x03R\asinceUs\x12\x1f\n" +
 	"\vdeadline_us\x18\x04 \x01(\x03R\n" +
-	"deadlineUs\"7\n" +
+	"deadlineUs\"b\n" +
 	"\x05Claim\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x12\n" +
-	"\x04mode\x18\x02 \x01(\rR\x04mode\"\xd1\x01\n" +
+	"\x04mode\x18\x02 \x01(\rR\x04mode\x12)\n" +
+	"\aanswers\x18x \x03(\v2\x0f.sluice.wire.OpR\aanswers\"\xd1\x01\n" +
 	"\x04Wait\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x12.\n" +
 	"\acommand\x18\x02 \x01(\v2\x14.sluice.wire.CommandR\acommand\x12\x19\n" +
@@ -1589,8 +1598,9 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*Try)(nil),            // 19: sluice.wire.Try
 	(*Posting)(nil),        // 20: sluice.wire.Posting
 	(*Ask)(nil),            // 21: sluice.wire.Ask
-	(*Command)(nil),        // 22: sluice.wire.Command
-	(*api.Outcome)(nil),    // 23: sluice.v1.Outcome
+	(*Op)(nil),             // 22: sluice.wire.Op
+	(*Command)(nil),        // 23: sluice.wire.Command
+	(*api.Outcome)(nil),    // 24: sluice.v1.Outcome
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
 	15, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
@@ -1605,15 +1615,16 @@ var file_internal_wire_state_proto_depIdxs = []int32{
 	4,  // 9: sluice.wire.TryRow.question:type_name -> sluice.wire.Question
 	18, // 10: sluice.wire.TryRow.yes:type_name -> sluice.v1.Verdict
 	21, // 11: sluice.wire.Question.ask:type_name -> sluice.wire.Ask
-	22, // 12: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	9,  // 13: sluice.wire.ResourceRow.reckoning:type_name -> sluice.wire.Reckoning
-	23, // 14: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	3,  // 15: sluice.wire.OutcomeRow.setback:type_name -> sluice.wire.Setback
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	22, // 12: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	23, // 13: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	9,  // 14: sluice.wire.ResourceRow.reckoning:type_name -> sluice.wire.Reckoning
+	24, // 15: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	3,  // 16: sluice.wire.OutcomeRow.setback:type_name -> sluice.wire.Setback
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }

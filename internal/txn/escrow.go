@@ -1,0 +1,80 @@
+package txn
+
+import (
+	"sluice/internal/frontier"
+	"sluice/internal/record"
+	"sluice/internal/wire"
+)
+
+// A predicate or a bounded add is told only yes or no. When a record sells out, thousands of open workflows
+// find that their yes has become a no. None of those answers depends on another, so they are all repaired at
+// once, with no claim.
+//
+// That alone could starve a slow workflow on a record that hovers at zero:
+//
+//	slow is told no, and asks its model        a cancellation makes room
+//	slow is stale, is told yes, asks again     a quick workflow takes the room
+//	slow is stale, is told no, asks again      a cancellation makes room, and so on
+//
+// So a try that keeps coming back claims its answers. For a yes that is an escrow: the quantity is set aside, and
+// the rest of the record is for anybody. For a no it holds back only the adds that would turn it into a yes.
+
+// unclaimedRepairs is how often a try is repaired before it claims its answers. Room that appears on a sold-out
+// record is gone a moment later, so two repairs take a slow workflow from no to yes and back without delaying anybody.
+const unclaimedRepairs = 2
+
+// claimAnswers claims what the repair is about to be told by a record that the run did not read exactly.
+func (m *Machine) claimAnswers(t *try, a *wire.Access) {
+	current := m.base(a.Base)
+	answers := record.Answers(current.Value, a.Ops)
+	if current.State != wire.Base_KNOWN || record.Unconditional(answers) {
+		return
+	}
+	m.addClaim(t, &t.Claims, current.Resource, frontier.Answers)
+	findClaim(t.Claims, current.Resource, frontier.Answers).Answers = answers
+}
+
+// displaced returns an older try whose claimed answers would change if a valid seal committed now.
+//
+// Only a valid seal waits for such a claim. If stale ones queued for the room too, each cancellation would go to the
+// head of that queue for the length of a repair, and the rest might never find the record empty and their no true.
+func (m *Machine) displaced(t *try, seal *wire.Seal) *obstacle {
+	for _, a := range seal.Records {
+		if mode := modeOf(a); mode != frontier.Add && mode != frontier.Settle {
+			continue // it changes nothing, or has waited at the gate for every older claim
+		}
+		if holder := m.displacedOn(t, a); holder != nil {
+			return &obstacle{resource: a.Base.Resource, holder: holder, atGate: true}
+		}
+	}
+	return nil
+}
+
+// displacedOn replays the older claims on a record by age, with and without the adds of a, so that quantities in
+// escrow add up. A claim that older ones leave no room for protects nothing until they have gone.
+func (m *Machine) displacedOn(t *try, a *wire.Access) *try {
+	claim := frontier.Claim{Ticket: t.ticket(), Resource: a.Base.Resource, Mode: frontier.Answers}
+	if m.claims.Frontier(claim.Resource) >= claim.Ticket {
+		return nil
+	}
+	current := m.base(a.Base)
+	if current.State != wire.Base_KNOWN {
+		return nil
+	}
+	without := current.Value
+	with, _ := record.Replay(without, a.Ops)
+	for ticket := range m.claims.Older(claim) {
+		holder := m.byTicket[ticket]
+		answers := findClaim(holder.Claims, claim.Resource, claim.Mode).Answers
+		after, holds := record.Replay(without, answers)
+		if !holds {
+			continue
+		}
+		without = after
+		with, holds = record.Replay(with, answers)
+		if !holds {
+			return holder
+		}
+	}
+	return nil
+}
