@@ -22,6 +22,16 @@ None of this was measured: the choices follow from the API's contract and from c
   again; if the first copy then succeeded in the replay, the effect would happen twice.
 - **Reads need a handle too.** A read outside the workflow is not validated, and a model cannot be relied
   on to keep its answer out of a later write.
+- **A commit names its calls.** Clients send the calls of one turn at once, and an audit saw `commit` overtake them in over 240 of
+  300 runs of the TypeScript client over HTTP. Three cures were considered, and only the last was built.
+  - *A token from the last answer.* The commit that arrives first has a valid token, so it still commits the turns before its own.
+  - *A second commit that confirms the first.* It costs every workflow a model's turn, and the second commit can overtake a call too.
+  - *A list of the tools that the model expects to have succeeded.* Only the model knows what is still on its way. The list also
+    finds a refusal in the same turn, and a call that was repeated after a lost answer. A count would do the same, but a wrong count cannot say
+    which call is missing. In the test, which puts the commit at each place of its turn, 13 to 17 of 20 commits came too early with each of
+    eight clients, and none committed in part.
+- **Older clients get a session id, and the server stores nothing for it.** They cancel a request with a notification on another
+  connection, which names only a request id, and every client counts those from 0. Real sessions would have tied each client to a process and needed an expiry.
 
 ## What the tests found
 

@@ -33,6 +33,7 @@ func mcpCommand() *cobra.Command {
 	flags.BoolVar(&f.http, "http", false, "serve streamable HTTP instead of stdio")
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7430", "where to serve HTTP; implies --http")
 	flags.BoolVar(&f.insecure, "insecure", false, "listen beyond loopback, though it is plain text")
+	flags.StringSliceVar(&f.config.Hosts, "allow-host", nil, "`names` by which HTTP clients reach it, such as a proxy's, besides this machine's own")
 	f.reach = addReachFlags(cmd)
 	return cmd
 }

@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 	"google.golang.org/grpc/codes"
@@ -18,10 +17,7 @@ import (
 // Path is where [ServeHTTP] serves MCP.
 const Path = "/mcp"
 
-const (
-	maxTokens       = 64 // each costs a connection and a lease
-	greetingTimeout = 10 * time.Second
-)
+const maxTokens = 64 // each costs a connection and a lease
 
 var errTooManyTokens = errors.New("too many bearer tokens have workflows open")
 
@@ -35,7 +31,9 @@ func ServeHTTP(ctx context.Context, config Config, listener net.Listener) error 
 	defer p.close()
 	routes := http.NewServeMux()
 	routes.Handle(Path, http.NewCrossOriginProtection().Handler(p))
-	web := &http.Server{Handler: routes, ReadHeaderTimeout: greetingTimeout}
+	// Any request's Host is checked, since a page can make a token up and a gateway without tokens accepts it.
+	guarded := access.OwnHostOnly(routes, "name it in --allow-host", config.Hosts...)
+	web := access.HTTPServer(guarded, config.IdleTimeout)
 	defer context.AfterFunc(ctx, func() { web.Close() })()
 	if err := web.Serve(listener); ctx.Err() == nil {
 		return err
@@ -71,8 +69,9 @@ func (p *pool) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(w, err)
 		return
 	}
-	options := &mcp.StreamableHTTPOptions{Stateless: true, PropagateRequestCancellation: true}
-	mcp.NewStreamableHTTPHandler(func(*http.Request) *mcp.Server { return s.mcp }, options).ServeHTTP(w, r)
+	// ServeHTTP has checked the Host, and the library's own check would refuse Config.Hosts.
+	options := &mcp.StreamableHTTPOptions{Stateless: true, PropagateRequestCancellation: true, DisableLocalhostProtection: true}
+	s.cancellations.serve(w, r, mcp.NewStreamableHTTPHandler(func(*http.Request) *mcp.Server { return s.mcp }, options))
 }
 
 func refuse(w http.ResponseWriter, err error) {

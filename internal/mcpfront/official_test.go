@@ -5,6 +5,7 @@ package mcpfront
 import (
 	"bufio"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -34,6 +35,7 @@ func TestOfficialTools(t *testing.T) {
 	t.Parallel()
 	binary := scenarios.Build(t, "sluice/cmd/sluice")
 	t.Run("clients", func(t *testing.T) { testClients(t, binary) })
+	t.Run("hazards", func(t *testing.T) { testHazards(t, binary) })
 	t.Run("conformance", func(t *testing.T) { testConformance(t, binary) })
 }
 
@@ -57,10 +59,11 @@ commit stale!, put ok, email held, preview open, commit committed
 begin open, book held, abort aborted
 `
 
-func testClients(t *testing.T, binary string) {
-	rig, shop := scenarios.StartShop(t, binary, time.Minute)
+// eachClient runs a program of testdata in each language, transport and revision. check gets what it printed.
+func eachClient(t *testing.T, binary, program string, rig *scenarios.Rig, shop *scenarios.Shop, check func(s stage, output string)) {
 	servers := map[string][]string{"http": {startCommand(t, binary, rig)}, "stdio": {binary, "mcp", "--gateway", rig.GatewayList()}}
-	for language, command := range map[string][]string{"typescript": {node(), "testdata/client.mjs"}, "python": {python, "testdata/client.py"}} {
+	program = "testdata/" + program
+	for language, command := range map[string][]string{"typescript": {node(), program + ".mjs"}, "python": {python, program + ".py"}} {
 		for transport, server := range servers {
 			for _, version := range []string{"legacy", "2026-07-28"} {
 				name := language + "-" + transport + "-" + version
@@ -69,13 +72,38 @@ func testClients(t *testing.T, binary string) {
 					cmd.Stderr = t.Output()
 					output, err := cmd.Output()
 					must(t, err)
-					equal(t, "the statuses", string(output), strings.ReplaceAll(wantStatuses, ", ", "\n"))
-					s := stage{model: model{t: t}, rig: rig, shop: shop, name: name}
-					s.expect(21, "charge(once)", "book()", "email(ref-"+name+")")
+					check(stage{model: model{t: t}, rig: rig, shop: shop, name: name}, string(output))
 				})
 			}
 		}
 	}
+}
+
+func testClients(t *testing.T, binary string) {
+	rig, shop := scenarios.StartShop(t, binary, time.Minute)
+	eachClient(t, binary, "client", rig, shop, func(s stage, output string) {
+		equal(s.t, "the statuses", output, strings.ReplaceAll(wantStatuses, ", ", "\n"))
+		s.expect(21, "charge(once)", "book()", "email(ref-"+s.name+")")
+	})
+}
+
+// concurrentTurns is how many times testdata's hazards send each of their turns.
+const concurrentTurns = 20
+
+func testHazards(t *testing.T, binary string) {
+	rig, shop := scenarios.StartShop(t, binary, time.Minute)
+	shop.OnQuote(func() { <-t.Context().Done() })
+	eachClient(t, binary, "hazards", rig, shop, func(s stage, output string) {
+		s.t.Log(output)
+		rig.Drain(s.t)
+		for i := range concurrentTurns {
+			effects := shop.Effects(fmt.Sprint(s.name, "-whole-", i))
+			equal(s.t, "a turn's effects", slices.Sorted(slices.Values(effects)), []string{"book()", "charge()", "email()"})
+			equal(s.t, "the effects of a turn with a refusal", shop.Effects(fmt.Sprint(s.name, "-refused-", i)), []string{})
+		}
+		equal(s.t, "after a cancellation, it is aborted", strings.HasSuffix(output, "cancelled: aborted\n"), true)
+		s.expect(10, "charge()", "refund()")
+	})
 }
 
 // The other scenarios need prompts, resources, sessions, sampling, elicitation, tasks, or

@@ -20,6 +20,7 @@ const (
 	statusRefused   = "refused"
 	statusFailed    = "failed"
 	statusStale     = "stale"
+	statusMismatch  = "mismatch"
 	statusWaiting   = "waiting"
 	statusCommitted = "committed"
 	statusAborted   = "aborted"
@@ -98,25 +99,33 @@ func answered(h handle, c call) reply {
 }
 
 func previewed(h handle, calls []call, left time.Duration) reply {
-	r := reply{Status: statusOpen, Workflow: h.String(), wanted: true}
+	listing, text := list(calls)
+	return reply{Status: statusOpen, Workflow: h.String(), Calls: listing, wanted: true, Message: fmt.Sprintf(
+		"The workflow is open for another %v. Its calls so far:\n%s"+
+			"Call commit to make all of it final, or abort to leave nothing behind.", left.Round(time.Second), text)}
+}
+
+// list describes a run's calls, as data and as lines of text.
+func list(calls []call) (listing []listed, lines string) {
 	var text strings.Builder
-	fmt.Fprintf(&text, "The workflow is open for another %v. Its calls so far:\n", left.Round(time.Second))
 	for _, c := range calls {
 		if !c.failed() {
-			r.Calls = append(r.Calls, c.listed())
+			listing = append(listing, c.listed())
 			fmt.Fprintf(&text, "- %v %s: %s.\n", c, c.told(), c.fate())
 		}
 	}
-	if r.Calls == nil {
+	if listing == nil {
 		text.WriteString("none\n")
 	}
-	r.Message = text.String() + "Call commit to make all of it final, or abort to leave nothing behind."
-	return r
+	return listing, text.String()
 }
 
-func wentStale(h handle, was, now call, after []call) reply {
+// wentStale tells of a repair. The last of the kept calls was answered differently.
+func wentStale(h handle, was call, kept, after []call) reply {
+	now := kept[len(kept)-1]
 	changed := now.listed()
 	r := reply{Status: statusStale, Workflow: h.String(), Changed: &changed}
+	r.Calls, _ = list(kept)
 	var text strings.Builder
 	fmt.Fprintf(&text, "NOT committed: something that this workflow saw has changed.\nBefore, %v %s. Now it %s.\n", was, was.told(), now.told())
 	text.WriteString("That new answer stands, as do your calls before it: do not repeat them.\n")
@@ -130,6 +139,7 @@ func wentStale(h handle, was, now call, after []call) reply {
 		r.Dropped = append(r.Dropped, listed{Tool: c.tool.offeredAs, Arguments: c.arguments, Status: c.status()})
 		fmt.Fprintf(&text, "- %v\n", c)
 	}
+	fmt.Fprintf(&text, "In the next commit, \"calls\" is %s and the calls that you make from here on.\n", encode(manifestOf(kept)))
 	r.Message = text.String() + fmt.Sprintf("From now on pass workflow=%q. Then commit again, or abort if the work no longer makes sense.", h)
 	return r
 }

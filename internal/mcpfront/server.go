@@ -39,6 +39,10 @@ type Config struct {
 	Timeout time.Duration
 	// Patience is how long a request waits for a person before it says so. The default is 20 s.
 	Patience time.Duration
+	// Hosts are the names, besides this machine's own, by which HTTP clients may reach the server.
+	Hosts []string
+	// IdleTimeout is how long an HTTP connection may be idle. The default is [access.DefaultIdleTimeout].
+	IdleTimeout time.Duration
 }
 
 // A server serves the callers that have one bearer token.
@@ -47,6 +51,8 @@ type server struct {
 	client   *client.Client
 	timeout  time.Duration
 	patience time.Duration // 0 if no tool needs approval
+
+	cancellations cancellations
 
 	mu        sync.Mutex
 	open      int // counts those that are still beginning
@@ -84,7 +90,7 @@ func dial(ctx context.Context, config Config) (*server, error) {
 	s.mcp.AddReceivingMiddleware(onlyTools)
 	s.add(beginTool, s.begin)
 	s.add(previewTool, s.steer(doPreview))
-	s.add(commitTool, s.steer(doCommit))
+	s.add(commitTool(c.Tools()), s.steer(doCommit))
 	s.add(abortTool, s.steer(doAbort))
 	for _, tool := range c.Tools() {
 		offered, handleName, err := offer(tool, c.Tools())
@@ -115,6 +121,8 @@ func (s *server) add(tool *mcp.Tool, handle handler) {
 		if len(arguments) == 0 {
 			arguments = json.RawMessage("{}")
 		}
+		ctx, cancel := untilCallerGivesUp(ctx)
+		defer cancel()
 		return handle(ctx, arguments).result(), nil
 	})
 }
@@ -123,12 +131,13 @@ func (s *server) steer(do verb) handler {
 	return func(ctx context.Context, arguments json.RawMessage) reply {
 		var a struct {
 			Workflow, Reason string
+			Calls            manifest
 			Result           json.RawMessage
 		}
 		if err := json.Unmarshal(arguments, &a); err != nil {
 			return invalid(err)
 		}
-		return s.ask(a.Workflow, &request{ctx: ctx, do: do, reason: a.Reason, result: a.Result})
+		return s.ask(a.Workflow, &request{ctx: ctx, do: do, named: a.Calls, reason: a.Reason, result: a.Result})
 	}
 }
 

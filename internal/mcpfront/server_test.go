@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -63,11 +64,12 @@ func (b bearer) RoundTrip(r *http.Request) (*http.Response, error) {
 	return http.DefaultTransport.RoundTrip(r)
 }
 
-// A model calls tools with the last handle that it was given.
+// A model calls tools with the last handle that it was given, and commits the calls that it saw succeed.
 type model struct {
 	t       *testing.T
 	session *mcp.ClientSession
 	handle  string
+	made    []string
 }
 
 func connect(t *testing.T, url, token string) model {
@@ -81,6 +83,9 @@ func connect(t *testing.T, url, token string) model {
 func (m *model) try(tool string, arguments object) reply {
 	m.t.Helper()
 	all := object{"workflow": m.handle}
+	if tool == "commit" {
+		all["calls"] = append([]string{}, m.made...)
+	}
 	for name, value := range arguments {
 		all[name] = value
 	}
@@ -92,7 +97,23 @@ func (m *model) try(tool string, arguments object) reply {
 	if r.Workflow != "" {
 		m.handle = r.Workflow
 	}
+	m.note(tool, r)
 	return r
+}
+
+// note keeps the list of the calls that stand.
+func (m *model) note(tool string, r reply) {
+	switch {
+	case r.Status == statusOK || r.Status == statusHeld:
+		m.made = append(slices.Clip(m.made), tool)
+	case tool == "begin" || r.Status == statusStale:
+		m.made = nil
+		for _, kept := range r.Calls {
+			if kept.Status != statusRefused {
+				m.made = append(m.made, kept.Tool)
+			}
+		}
+	}
 }
 
 // call makes a call that must get this status, in a message with these words.
@@ -139,7 +160,8 @@ func TestOnACluster(t *testing.T) {
 	for name, play := range map[string]func(*stage){
 		"commit": commits, "abort": aborts, "stale": goesStale, "stale-refusal": staleRefusal,
 		"abandoned": isAbandoned, "strangers": strangers, "crowd": crowd, "failover": failsOver,
-		"cancelled": isCancelled, "many-tokens": manyTokens,
+		"cancelled": isCancelled, "many-tokens": manyTokens, "older-cancels": olderClientCancelsOnlyItsOwnRequest,
+		"overtaking": commitOvertakesItsTurn, "beside-refusal": commitBesideARefusal, "lost-answer": callRepeatedAfterALostAnswer,
 	} {
 		passed := t.Run(name, func(t *testing.T) {
 			s := &stage{connect(t, url, ""), rig, shop, url, name}

@@ -20,6 +20,7 @@ const (
 
 const instructions = `These tools run as transactions: either all the calls of a workflow take effect, or none does.
 Call begin, pass the handle that it returns as "workflow" to every other call, and finish with commit.
+Call commit in a turn of its own, once you have read the answers to your other calls.
 Until commit says that it has committed, nothing is final, so do not tell anyone that the work is done.
 If commit says that something has changed, follow its directions; there is no need to start over.`
 
@@ -52,13 +53,31 @@ var previewTool = &mcp.Tool{
 	InputSchema: withHandle(object{}, "workflow"),
 }
 
-var commitTool = &mcp.Tool{
-	Name:        "commit",
-	Description: "Make all of a workflow's calls final and release the held ones, or learn what has changed and what to do next. Safe to call again if there was no answer.",
-	Annotations: &mcp.ToolAnnotations{DestructiveHint: new(true), IdempotentHint: true},
-	InputSchema: withHandle(object{"properties": object{
-		"result": object{"type": "string", "description": "A summary, for whoever begins the same id again."},
-	}}, "workflow"),
+const commitName = "commit"
+
+// commitTool describes commit, whose [manifest] names the catalog's tools.
+func commitTool(catalog []*api.Tool) *mcp.Tool {
+	var names []string
+	for _, tool := range catalog {
+		names = append(names, freeName(tool, catalog))
+	}
+	name := object{"type": "string"}
+	if names != nil {
+		name["enum"] = names
+	}
+	calls := object{"type": "array", "items": name, "description": "The tool of every call that you have made in this " +
+		"workflow, once for each call and in any order. Include reads, and any call that you are making in this same turn. " +
+		"Leave out only those that you have been told were refused, failed or dropped. " +
+		"Nothing is committed unless exactly these calls have succeeded."}
+	return &mcp.Tool{
+		Name:        commitName,
+		Description: "Make all of a workflow's calls final and release the held ones, or learn what has changed and what to do next. Safe to call again if there was no answer.",
+		Annotations: &mcp.ToolAnnotations{DestructiveHint: new(true), IdempotentHint: true},
+		InputSchema: withHandle(object{"required": []any{"calls"}, "properties": object{
+			"calls":  calls,
+			"result": object{"type": "string", "description": "A summary, for whoever begins the same id again."},
+		}}, "workflow"),
+	}
 }
 
 var abortTool = &mcp.Tool{
@@ -102,7 +121,7 @@ func offer(tool *api.Tool, catalog []*api.Tool) (offered *mcp.Tool, handleName s
 
 func freeName(tool *api.Tool, catalog []*api.Tool) string {
 	name := tool.Name
-	for slices.Contains([]string{beginTool.Name, previewTool.Name, commitTool.Name, abortTool.Name}, name) ||
+	for slices.Contains([]string{beginTool.Name, previewTool.Name, commitName, abortTool.Name}, name) ||
 		slices.ContainsFunc(catalog, func(other *api.Tool) bool { return other != tool && other.Name == name }) {
 		name = "tool_" + name
 	}

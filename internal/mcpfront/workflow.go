@@ -29,6 +29,7 @@ type request struct {
 	do     verb
 	run    int // that its handle names
 	call   call
+	named  manifest // of a commit
 	result json.RawMessage
 	reason string
 	reply  chan reply
@@ -134,6 +135,8 @@ func (w *workflow) serve(ctx context.Context, tx *client.Tx) (json.RawMessage, e
 			r.reply <- begun(w.handle, w.timeout)
 		case r.do == doPreview:
 			r.reply <- previewed(w.handle, w.calls, time.Until(w.deadline))
+		case r.do == doCommit && !r.named.describes(w.calls):
+			r.reply <- mismatched(w.handle, r.named, w.calls)
 		case r.do == doCommit:
 			w.committing = r
 			w.startAsking()
@@ -179,7 +182,7 @@ func (w *workflow) repair(ctx context.Context, tx *client.Tx) (same bool, err er
 			return false, err
 		}
 		if was.tool != gap.tool && !now.toldSameAs(was) {
-			w.stale = wentStale(w.handle, was, now, last[i+1:])
+			w.stale = wentStale(w.handle, was, w.calls, last[i+1:])
 			w.committing.reply <- w.stale
 			return false, nil
 		}

@@ -23,14 +23,14 @@ await call("put", { workflow, key: name, value: value + 1 });
 
 const other = (await call("begin", {})).workflow;
 await call("put", { workflow: other, key: name, value: 20 });
-await call("commit", { workflow: other });
+await call("commit", { workflow: other, calls: ["put"] });
 
-const stale = await call("commit", { workflow });
+const stale = await call("commit", { workflow, calls: ["charge", "book", "get", "put"] });
 workflow = stale.workflow;
 await call("put", { workflow, key: name, value: stale.changed.value + 1 });
 await call("email", { workflow, order: name, text: booking.replace("}}", ".reference}}") });
 await call("preview", { workflow });
-await call("commit", { workflow });
+await call("commit", { workflow, calls: ["charge", "book", "get", "put", "email"] });
 
 ({ workflow } = await call("begin", {}));
 await call("book", { workflow, order: name });

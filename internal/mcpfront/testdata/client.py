@@ -27,14 +27,14 @@ async def main(version, name, command, *args):
 
         other = (await call("begin"))["workflow"]
         await call("put", workflow=other, key=name, value=20)
-        await call("commit", workflow=other)
+        await call("commit", workflow=other, calls=["put"])
 
-        stale = await call("commit", workflow=workflow)
+        stale = await call("commit", workflow=workflow, calls=["charge", "book", "get", "put"])
         workflow = stale["workflow"]
         await call("put", workflow=workflow, key=name, value=stale["changed"]["value"] + 1)
         await call("email", workflow=workflow, order=name, text=booking.replace("}}", ".reference}}"))
         await call("preview", workflow=workflow)
-        await call("commit", workflow=workflow)
+        await call("commit", workflow=workflow, calls=["charge", "book", "get", "put", "email"])
 
         workflow = (await call("begin"))["workflow"]
         await call("book", workflow=workflow, order=name)
