@@ -17,6 +17,7 @@ import (
 	"sluice/internal/catalog"
 	"sluice/internal/node"
 	"sluice/internal/replica"
+	"sluice/internal/socket"
 )
 
 type serveFlags struct {
@@ -74,7 +75,7 @@ func (f *serveFlags) serve(ctx context.Context) error {
 	if f.replica.TLS, err = access.NodeTLS(f.certs); err != nil {
 		return fmt.Errorf("--certs: %w", err)
 	}
-	if err := errors.Join(f.openDebug(), f.openReplica(), f.openGateway()); err != nil {
+	if err := errors.Join(f.divideFiles(), f.openDebug(), f.openReplica(), f.openGateway()); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -94,13 +95,23 @@ func (f *serveFlags) serve(ctx context.Context) error {
 	return group.Wait()
 }
 
+// divideFiles keeps a gateway's callers from taking the files that the replica beside it needs.
+func (f *serveFlags) divideFiles() error {
+	if f.config == "" || f.replica.Dir == "" {
+		return nil
+	}
+	shares, err := socket.DivideFiles()
+	f.gateway.MaxConnections, f.replica.Files = shares.Clients, shares.Replica
+	return err
+}
+
 func (f *serveFlags) openDebug() error {
 	if f.debugListen == "" {
 		return nil
 	}
 	listener, err := listen("--debug-listen", f.debugListen, f.insecure, "profiles take no token, so keep them on loopback")
 	if err == nil {
-		go http.Serve(listener, nil)
+		go access.HTTPServer(access.OwnHostOnly(http.DefaultServeMux, "use a tunnel"), 0).Serve(listener)
 	}
 	return err
 }

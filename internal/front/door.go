@@ -74,9 +74,11 @@ func (s *server) probe(ctx context.Context) error {
 		if socket.Outgoing.Enter(ctx, time.Second) == nil {
 			socket.Outgoing.Leave()
 		}
+		s.probingSince.Store(new(time.Now()))
 		if _, err := s.gateway.Confirm(ctx, &wire.Query{Body: &wire.Query_Probe{Probe: &wire.Probe{}}}); err != nil {
 			return nil // the gateway is stopping
 		}
+		s.probingSince.Store(nil)
 		s.door.observe(time.Since(due), s.open.Load())
 	}
 }

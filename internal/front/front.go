@@ -3,6 +3,7 @@
 package front
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -21,7 +22,6 @@ import (
 	"sluice/internal/gateway"
 	"sluice/internal/httpjson"
 	"sluice/internal/turnstile"
-	"sluice/internal/wire"
 )
 
 const (
@@ -33,6 +33,8 @@ const (
 type Config struct {
 	Tokens access.Tokens // nil lets anyone do anything
 	Drain  time.Duration // the longest that it may take to hand its work on; 0 stops at once
+	// IdleTimeout is how long an HTTP or gRPC connection may have no request. The default is [access.DefaultIdleTimeout].
+	IdleTimeout time.Duration
 }
 
 type server struct {
@@ -48,6 +50,7 @@ type server struct {
 	open    atomic.Int64 // tries on all desks
 
 	drainingSince atomic.Pointer[time.Time]
+	probingSince  atomic.Pointer[time.Time] // set while the log has not answered a probe
 }
 
 // Serve answers on listener until stop ends and the gateway has drained.
@@ -57,6 +60,7 @@ func Serve(stop context.Context, g *gateway.Gateway, turns *turnstile.Turnstile,
 	group, ctx := errgroup.WithContext(ctx)
 	door := &door{started: time.Now()}
 	s := &server{Config: config, Watch: watch, gateway: g, life: ctx, turns: turns, door: door, pulse: &pulse{life: ctx, gateway: g, door: door, turns: turns}}
+	s.IdleTimeout = cmp.Or(s.IdleTimeout, access.DefaultIdleTimeout)
 	s.addCallers()
 	defer context.AfterFunc(stop, func() {
 		if s.Drain > 0 {
@@ -65,10 +69,10 @@ func Serve(stop context.Context, g *gateway.Gateway, turns *turnstile.Turnstile,
 		drained()
 	})()
 
-	rpc := grpc.NewServer(append(codec.ServerOptions(), pingCallers(g.Catalog.Runtime), grpc.InTapHandle(s.admitRPC),
+	rpc := grpc.NewServer(append(codec.ServerOptions(), pingCallers(g.Catalog.Runtime, s.IdleTimeout), grpc.InTapHandle(s.admitRPC),
 		grpc.ChainUnaryInterceptor(codec.StatusInterceptor, pacedCalls(turns.Yield)))...)
 	s.register(rpc)
-	web := &http.Server{Handler: s.routes(), ReadHeaderTimeout: greetingTimeout}
+	web := access.HTTPServer(s.routes(), s.IdleTimeout)
 
 	port := cmux.New(&pacedAccepts{Listener: listener, yield: turns.Yield})
 	port.SetReadTimeout(greetingTimeout)
@@ -101,24 +105,23 @@ func (s *server) routes() http.Handler {
 	json := httpjson.New()
 	s.register(json)
 	routes := http.NewServeMux()
-	routes.Handle("/v1/", s.admitHTTP(awaitPickups(json, s.gateway.Catalog.Runtime.Budget)))
-	routes.Handle("GET /metrics", s.admitHTTP(s.metrics()))
-	routes.Handle("GET "+console.Path, console.Handler())
+	routes.Handle("/v1/", s.checkHost(s.admitHTTP(awaitPickups(json, s.gateway.Catalog.Runtime.Budget))))
+	routes.Handle("GET /metrics", s.checkHost(s.admitHTTP(s.metrics())))
+	routes.Handle("GET "+console.Path, s.checkHost(console.Handler()))
 	routes.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
 	routes.HandleFunc("GET /health", func(http.ResponseWriter, *http.Request) {})
 	routes.HandleFunc("GET /ready", s.ready)
 	return routes
 }
 
-// ready says whether a majority of the replicas can be reached, and new work is welcome.
-func (s *server) ready(w http.ResponseWriter, r *http.Request) {
+// ready says whether a majority of the replicas can be reached, and new work is welcome. Anyone
+// may ask, so it goes by the gateway's own probes, and puts nothing in the log.
+func (s *server) ready(w http.ResponseWriter, _ *http.Request) {
 	if s.draining() {
 		http.Error(w, errDraining.Message, http.StatusServiceUnavailable)
 		return
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), readyTimeout)
-	defer cancel()
-	if _, err := s.gateway.Confirm(ctx, &wire.Query{Body: &wire.Query_Probe{Probe: &wire.Probe{}}}); err != nil {
+	if since := s.probingSince.Load(); since != nil && time.Since(*since) > readyTimeout {
 		http.Error(w, "no leader with a majority can be reached", http.StatusServiceUnavailable)
 	}
 }

@@ -75,6 +75,14 @@ func (s *server) admitHTTP(next http.Handler) http.Handler {
 	})
 }
 
+// checkHost keeps web pages away from a gateway that has no tokens. With tokens, a page has none to show.
+func (s *server) checkHost(next http.Handler) http.Handler {
+	if s.Tokens != nil {
+		return next
+	}
+	return access.OwnHostOnly(next, "start the gateway with --tokens")
+}
+
 // reserveTry counts a Begin against the token's bound until release. Tries that resume
 // after a gateway is lost get twice the room, and no more, since a hop is the caller's word.
 func (c *caller) reserveTry(resumed bool) (err error) {

@@ -146,8 +146,10 @@ func awaitPickups(next http.Handler, patience time.Duration) http.Handler {
 func pingAfter(limits catalog.Runtime) time.Duration { return max(limits.Idle/4, 2*time.Second) }
 
 // pingCallers hangs up on gRPC callers that are paused or cut off.
-func pingCallers(limits catalog.Runtime) grpc.ServerOption {
-	return grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter(limits), Timeout: 2 * pingAfter(limits)})
+func pingCallers(limits catalog.Runtime, idleTimeout time.Duration) grpc.ServerOption {
+	return grpc.KeepaliveParams(keepalive.ServerParameters{
+		Time: pingAfter(limits), Timeout: 2 * pingAfter(limits), MaxConnectionIdle: idleTimeout,
+	})
 }
 
 // KeepAlive has the kernel hang up on callers that are cut off. It goes beneath any other listener.

@@ -54,6 +54,8 @@ type GatewayConfig struct {
 	TLS      *tls.Config            // this node's, from access.NodeTLS
 	// Strand lets it start though its catalog cannot deliver something that is owed, which is then parked.
 	Strand bool
+	// MaxConnections is how many clients' connections may be open at once. Zero means no limit.
+	MaxConnections int
 	front.Config
 }
 
@@ -105,6 +107,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	go followWrites(ctx, g)
 	slog.Info("gateway joined", "cluster", g.Identity.Cluster, "listen", config.Listener.Addr())
 	listener := socket.Listener(front.KeepAlive(config.Listener, g.Catalog.Runtime))
+	listener = socket.Limit(listener, config.MaxConnections)
 	return front.Serve(stop, g, turns, access.ForClients(listener, config.TLS), config.Config, watch)
 }
 

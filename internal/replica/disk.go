@@ -60,6 +60,7 @@ func openDisk(cfg Config) (d disk, err error) {
 	if err == nil {
 		d.store, d.checkpoint, err = store.Open(store.Config{
 			FS: cfg.FS, Dir: cfg.path("data", "checkpoint"), CacheBytes: cfg.CacheBytes, Logger: cfg.Logger,
+			MaxOpenTables: cfg.Files / 2,
 		})
 		if err != nil {
 			err = errors.Join(err, d.log.Close())

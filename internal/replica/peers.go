@@ -33,7 +33,7 @@ func accept(ctx context.Context, listener net.Listener, sockets chan<- net.Conn)
 }
 
 func (s *server) serveSockets(sockets <-chan net.Conn) error {
-	slots := make(chan struct{}, maxConnections)
+	slots := make(chan struct{}, min(maxConnections, s.cfg.Files/4))
 	for put(s.ctx, slots, struct{}{}) {
 		socket, ok := take(s.ctx, sockets)
 		if !ok {

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"net"
 	"syscall"
 
@@ -66,6 +67,9 @@ type Config struct {
 	FS         vfs.FS
 	Limits     core.Limits
 	CacheBytes int64 // for reading the checkpoint
+	// Files is the replica's share of the open files of a process that does more. Half are for the checkpoint's
+	// tables, and a quarter for the connections that it accepts. By default it has no such bound.
+	Files int
 	// CopyRate bounds the bytes a second of a snapshot or a backup, which share the disk and the network with the log.
 	CopyRate int64
 }
@@ -76,6 +80,7 @@ func (cfg Config) withDefaults() Config {
 	cfg.Limits = cmp.Or(cfg.Limits, core.DefaultLimits())
 	cfg.CacheBytes = cmp.Or(cfg.CacheBytes, DefaultCacheBytes)
 	cfg.CopyRate = cmp.Or(cfg.CopyRate, DefaultCopyRate)
+	cfg.Files = cmp.Or(cfg.Files, math.MaxInt)
 	cfg.Peers = maps.Clone(cfg.Peers)
 	delete(cfg.Peers, cfg.ID)
 	if cfg.Locate == nil {

@@ -25,7 +25,13 @@ type Budget struct {
 // NewBudget gives three quarters of so many files to requests. Another eighth is for
 // idle connections, or each change in the mix of services would close one and dial another.
 func NewBudget(files int) *Budget {
-	return &Budget{requests: make(chan struct{}, files*3/4), maxOpen: int64(files * 7 / 8)}
+	b := &Budget{}
+	b.resize(files)
+	return b
+}
+
+func (b *Budget) resize(files int) {
+	b.requests, b.maxOpen = make(chan struct{}, files*3/4), int64(files*7/8)
 }
 
 func fileLimit() int {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -48,7 +49,7 @@ func openDatabase(cfg Config, path string) (*database, error) {
 		// The Raft log is the write-ahead log. A checkpoint is durable once flushed.
 		DisableWAL:                 true,
 		CacheSize:                  cfg.CacheBytes,
-		MaxOpenFiles:               maxOpenTables,
+		MaxOpenFiles:               min(maxOpenTables, cmp.Or(cfg.MaxOpenTables, maxOpenTables)),
 		MemTableSize:               16 << 20,
 		L0CompactionThreshold:      4,
 		L0StopWritesThreshold:      64,

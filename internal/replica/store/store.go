@@ -38,7 +38,9 @@ type Config struct {
 	FS         vfs.FS
 	Dir        string // must exist
 	CacheBytes int64
-	Logger     *slog.Logger
+	// MaxOpenTables lowers the number of tables that are kept open, unless it is zero.
+	MaxOpenTables int
+	Logger        *slog.Logger
 }
 
 // Store is the last checkpoint. Install and Close must not run at the same time

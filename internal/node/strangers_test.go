@@ -1,0 +1,103 @@
+package node_test
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"sluice/internal/replica"
+)
+
+// ask sends a request with these headers, of which Host may be one, and returns its status.
+func (c *cluster) ask(method, path string, headers map[string]string) int {
+	request, err := http.NewRequest(method, "http://"+c.gateways[0]+path, strings.NewReader("{}"))
+	must(c.t, err)
+	for name, value := range headers {
+		request.Header.Set(name, value)
+	}
+	request.Host = headers["Host"]
+	response, err := http.DefaultClient.Do(request)
+	must(c.t, err)
+	defer response.Body.Close()
+	_, _ = io.Copy(io.Discard, response.Body)
+	return response.StatusCode
+}
+
+func TestAPageThatRebindsItsNameCannotUseAGatewayWithoutTokens(t *testing.T) {
+	c := start(t)
+	for path, method := range map[string]string{"/v1/GetStatus": "POST", "/metrics": "GET", "/console/": "GET"} {
+		for _, test := range []struct {
+			host, origin string
+			want         int
+		}{
+			{"evil.example:7420", "http://evil.example:7420", http.StatusForbidden},
+			{"localhost.evil.example", "", http.StatusForbidden},
+			{"203.0.113.5", "", http.StatusForbidden},
+			{"localhost:7420", "http://evil.example", http.StatusForbidden},
+			{"localhost:7420", "null", http.StatusForbidden},
+			{"localhost:7420", "http://localhost:7420", http.StatusOK},
+			{"[::1]:7420", "", http.StatusOK},
+		} {
+			if got := c.ask(method, path, map[string]string{"Host": test.host, "Origin": test.origin}); got != test.want {
+				t.Errorf("%s with %+v got %d", path, test, got)
+			}
+		}
+	}
+}
+
+func TestReadinessWritesNothingToTheLogAndFollowsTheMajority(t *testing.T) {
+	c := prepare(t)
+	stopReplicas := c.launch(replica.Config{Found: true}, vfs.NewMem())
+	applied := func() (highest int64) {
+		for _, index := range c.status().Get("replicas.#.applied").Array() {
+			highest = max(highest, index.Int())
+		}
+		return highest
+	}
+	c.await("it is ready", func() bool { return c.ask("GET", "/ready", nil) == http.StatusOK })
+
+	// The gateways' own probes and heartbeats make entries too, each of the two about 20 a second.
+	const requests, ownEntriesPerSecond = 1000, 100
+	started, before := time.Now(), applied()
+	for range requests {
+		c.ask("GET", "/ready", nil)
+	}
+	entries := applied() - before
+	if float64(entries) > requests/10+ownEntriesPerSecond*time.Since(started).Seconds() {
+		t.Errorf("%d requests made %d entries in %v", requests, entries, time.Since(started))
+	}
+
+	stopReplicas[0]()
+	stopReplicas[1]()
+	c.await("it is not ready", func() bool { return c.ask("GET", "/ready", nil) == http.StatusServiceUnavailable })
+}
+
+func TestAnIdleConnectionIsClosedAndAWaitingOneIsNot(t *testing.T) {
+	c := prepare(t)
+	c.config.IdleTimeout = time.Second
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	c.status()
+	for _, sent := range []string{
+		"GET /health HTTP/1.1\r\nHost: localhost\r\n\r\n",
+		"POST /v1/GetStatus HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n{", // the body never ends
+	} {
+		conn, err := net.Dial("tcp", c.gateways[0])
+		must(t, err)
+		defer conn.Close()
+		must(t, conn.SetDeadline(time.Now().Add(patience)))
+		fmt.Fprint(conn, sent)
+		_, err = io.ReadAll(conn)
+		must(t, err)
+	}
+
+	http.DefaultClient.CloseIdleConnections()
+	_, release := c.shop.stall("/sit")
+	time.AfterFunc(3*c.config.IdleTimeout, release)
+	c.begin("patient").call("sit", "{'key':'1'}").has("answer.kind", "OK")
+}
