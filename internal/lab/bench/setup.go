@@ -35,6 +35,9 @@ func (s Setup) Load() (*workload.Workload, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	if w.Store != workload.Stub || len(w.Outsiders) > 0 {
+		return nil, nil, fmt.Errorf("%s: PostgreSQL and outsiders cannot be run yet", s.File)
+	}
 	w = w.Scale(s.Scale)
 	if s.For > 0 {
 		w.Load = cut(w.Load, s.For)

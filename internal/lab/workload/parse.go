@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -41,11 +42,16 @@ func Load(path string) (*Workload, error) {
 // Parse reads a workload from the contents of the named file. The first
 // mistake in it is returned as an *Error.
 func Parse(file string, data []byte) (*Workload, error) {
+	return ParseOn("", file, data)
+}
+
+// ParseOn is Parse with the file's choice of inventory replaced by store, unless store is empty.
+func ParseOn(store Store, file string, data []byte) (*Workload, error) {
 	var doc document
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&doc); err != nil {
 		return nil, decodeError(file, err)
 	}
-	p := parser{file: file}
+	p := parser{file: file, store: cmp.Or(store, doc.Inventory, Stub)}
 	w := p.workload(doc)
 	if p.err != nil {
 		return nil, p.err
@@ -79,6 +85,9 @@ type document struct {
 	Services servicesTable            `toml:"services"`
 	Shapes   []shapeTable             `toml:"shape"`
 	Faults   []faultTable             `toml:"fault"`
+
+	Inventory Store           `toml:"inventory"`
+	Outsiders []outsiderTable `toml:"outsider"`
 }
 
 type keyspaceTable struct {
@@ -86,6 +95,7 @@ type keyspaceTable struct {
 	Count   int64   `toml:"count"`
 	Zipf    float64 `toml:"zipf"`
 	Initial int64   `toml:"initial"`
+	Max     *int64  `toml:"max"`
 }
 
 type servicesTable struct {
@@ -118,8 +128,9 @@ type faultTable struct {
 // parser turns a document into a Workload. It remembers the first mistake and
 // carries on with zero values, so that its steps need no error plumbing.
 type parser struct {
-	file string
-	err  *Error
+	file  string
+	store Store
+	err   *Error
 }
 
 func (p *parser) require(ok bool, key, format string, args ...any) {
@@ -136,7 +147,9 @@ func (p *parser) workload(doc document) *Workload {
 		Patience: p.duration("patience", new(orDefault(doc.Patience, "60s"))),
 		Keys:     make(map[string]*Keyspace),
 		Services: p.services(doc.Services),
+		Store:    p.store,
 	}
+	oneOf(p, "inventory", p.store, Stub, Postgres)
 	p.require(w.Workers >= 1, "workers", "must be at least 1")
 	p.require(len(doc.Load) > 0, "load", "needs at least one phase")
 	for i, phase := range doc.Load {
@@ -148,6 +161,9 @@ func (p *parser) workload(doc document) *Workload {
 		w.Keys[name] = p.keyspace(name, doc.Keys[name])
 	}
 	w.Shapes = p.shapes(doc.Shapes, w.Keys)
+	for i, t := range doc.Outsiders {
+		w.Outsiders = append(w.Outsiders, p.outsider(element("outsider", i), t, w.Keys))
+	}
 	for i, t := range doc.Faults {
 		w.Faults = append(w.Faults, p.fault(element("fault", i), t))
 	}
@@ -162,7 +178,17 @@ func (p *parser) keyspace(name string, t keyspaceTable) *Keyspace {
 	p.require(name != "" && !strings.ContainsAny(name, "./ \t\r\n"), key, "a keyspace's name has no dot, slash or space")
 	oneOf(p, key+".kind", t.Kind, Record, Account)
 	p.require(t.Count >= 1 && t.Count <= maxKeys, key+".count", "must be from 1 to %d", int64(maxKeys))
-	return &Keyspace{Name: name, Kind: t.Kind, Count: t.Count, Zipf: p.amount(key+".zipf", t.Zipf), Initial: t.Initial}
+	if t.Max != nil {
+		p.require(t.Kind == Record, key+".max", "only records have a maximum")
+		p.requirePostgres(key + ".max")
+		p.require(*t.Max >= t.Initial, key+".max", "is below the initial value")
+	}
+	zipf := p.amount(key+".zipf", t.Zipf)
+	return &Keyspace{Name: name, Kind: t.Kind, Count: t.Count, Zipf: zipf, Initial: t.Initial, Max: t.Max}
+}
+
+func (p *parser) requirePostgres(key string) {
+	p.require(p.store == Postgres, key, `needs inventory = "postgres", or the flag --inventory postgres`)
 }
 
 func (p *parser) services(t servicesTable) map[string]Service {
@@ -205,9 +231,12 @@ func (p *parser) service(key string, s Service, t serviceTable) Service {
 func (p *parser) fault(key string, t faultTable) Fault {
 	f := Fault{At: p.duration(key+".at", t.At), Do: t.Do, Target: t.Target, For: p.duration(key+".for", t.For), Count: orDefault(t.Count, 1)}
 	oneOf(p, key+".do", f.Do, Kill, Pause, Isolate, Wipe, Rollback, Outage, Restart)
-	if f.Do == Outage {
+	switch {
+	case f.Do == Outage:
 		oneOf(p, key+".target", string(f.Target), ServiceNames...)
-	} else {
+	case f.Do == Kill && f.Target == Inventory:
+		p.requirePostgres(key + ".target")
+	default:
 		oneOf(p, key+".target", f.Target, Leader, Follower, Replicas, Gateway, Worker)
 	}
 	p.require(f.Do != Restart || f.Target != Worker, key+".target", "a worker has no graceful restart")

@@ -25,7 +25,19 @@ type Workload struct {
 	Services map[string]Service // one for each of ServiceNames
 	Shapes   []*Shape
 	Faults   []Fault
+
+	Store     Store // what keeps the inventory
+	Outsiders []Outsider
 }
+
+// Store is what keeps the inventory's records.
+type Store string
+
+// The stores.
+const (
+	Stub     Store = "stub"
+	Postgres Store = "postgres"
+)
 
 // Phase is a stretch of Poisson arrivals at Rate a second.
 type Phase struct {
@@ -51,6 +63,10 @@ func (w *Workload) Scale(x float64) *Workload {
 	for i := range scaled.Load {
 		scaled.Load[i].Rate *= x
 	}
+	scaled.Outsiders = slices.Clone(w.Outsiders)
+	for i := range scaled.Outsiders {
+		scaled.Outsiders[i].Rate *= x
+	}
 	return &scaled
 }
 
@@ -71,6 +87,12 @@ type Keyspace struct {
 	Count   int64
 	Zipf    float64
 	Initial int64
+	Max     *int64 // the largest value that PostgreSQL accepts, or nil if there is no such constraint
+}
+
+// Exceeds reports whether the keyspace's constraint refuses the value.
+func (k *Keyspace) Exceeds(value int64) bool {
+	return k.Max != nil && value > *k.Max
 }
 
 // Key names the n-th key, counting from 1.
@@ -213,7 +235,7 @@ const (
 	Restart Action = "restart"
 )
 
-// Target is what a fault hits: a role or, for an Outage, a service's name.
+// Target is what a fault hits: a role, a service's name for an Outage, or Inventory for a Kill of PostgreSQL.
 type Target string
 
 // The roles that a fault can hit.
