@@ -23,7 +23,7 @@ func parseSystem(name string) (engine string, locked bool) { return strings.CutS
 // comparison is a number of rounds, in each of which every system gets the same arrivals.
 type comparison struct {
 	bench.Setup
-	forgetModel          bool
+	recordModel          bool
 	repeats              int
 	systems              []string
 	out, sluice, modules string

@@ -58,7 +58,7 @@ func compareCommand() *cobra.Command {
 		},
 	}
 	cmd.CompletionOptions.DisableDefaultCmd = true
-	setupFlags(cmd, &c.Setup, &c.forgetModel)
+	setupFlags(cmd, &c.Setup, &c.recordModel)
 	flags := cmd.Flags()
 	flags.IntVar(&c.repeats, "repeats", 1, "how often to run each system; they take turns, and each round has the next seed")
 	flags.StringSliceVar(&c.systems, "systems", systemNames, "which to run")
@@ -68,11 +68,11 @@ func compareCommand() *cobra.Command {
 	return cmd
 }
 
-func setupFlags(cmd *cobra.Command, setup *bench.Setup, forgetModel *bool) {
+func setupFlags(cmd *cobra.Command, setup *bench.Setup, recordModel *bool) {
 	flags := cmd.Flags()
 	flags.StringVar(&setup.File, "workload", "workloads/tidewater.toml", "the workload `file`")
 	flags.Float64Var(&setup.Scale, "scale", 0.1, "multiplies every rate")
 	flags.DurationVar(&setup.For, "for", 50*time.Second, "cuts the load short, unless it is 0")
 	flags.Uint64Var(&setup.Seed, "seed", 0, "the seed of the first round (default: a new one)")
-	flags.BoolVar(forgetModel, "forget-model", false, "the peers do not record model steps: cheaper, but not safe to recover")
+	flags.BoolVar(recordModel, "record-model", false, "the peers record model steps, which Sluice does not: they then do more work")
 }

@@ -96,7 +96,7 @@ func (t trial) serverCommand(addr string) (*exec.Cmd, error) {
 }
 
 func (t trial) workerArguments(stubs bench.Stubs, addr string) []string {
-	args := []string{"worker", "--workload", t.File, "--system", t.system, "--server", addr, fmt.Sprint("--forget-model=", t.forgetModel)}
+	args := []string{"worker", "--workload", t.File, "--system", t.system, "--server", addr, fmt.Sprint("--record-model=", t.recordModel)}
 	for name, url := range stubs {
 		args = append(args, "--stubs", name+"="+url)
 	}

@@ -23,7 +23,7 @@ const startFile = "start"
 // workerOptions describes a peer's worker process.
 type workerOptions struct {
 	bench.Setup
-	forgetModel         bool
+	recordModel         bool
 	system, server, dir string
 	stubs               map[string]string
 }
@@ -34,7 +34,7 @@ func workerCommand() *cobra.Command {
 		Use: "worker", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return o.work(cmd.Context()) },
 	}
-	setupFlags(cmd, &o.Setup, &o.forgetModel)
+	setupFlags(cmd, &o.Setup, &o.recordModel)
 	cmd.Flags().StringVar(&o.system, "system", "", "which peer")
 	cmd.Flags().StringVar(&o.server, "server", "", "the address of its server")
 	cmd.Flags().StringVar(&o.dir, "out", "", "the run directory")
@@ -53,7 +53,7 @@ func (o workerOptions) work(ctx context.Context) error {
 		return err
 	}
 	engine, locked := parseSystem(o.system)
-	worker := saga.NewWorker(w, o.Seed, o.stubs, log, saga.Options{Locked: locked, ForgetModel: o.forgetModel})
+	worker := saga.NewWorker(w, o.Seed, o.stubs, log, saga.Options{Locked: locked, RecordModel: o.recordModel})
 	connect := dbosapp.Connect
 	if engine == "restate" {
 		connect = restateapp.Connect

@@ -33,7 +33,7 @@ type app struct {
 // Connect serves the handlers from this process, and registers them with the Restate
 // server whose ingress is at addr.
 func Connect(ctx context.Context, worker *saga.Worker, addr string) (saga.Submit, error) {
-	a := &app{worker: worker, client: ingress.NewClient("http://"+addr, ingress.WithHttpClient(saga.NewHTTPClient()))}
+	a := &app{worker: worker, client: ingress.NewClient("http://"+addr, ingress.WithHttpClient(saga.NewHTTPClient(true)))}
 	url, err := a.serve()
 	if err != nil {
 		return nil, err

@@ -1,6 +1,6 @@
 // Package saga is a workload's workflow as one writes it for a durable execution
-// engine: each model pause and each call is a recorded step, calls carry idempotency
-// keys, an abort compensates newest first, and what cannot be taken back comes last.
+// engine: each call is a recorded step, calls carry idempotency keys, an
+// abort compensates newest first, and what cannot be taken back comes last.
 //
 // Both peers run this same code behind [Engine], so they differ only in the engine.
 package saga
@@ -86,7 +86,7 @@ func (w *Worker) Run(ctx context.Context, engine Engine, index uint64) (Result, 
 func idOf(index uint64) history.ID { return history.ID(index + 1) }
 
 func (e *execution) Model(ctx context.Context, _ string, think func(context.Context) error) error {
-	if e.ForgetModel {
+	if !e.RecordModel {
 		return think(ctx)
 	}
 	_, err := e.engine("model", func(ctx context.Context) (Reply, error) { return Reply{}, think(ctx) })

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -21,16 +22,18 @@ type services struct {
 	inventory              *inventory
 }
 
-// NewHTTPClient speaks unencrypted HTTP/2, as Sluice's gateways do to the stubs.
-func NewHTTPClient() *http.Client {
-	transport := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true}
-	transport.Protocols.SetUnencryptedHTTP2(true)
+// NewHTTPClient speaks unencrypted HTTP/2, or else HTTP/1.1 over connections that it keeps open.
+func NewHTTPClient(http2 bool) *http.Client {
+	transport := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true, MaxIdleConnsPerHost: math.MaxInt}
+	transport.Protocols.SetUnencryptedHTTP2(http2)
+	transport.Protocols.SetHTTP1(!http2)
 	return &http.Client{Transport: transport}
 }
 
+// newServices speaks to each stub in the version of HTTP that Sluice's gateways use for the same workload.
 func newServices(w *workload.Workload, urls map[string]string) *services {
 	at := func(name string) endpoint {
-		return endpoint{NewHTTPClient(), urls[name], stub.Timeout(w.Services[name].Latency.High)}
+		return endpoint{NewHTTPClient(stub.NeedsHTTP2(w, name)), urls[name], stub.Timeout(w.Services[name].Latency.High)}
 	}
 	return &services{
 		ledger: at(workload.Ledger), carrier: at(workload.Carrier), email: at(workload.Email),

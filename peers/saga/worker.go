@@ -23,9 +23,9 @@ const grace = 2 * time.Minute
 type Options struct {
 	// Locked has a workflow lock all its records before its first step, until it ends.
 	Locked bool
-	// ForgetModel leaves model pauses out of the engine's record. That saves half the
-	// steps, but a recovered workflow would ask its model again and might go another way.
-	ForgetModel bool
+	// RecordModel makes each model pause a recorded step, so that a recovered workflow does not ask
+	// its model again. That doubles the steps. Sluice records no model step, so it is off by default.
+	RecordModel bool
 }
 
 // Worker is the one process that submits a run's workflows and executes their steps.

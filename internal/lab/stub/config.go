@@ -34,7 +34,7 @@ func configure(w *workload.Workload, urls map[string]string, claims string, door
 		service["timeout"] = Timeout(settings.Latency.High).String()
 		// HTTP/1.1 takes half the CPU, but a file descriptor for each request in flight.
 		service["concurrency"] = max(inFlight(w, settings), maxConnections)
-		if inFlight(w, settings) > maxConnections && !doors {
+		if NeedsHTTP2(w, name) && !doors {
 			service["http2"] = true
 		}
 		if settings.Dedupe != workload.DedupeKey {
@@ -50,6 +50,11 @@ func configure(w *workload.Workload, urls map[string]string, claims string, door
 		panic(err)
 	}
 	return data
+}
+
+// NeedsHTTP2 reports whether the workload has more requests in flight to a service than HTTP/1.1 has sockets for.
+func NeedsHTTP2(w *workload.Workload, service string) bool {
+	return inFlight(w, w.Services[service]) > maxConnections
 }
 
 // maxConnections keeps a stub, and a gateway that serves all four, within 20,000 open files.
