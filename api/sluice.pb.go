@@ -1371,11 +1371,14 @@ func (x *BeginRequest) GetTraceparent() string {
 }
 
 type BeginResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Try           uint32                 `protobuf:"varint,1,opt,name=try,proto3" json:"try,omitempty"`
-	Outcome       *Outcome               `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"` // OPEN, or there is nothing left to do
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Try     uint32                 `protobuf:"varint,1,opt,name=try,proto3" json:"try,omitempty"`
+	Outcome *Outcome               `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"` // OPEN, or there is nothing left to do
+	// The placeholder of call N is "{{sluice:" + placeholder_prefix + N + "}}". The prefix is a nonce
+	// that is the same in every try of a workflow id. Any other "{{sluice:" in a call's arguments fails the call.
+	PlaceholderPrefix string `protobuf:"bytes,90,opt,name=placeholder_prefix,json=placeholderPrefix,proto3" json:"placeholder_prefix,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BeginResponse) Reset() {
@@ -1420,6 +1423,13 @@ func (x *BeginResponse) GetOutcome() *Outcome {
 		return x.Outcome
 	}
 	return nil
+}
+
+func (x *BeginResponse) GetPlaceholderPrefix() string {
+	if x != nil {
+		return x.PlaceholderPrefix
+	}
+	return ""
 }
 
 // A run is one pass of the workflow's function, and its calls are numbered from
@@ -2029,11 +2039,12 @@ func (x *CommitResponse) GetRepair() *Repair {
 //
 // An answer of KIND_UNSPECIFIED is not known yet, and that call must be sent.
 type Repair struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Answers       []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"` // what the last run's calls would be told now
-	Changes       []*Change              `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"` // those that differ, for a model to read
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Answers           []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`                                               // what the last run's calls would be told now
+	Changes           []*Change              `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`                                               // those that differ, for a model to read
+	PlaceholderPrefix string                 `protobuf:"bytes,90,opt,name=placeholder_prefix,json=placeholderPrefix,proto3" json:"placeholder_prefix,omitempty"` // as in BeginResponse
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Repair) Reset() {
@@ -2078,6 +2089,13 @@ func (x *Repair) GetChanges() []*Change {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *Repair) GetPlaceholderPrefix() string {
+	if x != nil {
+		return x.PlaceholderPrefix
+	}
+	return ""
 }
 
 type Change struct {
@@ -4800,10 +4818,11 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05lease\x18\x06 \x01(\x04R\x05lease\x12\x10\n" +
 	"\x03hop\x18\a \x01(\rR\x03hop\x12\x1a\n" +
 	"\breceipts\x18\b \x03(\fR\breceipts\x12 \n" +
-	"\vtraceparent\x18\t \x01(\tR\vtraceparent\"O\n" +
+	"\vtraceparent\x18\t \x01(\tR\vtraceparent\"~\n" +
 	"\rBeginResponse\x12\x10\n" +
 	"\x03try\x18\x01 \x01(\rR\x03try\x12,\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\"\xc7\x01\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12-\n" +
+	"\x12placeholder_prefix\x18Z \x01(\tR\x11placeholderPrefix\"\xc7\x01\n" +
 	"\vCallRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\rR\x03try\x12\x12\n" +
@@ -4858,10 +4877,11 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x0fslowest_step_ms\x18\a \x01(\rR\rslowestStepMs\"i\n" +
 	"\x0eCommitResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12)\n" +
-	"\x06repair\x18\x02 \x01(\v2\x11.sluice.v1.RepairR\x06repair\"b\n" +
+	"\x06repair\x18\x02 \x01(\v2\x11.sluice.v1.RepairR\x06repair\"\x91\x01\n" +
 	"\x06Repair\x12+\n" +
 	"\aanswers\x18\x01 \x03(\v2\x11.sluice.v1.AnswerR\aanswers\x12+\n" +
-	"\achanges\x18\x02 \x03(\v2\x11.sluice.v1.ChangeR\achanges\"{\n" +
+	"\achanges\x18\x02 \x03(\v2\x11.sluice.v1.ChangeR\achanges\x12-\n" +
+	"\x12placeholder_prefix\x18Z \x01(\tR\x11placeholderPrefix\"{\n" +
 	"\x06Change\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04tool\x18\x02 \x01(\tR\x04tool\x12%\n" +

@@ -36,7 +36,7 @@ func Example() {
 }
 
 func ExamplePlaceholder_Ref() {
-	booking := client.Placeholder("{{sluice:2}}") // as a held call returns it
+	booking := client.Placeholder("{{sluice:5f0c2a91be07:2}}") // as a held call returns it
 	fmt.Println("Your booking is", booking.Ref("reference"))
-	// Output: Your booking is {{sluice:2.reference}}
+	// Output: Your booking is {{sluice:5f0c2a91be07:2.reference}}
 }

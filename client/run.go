@@ -98,7 +98,7 @@ func (t *try) runUntilDecided(ctx context.Context) (value any, err error) {
 			break
 		}
 		t.mu.Lock()
-		t.tx = &Tx{try: t, run: t.tx.run + 1, transcript: newTranscript(t.tx.calls, repair.Answers), changes: repair.Changes}
+		t.tx = &Tx{try: t, run: t.tx.run + 1, transcript: newTranscript(t.tx.calls, repair), changes: repair.Changes}
 		t.mu.Unlock()
 	}
 	return value, nil

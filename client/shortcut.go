@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"sluice/api"
+	"sluice/internal/placeholder"
 )
 
 // takeShortcut answers the newest call of a first run without asking, if the gateway is
@@ -18,7 +19,7 @@ func (tx *Tx) takeShortcut(c *call) {
 	case shortcut == nil || !shortcut.Accepts(c.arguments, tx.quotable):
 		return
 	case shortcut.Tool.Held:
-		c.answer = held(c.index, 0)
+		c.answer = held(t.prefix, c.index, 0)
 	case tx.loaded(shortcut.Record(c.arguments)):
 		c.answer = blindOK
 	default:
@@ -28,8 +29,9 @@ func (tx *Tx) takeShortcut(c *call) {
 }
 
 // quotable leaves out bufferable calls, which on some services have no result of their own.
-func (tx *Tx) quotable(index int) bool {
-	if index >= len(tx.calls) || tx.calls[index].answer.GetKind() != api.Answer_HELD {
+func (tx *Tx) quotable(p placeholder.Placeholder) bool {
+	index := int(p.Call)
+	if p.Prefix != tx.try.prefix || index >= len(tx.calls) || tx.calls[index].answer.GetKind() != api.Answer_HELD {
 		return false
 	}
 	quoted := tx.try.stream.shortcuts[tx.calls[index].tool]

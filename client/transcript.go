@@ -1,6 +1,9 @@
 package client
 
-import "sluice/api"
+import (
+	"sluice/api"
+	"sluice/internal/placeholder"
+)
 
 // A transcript answers the calls of a repair from the last run's, by the three
 // rules of api.Repair. Sluice checks the tag of every answer at the commit, so a
@@ -8,14 +11,15 @@ import "sluice/api"
 type transcript struct {
 	calls    []*call
 	answers  []*api.Answer // what calls would be told now
+	prefix   string        // of its placeholders
 	diverged bool          // some call so far differs from the last run's at its index
 	matched  []bool        // which of calls have been made again
 }
 
 var blindOK = &api.Answer{Kind: api.Answer_OK, ValueJson: "null"}
 
-func newTranscript(calls []*call, answers []*api.Answer) *transcript {
-	return &transcript{calls: calls, answers: answers, matched: make([]bool, len(calls))}
+func newTranscript(calls []*call, repair *api.Repair) *transcript {
+	return &transcript{calls: calls, answers: repair.Answers, prefix: repair.PlaceholderPrefix, matched: make([]bool, len(calls))}
 }
 
 // answer is given each call of the new run in turn, and returns nil if it must be sent.
@@ -30,7 +34,7 @@ func (t *transcript) answer(c *call, tool *api.Tool) *api.Answer {
 		case !t.diverged:
 			return last
 		case last.Steady && last.Kind == api.Answer_HELD:
-			return held(c.index, last.Tag)
+			return held(t.prefix, c.index, last.Tag)
 		case last.Steady:
 			return last
 		case last.Kind == api.Answer_FAILED:
@@ -41,7 +45,7 @@ func (t *transcript) answer(c *call, tool *api.Tool) *api.Answer {
 	case !tool.GetBlind():
 		return nil
 	case tool.Held:
-		return held(c.index, 0)
+		return held(t.prefix, c.index, 0)
 	default:
 		return blindOK
 	}
@@ -59,6 +63,6 @@ func (t *transcript) match(sig signature) int {
 	return -1
 }
 
-func held(index uint32, tag uint64) *api.Answer {
-	return &api.Answer{Kind: api.Answer_HELD, ValueJson: `"` + string(placeholderFor(index)) + `"`, Tag: tag}
+func held(prefix string, index uint32, tag uint64) *api.Answer {
+	return &api.Answer{Kind: api.Answer_HELD, ValueJson: `"` + placeholder.For(prefix, int(index)) + `"`, Tag: tag}
 }

@@ -33,6 +33,7 @@ type try struct {
 	ahead    bool   // the function did not wait for begun; fixed by start
 	lease    uint64 // fixed by the first Begin
 	hops     uint32
+	prefix   string      // of its placeholders, once a Begin is acknowledged
 	stream   *stream     // where the last Begin or Abort went
 	phase    phase       // on that stream
 	unwatch  func() bool // stops ctx's end from calling advance
@@ -185,7 +186,7 @@ func (t *try) handleBegin(resp *api.Response) {
 	case decided(outcome):
 		t.end(outcome)
 	case resp.GetBegin() != nil:
-		t.phase = open
+		t.phase, t.prefix = open, resp.GetBegin().PlaceholderPrefix
 		if !closed(t.begun) {
 			if t.ahead && t.ctx.Err() == nil { // so Run has not returned
 				t.observeBegun()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"strconv"
 	"strings"
 	"time"
 
@@ -60,17 +59,18 @@ type Answer struct {
 	FromTranscript bool
 }
 
-// Placeholder returns what stands for the result of a held call.
-func (a Answer) Placeholder() Placeholder { return placeholderFor(uint32(a.Index)) }
+// Placeholder returns what stands for the result of a held call. It is empty for any other answer.
+func (a Answer) Placeholder() Placeholder {
+	if a.Kind != api.Answer_HELD {
+		return ""
+	}
+	return Placeholder(strings.Trim(string(a.Value), `"`))
+}
 
 // Placeholder stands for the result of a held call, which does not exist until
 // after the commit. Put it in the arguments of a later held call of the same run,
 // and Sluice fills it in on delivery.
 type Placeholder string
-
-func placeholderFor(index uint32) Placeholder {
-	return Placeholder("{{sluice:" + strconv.Itoa(int(index)) + "}}")
-}
 
 // Ref stands for one part of the result, such as "reference" or "price.amount".
 func (p Placeholder) Ref(path string) string {

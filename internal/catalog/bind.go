@@ -9,6 +9,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"sluice/api"
+	"sluice/internal/placeholder"
 	"sluice/internal/template"
 	"sluice/internal/wire"
 )
@@ -27,7 +28,8 @@ type Call struct {
 	Resources []string
 	Op        *wire.Op // for a record tool; the caller may change it
 	Lane      string   // the ordering key, or empty
-	Quotes    []uint32 // the calls that its placeholders name, ascending and distinct
+	// Quotes are the placeholders in Arguments. The gateway checks that they are its workflow's.
+	Quotes []placeholder.Placeholder
 }
 
 // Bind checks a call's arguments, which are a JSON object or empty, and works
@@ -61,7 +63,10 @@ func (t *Tool) bind(arguments string) (*Call, error) {
 	if err := t.schema.validate(arguments); err != nil {
 		return nil, fmt.Errorf("the arguments fail its schema: %w", err)
 	}
-	call := &Call{Tool: t, Arguments: compact, Quotes: quotedCalls(arguments)}
+	call := &Call{Tool: t, Arguments: compact}
+	if call.Quotes, err = placeholder.Find(arguments); err != nil {
+		return nil, err
+	}
 	if len(call.Quotes) > 0 && !t.Held() {
 		return nil, errors.New("only a held call can quote a placeholder, as its value is not known before the commit")
 	}
@@ -113,7 +118,7 @@ func checkName(what, name string) error {
 	switch {
 	case len(name) > maxResource:
 		return fmt.Errorf("the %s %.40q... is longer than %d bytes", what, name, maxResource)
-	case strings.Contains(name, placeholderStart):
+	case strings.Contains(name, placeholder.Marker):
 		return fmt.Errorf("the %s %q depends on a placeholder, but must be known at the call", what, name)
 	}
 	return nil

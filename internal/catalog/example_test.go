@@ -82,12 +82,12 @@ func TestBindRecordTools(t *testing.T) {
 }
 
 func TestBindHeldTool(t *testing.T) {
-	call, err := example(t).Tools["email"].Bind(`{ "subject": "order/1", "memo": "\u007b{sluice:7}}", "body": "{{sluice:2.reference}} {{sluice:7.a}} {{sluice:x}}" }`)
+	call, err := example(t).Tools["email"].Bind(`{ "subject": "order/1", "memo": "\u007b{sluice:7}}", "body": "{{sluice:2.reference}} {{sluice:7.a}}" }`)
 	if err != nil {
 		t.Fatal(err)
 	}
-	const compact = `{"subject":"order/1","memo":"{{sluice:7}}","body":"{{sluice:2.reference}} {{sluice:7.a}} {{sluice:x}}"}`
-	if string(call.Arguments) != compact || call.Lane != "mail/order/1" || call.Resources[0] != "mail/order/1" || !slices.Equal(call.Quotes, []uint32{2, 7}) {
+	const compact = `{"subject":"order/1","memo":"{{sluice:7}}","body":"{{sluice:2.reference}} {{sluice:7.a}}"}`
+	if string(call.Arguments) != compact || call.Lane != "mail/order/1" || call.Resources[0] != "mail/order/1" || len(call.Quotes) != 3 || call.Quotes[1].Call != 2 {
 		t.Errorf("got %+v with %s", call, call.Arguments)
 	}
 }
@@ -111,6 +111,9 @@ var badArguments = []struct{ tool, arguments, want string }{
 	{"reserve", `{"key":"a","qty":9007199254740992}`, `argument "qty" must be an integer`},
 	{"reserve", `{"key":"a","qty":1e999999999}`, "exponent"},
 	{"charge", `{"account":"a","amount":1,"memo":"{{sluice:0}}"}`, "only a held call"},
+	{"book", `{"subject":"a","memo":"{{sluice:5f:0.parcels[0].ref}}"}`, "is not a placeholder"},
+	{"book", `{"subject":"a","memo":"{{sluice:5f:0.ref"}`, "is not a placeholder"},
+	{"book", `{"subject":"a","memo":"{{sluice:secret}}/track/77"}`, "is not a placeholder"},
 	{"book", `{"subject":"{{sluice:0.id}}","memo":""}`, "depends on a placeholder"},
 }
 

@@ -171,15 +171,18 @@ var quotes = []*wire.Quote{
 }
 
 func TestFill(t *testing.T) {
+	tool := parse(t, opaque("mail", "")).Tools["mail"]
 	for arguments, want := range map[string]string{
-		`{"a":"{{sluice:0.n}}","b":["{{sluice:0.s}}","{{sluice:1}}"]}`: `{"a":5,"b":["a\"b",null]}`,
-		`{"a":"{{sluice:0.n}}{{sluice:0.s}} {{sluice:0.o}}"}`:          `{"a":"5a\"b {\"k\":\"v\"}"}`,
-		`{"a":"\"{{sluice:0.n}}","{{sluice:0.n}}":1}`:                  `{"a":"\"5","5":1}`,
-		`{"a":"{{sluice:0.again}} {{sluice:"}`:                         `{"a":"{{sluice:1}} {{sluice:"}`,
-		`{"a":"{{sluice:0.absent}}"}`:                                  ``,
-		`{"a":"{{sluice:2}}"}`:                                         ``,
+		`{"a":"{{sluice:0.n}}","b":["{{sluice:0.s}}"]}`:       `{"a":5,"b":["a\"b"]}`,
+		`{"a":"{{sluice:0.n}}{{sluice:0.s}} {{sluice:0.o}}"}`: `{"a":"5a\"b {\"k\":\"v\"}"}`,
+		`{"a":"\"{{sluice:0.n}}","{{sluice:0.n}}":1}`:         `{"a":"\"5","5":1}`,
+		`{"a":"{{sluice:0.again}}"}`:                          `{"a":"{{sluice:1}}"}`,
+		`{"a":"{{sluice:0.absent}}"}`:                         ``,
+		`{"a":"Your booking is {{sluice:1}}"}`:                ``,
+		`{"5":1,"{{sluice:0.n}}":2}`:                          ``,
+		`{"a":"{{sluice:2}}"}`:                                ``,
 	} {
-		if got, err := Fill([]byte(arguments), quotes); string(got) != want || (err != nil) != (want == "") {
+		if got, err := tool.Fill([]byte(arguments), quotes); string(got) != want || (err != nil) != (want == "") {
 			t.Errorf("%s: got %s, %v", arguments, got, err)
 		}
 	}

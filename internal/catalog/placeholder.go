@@ -3,100 +3,97 @@ package catalog
 import (
 	"bytes"
 	"fmt"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/tidwall/gjson"
 
+	"sluice/internal/placeholder"
 	"sluice/internal/template"
 	"sluice/internal/wire"
 )
 
-const placeholderStart = "{{sluice:"
-
-// Bound arguments never escape these characters, and valid JSON has "{{" only
-// inside a string, so placeholders can be found in the raw text.
-var placeholderPattern = regexp.MustCompile(`\{\{sluice:(\d{1,9})(?:\.([\w.-]+))?\}\}`)
-
-// placeholder is "{{sluice:call.path}}" at text[start:end].
-type placeholder struct {
-	start, end int
-	call       uint32
-	path       string
-}
-
-func findPlaceholders(text string) []placeholder {
-	first := strings.Index(text, placeholderStart)
-	if first < 0 {
-		return nil
-	}
-	var found []placeholder
-	rest := text[first : strings.LastIndex(text[first:], "}}")+first+2]
-	for _, at := range placeholderPattern.FindAllStringSubmatchIndex(rest, -1) {
-		call, _ := strconv.ParseUint(rest[at[2]:at[3]], 10, 32) // nine digits fit
-		p := placeholder{start: first + at[0], end: first + at[1], call: uint32(call)}
-		if at[4] >= 0 {
-			p.path = rest[at[4]:at[5]]
-		}
-		found = append(found, p)
-	}
-	return found
-}
-
-func quotedCalls(arguments string) []uint32 {
-	var calls []uint32
-	for _, p := range findPlaceholders(arguments) {
-		calls = append(calls, p.call)
-	}
-	slices.Sort(calls)
-	return slices.Compact(calls)
-}
-
-// Fill replaces the placeholders in a Call's arguments with the results that
-// they quote. A string that is exactly one placeholder becomes the quoted value,
-// with its own type. In a longer string, or a member's name, it becomes text.
-func Fill(arguments []byte, quotes []*wire.Quote) ([]byte, error) {
-	if !bytes.Contains(arguments, []byte(placeholderStart)) {
+// Fill replaces the placeholders in a held call's arguments with the results that they quote.
+//
+// The filled arguments must pass the tool's schema and size limit, as those of the call did.
+// Otherwise a recipient that the schema confines to "…@ours.example" could be filled to
+// "eve@evil.example,x@ours.example".
+//
+// A string that is exactly one placeholder becomes the quoted value with its own type, if the
+// schema allows that. Any other placeholder becomes text.
+func (t *Tool) Fill(arguments []byte, quotes []*wire.Quote) ([]byte, error) {
+	if !bytes.Contains(arguments, []byte(placeholder.Marker)) {
 		return arguments, nil
 	}
-	text := string(arguments)
-	filled := make([]byte, 0, len(text))
-	done := 0
-	for _, p := range findPlaceholders(text) {
-		value := p.value(quotes)
-		if !value.Exists() {
-			return nil, fmt.Errorf("%s quotes something that call %d did not return", text[p.start:p.end], p.call)
-		}
-		if p.isWholeValue(text) {
-			filled = append(append(filled, text[done:p.start-1]...), value.Raw...)
-			done = p.end + 1
-			continue
-		}
-		quoted := []byte(value.Raw)
-		if value.Type != gjson.String {
-			quoted = template.AppendString(nil, value.Raw)
-		}
-		filled = append(append(filled, text[done:p.start]...), quoted[1:len(quoted)-1]...)
-		done = p.end
+	filled, err := t.fill(string(arguments), quotes, true)
+	if err != nil {
+		return t.fill(string(arguments), quotes, false)
 	}
-	return append(filled, text[done:]...), nil
+	return filled, nil
 }
 
-func (p placeholder) value(quotes []*wire.Quote) gjson.Result {
-	i := slices.IndexFunc(quotes, func(quote *wire.Quote) bool { return quote.Index == p.call })
-	switch {
-	case i < 0 || !gjson.ValidBytes(quotes[i].Result):
-		return gjson.Result{}
-	case p.path == "":
-		return gjson.ParseBytes(quotes[i].Result)
+func (t *Tool) fill(text string, quotes []*wire.Quote, keepTypes bool) ([]byte, error) {
+	found, err := placeholder.Find(text)
+	if err != nil {
+		return nil, err
 	}
-	return gjson.GetBytes(quotes[i].Result, p.path)
+	filled, done := make([]byte, 0, len(text)), 0
+	for _, p := range found {
+		value, err := quotedValue(p, quotes)
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("%s quotes %w", text[p.Start:p.End], err)
+		case keepTypes && isWholeValue(p, text):
+			filled, done = append(append(filled, text[done:p.Start-1]...), value.Raw...), p.End+1
+		default:
+			filled, done = append(append(filled, text[done:p.Start]...), insideString(value)...), p.End
+		}
+		if len(filled)+len(text)-done > t.maxArguments {
+			return nil, fmt.Errorf("with its placeholders filled, the arguments are longer than runtime.max_arguments, %d bytes",
+				t.maxArguments)
+		}
+	}
+	// A placeholder in a member's name could repeat another name.
+	if filled, err = compactObject(string(append(filled, text[done:]...))); err == nil {
+		err = t.schema.validate(string(filled))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("with its placeholders filled, the arguments fail the tool's schema: %w", err)
+	}
+	return filled, nil
+}
+
+// quotedValue looks for the part of a result that p names, or else in the whole result.
+func quotedValue(p placeholder.Placeholder, quotes []*wire.Quote) (value gjson.Result, err error) {
+	i := slices.IndexFunc(quotes, func(q *wire.Quote) bool { return q.Index == p.Call && (q.Path == p.Path || q.Path == "") })
+	if i >= 0 && gjson.ValidBytes(quotes[i].Result) {
+		value = gjson.ParseBytes(quotes[i].Result)
+		if quotes[i].Path != p.Path {
+			value = value.Get(p.Path)
+		}
+	}
+	switch {
+	case i >= 0 && quotes[i].TooLarge:
+		return value, fmt.Errorf("a result of call %d that was too large to keep", p.Call)
+	case value.Type == gjson.Null:
+		return value, fmt.Errorf("something that call %d did not return, or returned as null", p.Call)
+	case strings.Contains(value.Raw, placeholder.Secret):
+		return value, fmt.Errorf("a result of call %d that held a credential", p.Call)
+	}
+	return value, nil
+}
+
+// insideString spells a value as a part of a JSON string.
+func insideString(value gjson.Result) []byte {
+	quoted := []byte(value.Raw)
+	if value.Type != gjson.String {
+		quoted = template.AppendString(nil, value.Raw)
+	}
+	return quoted[1 : len(quoted)-1]
 }
 
 // isWholeValue relies on text being a compact object. A quotation mark just
 // before a placeholder is either escaped, or opens its string.
-func (p placeholder) isWholeValue(text string) bool {
-	return text[p.start-1] == '"' && text[p.start-2] != '\\' && text[p.end] == '"' && text[p.end+1] != ':'
+func isWholeValue(p placeholder.Placeholder, text string) bool {
+	return text[p.Start-1] == '"' && text[p.Start-2] != '\\' && text[p.End] == '"' && text[p.End+1] != ':'
 }

@@ -7,6 +7,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/flat"
+	"sluice/internal/placeholder"
 )
 
 func shortcuts(c *Catalog) map[string]*flat.Shortcut {
@@ -17,7 +18,7 @@ func shortcuts(c *Catalog) map[string]*flat.Shortcut {
 	return flat.Shortcuts(welcome)
 }
 
-func onlyFirst(index int) bool { return index == 0 }
+func onlyFirst(p placeholder.Placeholder) bool { return p.Call == 0 }
 
 func TestTheUsualCallsHaveAShortcut(t *testing.T) {
 	offered := shortcuts(example(t))
@@ -68,7 +69,7 @@ func FuzzShortcut(f *testing.F) {
 	offered := shortcuts(c)
 	for _, a := range []string{
 		`"x"`, `"x/y"`, `""`, `".."`, `"x//y"`, `"\n"`, `"\ud800"`, "\"\xff\"", `5`, `-0`, `1.0`, `true`, `null`, `{"b":"x"}`, `"x","a":""`,
-		`"sluice:"`, `"{{sluice:0}}"`, `"{{sluice:1}}"`, `"\u007b{sluice:1.x}}"`,
+		`"sluice:"`, `"{{sluice:0.a[0]}}"`, `"{{sluice:0}}"`, `"{{sluice:1}}"`, `"\u007b{sluice:1.x}}"`,
 		`"` + strings.Repeat("x", 128) + `"`, `"` + strings.Repeat("x", 600) + `"`, `"` + strings.Repeat("x", 3000) + `"`,
 	} {
 		f.Add(`{"a":` + a + `}`)
@@ -85,7 +86,7 @@ func FuzzShortcut(f *testing.F) {
 			switch record := shortcut.Record(arguments); {
 			case err != nil:
 				t.Errorf("%s: %v", arguments, err)
-			case slices.ContainsFunc(call.Quotes, func(i uint32) bool { return i != 0 }):
+			case slices.ContainsFunc(call.Quotes, func(p placeholder.Placeholder) bool { return p.Call != 0 }):
 				t.Errorf("%s %s quotes %v", name, arguments, call.Quotes)
 			case call.Op != nil && record != call.Resources[0]:
 				t.Errorf("%s %s is on %s, not %s", name, arguments, call.Resources[0], record)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"sluice/internal/placeholder"
 	"sluice/internal/template"
 )
 
@@ -106,7 +107,7 @@ func needsRuntime(holes []template.Hole) bool {
 
 func addresses(field string, pattern *template.JSON, values *template.Values, early bool, least, most int) ([]*mail.Address, error) {
 	rendered := pattern.Append(nil, values)
-	if early && (needsRuntime(pattern.Holes()) || bytes.Contains(rendered, []byte(placeholderStart))) {
+	if early && (needsRuntime(pattern.Holes()) || bytes.Contains(rendered, []byte(placeholder.Marker))) {
 		return nil, nil
 	}
 	var list []*mail.Address

@@ -84,7 +84,7 @@ func (c *Courier) callOf(effect *wire.Effect) (*driver.Call, error) {
 	if tool.Records != nil {
 		call.Account, call.Amount, err = tool.Entry(call.Arguments)
 	} else if tool.Held() {
-		call.Arguments, err = catalog.Fill(call.Arguments, effect.Quotes)
+		call.Arguments, err = tool.Fill(call.Arguments, effect.Quotes)
 	}
 	return call, err
 }

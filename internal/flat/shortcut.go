@@ -1,7 +1,7 @@
 package flat
 
 import (
-	"strconv"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -9,13 +9,12 @@ import (
 	"github.com/tidwall/gjson"
 
 	"sluice/api"
+	"sluice/internal/placeholder"
 	"sluice/internal/template"
 )
 
 // MaxNameBytes bounds an argument that a shortcut lets into a name.
 const MaxNameBytes = 128
-
-const placeholderStart = "{{sluice:"
 
 // Shortcut is an api.Shortcut, ready for use.
 type Shortcut struct {
@@ -38,8 +37,8 @@ func Shortcuts(welcome *api.Welcome) map[string]*Shortcut {
 	return shortcuts
 }
 
-// Accepts reports whether a gateway is sure to find the arguments valid. quotable says which calls' placeholders they may hold.
-func (s *Shortcut) Accepts(arguments string, quotable func(index int) bool) bool {
+// Accepts reports whether a gateway is sure to find the arguments valid. quotable says which placeholders they may hold.
+func (s *Shortcut) Accepts(arguments string, quotable func(placeholder.Placeholder) bool) bool {
 	if s.schema == nil || len(arguments) > int(s.MaxBytes) {
 		return false
 	}
@@ -63,17 +62,9 @@ func (s *Shortcut) Record(arguments string) string {
 	return s.RecordPrefix + gjson.Get(arguments, s.RecordKey).String()
 }
 
-func (s *Shortcut) quotesOnly(rest string, quotable func(int) bool) bool {
-	for {
-		var found bool
-		if _, rest, found = strings.Cut(rest, placeholderStart); !found {
-			return true
-		}
-		index, err := strconv.ParseUint(rest[:max(strings.IndexAny(rest, ".}"), 0)], 10, 31)
-		if err != nil || !s.Tool.Held || !quotable(int(index)) {
-			return false
-		}
-	}
+func (s *Shortcut) quotesOnly(arguments string, quotable func(placeholder.Placeholder) bool) bool {
+	found, err := placeholder.Find(arguments)
+	return err == nil && !slices.ContainsFunc(found, func(p placeholder.Placeholder) bool { return !s.Tool.Held || !quotable(p) })
 }
 
 func all(arguments string, names []string, good func(gjson.Result) bool) bool {

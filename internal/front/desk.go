@@ -106,7 +106,7 @@ func (d *desk) begin(r *api.BeginRequest, asked time.Duration) (*api.BeginRespon
 			return nil, err
 		}
 	}
-	return &api.BeginResponse{Try: r.Try, Outcome: outcome}, nil
+	return &api.BeginResponse{Try: r.Try, Outcome: outcome, PlaceholderPrefix: d.gateway.PlaceholderPrefix(r.Workflow)}, nil
 }
 
 // add keeps the try that it has when a Begin is merely repeated, or was overtaken by one with a later hop.

@@ -2,13 +2,13 @@ package gateway
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"sluice/api"
 	"sluice/internal/catalog"
+	"sluice/internal/placeholder"
 	"sluice/internal/record"
 	"sluice/internal/wire"
 )
@@ -151,10 +151,8 @@ func (t *Try) evaluatePosting(c *Call) (*api.Answer, need) {
 }
 
 func (t *Try) evaluateHeld(c *Call) (*api.Answer, need) {
-	for _, i := range c.Quotes {
-		if int(i) >= c.index || !t.calls[i].stands() || !t.calls[i].Tool.Held() || t.calls[i].Tool.Atomic() || c.Tool.Atomic() {
-			return failed(api.Errorf(api.Error_INVALID, "%s quotes call %d, which is not an earlier held call with a result of its own", c.Tool.Name, i)), needNothing
-		}
+	if err := t.checkQuotes(c); err != nil {
+		return failed(err), needNothing
 	}
 	answer := &api.Answer{Steady: true}
 	if c.reversible != nil {
@@ -164,7 +162,7 @@ func (t *Try) evaluateHeld(c *Call) (*api.Answer, need) {
 		}
 		answer.Tag = uint64(okTag)
 	}
-	answer.Kind, answer.ValueJson = api.Answer_HELD, fmt.Sprintf(`"{{sluice:%d}}"`, c.index)
+	answer.Kind, answer.ValueJson = api.Answer_HELD, `"`+placeholder.For(t.placeholderPrefix(), c.index)+`"`
 	return answer, needNothing
 }
 

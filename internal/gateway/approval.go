@@ -8,6 +8,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/catalog"
+	"sluice/internal/placeholder"
 	"sluice/internal/wire"
 )
 
@@ -41,8 +42,8 @@ func (t *Try) preview(c *Call) *api.Effect {
 	if c.Tool.Hold != nil {
 		e.Hold = c.Tool.Hold.Name
 	}
-	if t.quoted(c) {
-		e.QuotedAs = fmt.Sprintf("{{sluice:%d}}", c.index)
+	if len(t.quotedPaths(c)) > 0 {
+		e.QuotedAs = placeholder.For(t.placeholderPrefix(), c.index)
 	}
 	return e
 }

@@ -144,6 +144,7 @@ func (t *Try) review(ctx context.Context) (repair *api.Repair, err error) {
 	if len(repair.Changes) == 0 {
 		return nil, nil
 	}
+	repair.PlaceholderPrefix = t.placeholderPrefix()
 	var unsure []*Call
 	size := 0
 	for i, c := range t.calls {
@@ -260,16 +261,10 @@ func (t *Try) held(c *Call) *wire.Held {
 		Service: c.Tool.Service.Name, Payload: encode(payload), Resources: c.Resources, Index: uint32(c.index),
 		Lane: c.Lane, Atomic: c.Tool.Atomic(), Ordered: c.Tool.Ordered && !c.Tool.Atomic(),
 	}
-	held.Quoted = t.quoted(c)
+	held.QuotedPaths = t.quotedPaths(c)
+	held.Quoted = len(held.QuotedPaths) > 0
 	held.Chained = c.Tool.Tier == catalog.Irreversible || held.Quoted || len(c.Quotes) > 0 || t.entangled(c)
 	return held
-}
-
-// quoted reports whether a later call of the run uses c's result.
-func (t *Try) quoted(c *Call) bool {
-	return slices.ContainsFunc(t.calls[c.index+1:], func(later *Call) bool {
-		return later.stands() && slices.Contains(later.Quotes, uint32(c.index))
-	})
 }
 
 // entangled reports whether another held call of the run overlaps c. No lane

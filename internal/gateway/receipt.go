@@ -54,14 +54,16 @@ func (t *Try) redeem(receipt []byte) error {
 	return nil
 }
 
-func (t *Try) sign(body []byte) []byte {
-	mac, reused := t.gateway.macs.Get().(hash.Hash)
+func (t *Try) sign(body []byte) []byte { return t.gateway.sign(t.id.Workflow, t.id.Try, body) }
+
+func (g *Gateway) sign(workflow string, try uint32, body []byte) []byte {
+	mac, reused := g.macs.Get().(hash.Hash)
 	if !reused {
-		mac = hmac.New(sha256.New, t.gateway.Identity.Secret)
+		mac = hmac.New(sha256.New, g.Identity.Secret)
 	}
-	defer t.gateway.macs.Put(mac)
+	defer g.macs.Put(mac)
 	mac.Reset()
-	mac.Write(binary.BigEndian.AppendUint32(append([]byte(t.id.Workflow), 0), t.id.Try))
+	mac.Write(binary.BigEndian.AppendUint32(append([]byte(workflow), 0), try))
 	mac.Write(body)
 	return mac.Sum(nil)[:signatureBytes]
 }

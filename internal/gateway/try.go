@@ -46,10 +46,11 @@ type Try struct {
 	sealed   bool
 	repair   *api.Repair // set from the end of a stale run to the start of the next
 	outcome  *api.Outcome
-	logged   bool  // txn knows of it
-	unheard  bool  // it has made calls since txn last heard of it
-	heardUs  int64 // when that was, by the log's clock
-	absent   bool  // its caller is
+	logged   bool   // txn knows of it
+	unheard  bool   // it has made calls since txn last heard of it
+	heardUs  int64  // when that was, by the log's clock
+	absent   bool   // its caller is
+	prefix   string // of its placeholders, once that has been needed
 }
 
 // errDecided unwinds a call or a commit once Try.outcome is set.

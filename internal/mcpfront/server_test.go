@@ -174,13 +174,15 @@ func TestOnACluster(t *testing.T) {
 	}
 }
 
+func referenceOf(held reply) string { return strings.Trim(string(held.Value), `"}`) + ".reference}}" }
+
 func commits(s *stage) {
 	equal(s.t, "a refusal is wanted", s.call("reserve", object{"key": s.name, "qty": 11}, statusRefused, "changed nothing").wanted, false)
 	s.call("reserve", object{"key": s.name, "qty": 3}, statusOK, "when you commit")
 	s.call("get", object{"key": s.name}, statusOK, "Result: 7")
 	s.call("charge", s.text("a"), statusOK, "undone unless you commit")
-	s.call("book", s.text(""), statusHeld, "NOT happened", "{{sluice:4.FIELD}}")
-	s.call("email", s.text("{{sluice:4.reference}}"), statusHeld)
+	booked := s.call("book", s.text(""), statusHeld, "NOT happened", ":4.FIELD}}")
+	s.call("email", s.text(referenceOf(booked)), statusHeld)
 	equal(s.t, "calls", len(s.call("preview", nil, statusOpen, "abort undoes it", "cannot be taken back").Calls), 6)
 	equal(s.t, "before the commit", s.shop.Effects(s.name), []string{"charge(a)"})
 
@@ -203,8 +205,8 @@ func aborts(s *stage) {
 
 func goesStale(s *stage) {
 	s.call("get", nil, statusFailed, "key") // holds place 0 through the repair
-	s.call("book", s.text(""), statusHeld, "{{sluice:1}}")
-	s.call("email", s.text("{{sluice:1.reference}}"), statusHeld)
+	booked := s.call("book", s.text(""), statusHeld, ":1}}")
+	s.call("email", s.text(referenceOf(booked)), statusHeld)
 	s.call("get", object{"key": s.name}, statusOK, "10")
 	s.call("charge", s.text("kept"), statusOK)
 	s.call("put", object{"key": s.name, "value": 11}, statusOK)

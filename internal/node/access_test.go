@@ -143,7 +143,7 @@ func TestNobodyTouchesAnothersWorkflow(t *testing.T) {
 	w.call("charge", "{'key':'ann','n':1}")
 	for _, id := range []string{"w", "ann:w", ":ann:w", "../ann:w"} {
 		for gateway := range 2 {
-			theirs := try{eve, gateway, "'workflow':'" + id + "','try':1"}
+			theirs := try{cluster: eve, gateway: gateway, id: "'workflow':'" + id + "','try':1"}
 			if r := theirs.call("note", "{'key':'1'}"); r.Get("answer.kind").Exists() {
 				t.Errorf("a call on %s got %s", id, r.Raw)
 			}

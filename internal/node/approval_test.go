@@ -60,7 +60,7 @@ func TestAWorkflowThatWaitsForApprovalBlocksNobody(t *testing.T) {
 			calls()
 			asked, verdict := w.ask()
 			asked.has("preview.effects.#.tool", `["take","charge","book","mail"]`, "preview.effects.1.tier", "reversible", "preview.effects.1.arguments.n", "80",
-				"preview.effects.2.hold", "sit", "preview.effects.2.quoted_as", "{{sluice:2}}", "preview.effects.3.needs_approval", "true")
+				"preview.effects.2.hold", "sit", "preview.effects.2.quoted_as", w.own("{{sluice:2}}"), "preview.effects.3.needs_approval", "true")
 			c.awaitMetrics("sluice_pending_approvals 1")
 			w.commit().fails(http.StatusConflict, "SEALED", `"w"`)
 

@@ -200,12 +200,13 @@ type try struct {
 	*cluster
 	gateway int
 	id      string
+	prefix  string // of its placeholders
 }
 
 func (c *cluster) begin(workflow string) try {
 	c.t.Helper()
 	t := try{cluster: c, id: "'workflow':'" + workflow + "','try':1"}
-	t.send("Begin", "").has("outcome.state", "OPEN")
+	t.prefix = t.send("Begin", "").has("outcome.state", "OPEN").Get("placeholder_prefix").Str
 	return t
 }
 
@@ -216,7 +217,12 @@ func (t try) send(method, more string) response {
 
 func (t try) call(tool, arguments string) response {
 	t.t.Helper()
-	return t.send("Call", "'tool':'"+tool+"','arguments':"+arguments)
+	return t.send("Call", "'tool':'"+tool+"','arguments':"+t.own(arguments))
+}
+
+// own gives the placeholders in text the try's prefix.
+func (t try) own(text string) string {
+	return strings.ReplaceAll(text, "{{sluice:", "{{sluice:"+t.prefix)
 }
 
 func (t try) commit() response {

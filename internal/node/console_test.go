@@ -236,7 +236,7 @@ func TestTheConsoleApprovesAndDeniesWhatItShowed(t *testing.T) {
 		w.call("book", "{'key':'"+kind+"'}")
 		w.call("mail", `{'key':'{{sluice:1.reference}}','text':'<img id=evil src=x>\u202e'}`)
 		_, verdict := w.ask()
-		effects := []string{`charge {"key":"ann","n":30} made; a no undoes it`, "book {{sluice:1}}", `<img id=evil src=x>\u{202e}`}
+		effects := []string{`charge {"key":"ann","n":30} made; a no undoes it`, w.own("book {{sluice:1}}"), `<img id=evil src=x>\u{202e}`}
 		b.sees("#approvals", effects...)
 		b.sees("#open", "a person's approval")
 		b.click("#approvals [data-kind=" + kind + "]")

@@ -19,7 +19,7 @@ func TestAWorkflowByCurl(t *testing.T) {
 	c.curl("ListWorkflows", "{}").has("workflows.0.claims.0", "stock/a")
 
 	w.call("get", "{'key':'a'}").has("answer.value", "9")
-	w.call("book", "{'key':'1'}").has("answer.value", "{{sluice:1}}")
+	w.call("book", "{'key':'1'}").has("answer.value", w.own("{{sluice:1}}"))
 	w.call("mail", "{'key':'9 left, {{sluice:1.reference}}'}")
 	epoch := w.send("Commit", "'result':{'ok':true}").has("outcome.state", "COMMITTED").Get("outcome.epoch").String()
 
@@ -119,7 +119,7 @@ func TestBadInputIsNamedAndChangesNothing(t *testing.T) {
 		{"GetOutcome", `{'workflow':'w\u0000'}`, 400, "INVALID", "workflow"},
 		{"Resolve", "{'effect':1,'action':'DONE'}", 404, "NOT_FOUND", "effect 1"},
 	} {
-		c.curl(bad.method, strings.Replace(bad.body, "{W", "{"+w.id, 1)).fails(bad.status, bad.code, bad.names)
+		c.curl(bad.method, strings.Replace(w.own(bad.body), "{W", "{"+w.id, 1)).fails(bad.status, bad.code, bad.names)
 	}
 	w.commit().has("outcome.state", "COMMITTED")
 	c.delivered("a=9")

@@ -184,15 +184,6 @@ func (o *Outbox) finish(e *wire.Effect, result *wire.Result, inJob uint64) {
 	}
 }
 
-func bequeath(e *wire.Effect, result *wire.Result, heir *wire.Effect) {
-	done := result.Kind == wire.Result_DONE
-	heir.Quotes = slices.Clone(e.Quotes)
-	if done && (e.Links.Quoted || heir.Undo) {
-		heir.Quotes = append(heir.Quotes, &wire.Quote{Index: e.Links.Index, Result: result.Value})
-	}
-	heir.Links.Moot = heir.Undo && !done
-}
-
 func (o *Outbox) service(name string) *service {
 	s := o.services.Edit(name)
 	if s == nil {

@@ -73,6 +73,7 @@ func (m *Machine) write(t *try, gateway uint64, a *wire.Access) {
 func (m *Machine) release(t *try, gateway uint64, held *wire.Held, chain uint64) uint64 {
 	e := m.effect(t, gateway, held.Service)
 	e.Payload, e.Links.Index, e.Links.Quoted = held.Payload, held.Index, held.Quoted
+	e.Links.QuotedPaths = held.QuotedPaths
 	for _, resource := range held.Resources {
 		m.owe(e, m.resource(m.asWatched(resource)))
 		if held.Ordered {

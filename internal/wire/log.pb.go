@@ -2129,12 +2129,13 @@ type Held struct {
 	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Payload       []byte                 `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
 	Resources     []string               `protobuf:"bytes,3,rep,name=resources,proto3" json:"resources,omitempty"`
-	Ordered       bool                   `protobuf:"varint,4,opt,name=ordered,proto3" json:"ordered,omitempty"` // goes out after every earlier ordered effect on its resources
-	Lane          string                 `protobuf:"bytes,5,opt,name=lane,proto3" json:"lane,omitempty"`        // its ordering key
-	Chained       bool                   `protobuf:"varint,6,opt,name=chained,proto3" json:"chained,omitempty"` // goes out after the run's previous chained effect
-	Quoted        bool                   `protobuf:"varint,7,opt,name=quoted,proto3" json:"quoted,omitempty"`   // a later one needs its result
-	Index         uint32                 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`     // of its call
-	Atomic        bool                   `protobuf:"varint,9,opt,name=atomic,proto3" json:"atomic,omitempty"`   // as in Access, instead of ordered, lane and chained
+	Ordered       bool                   `protobuf:"varint,4,opt,name=ordered,proto3" json:"ordered,omitempty"`                            // goes out after every earlier ordered effect on its resources
+	Lane          string                 `protobuf:"bytes,5,opt,name=lane,proto3" json:"lane,omitempty"`                                   // its ordering key
+	Chained       bool                   `protobuf:"varint,6,opt,name=chained,proto3" json:"chained,omitempty"`                            // goes out after the run's previous chained effect
+	Quoted        bool                   `protobuf:"varint,7,opt,name=quoted,proto3" json:"quoted,omitempty"`                              // a later one needs its result, or
+	QuotedPaths   []string               `protobuf:"bytes,90,rep,name=quoted_paths,json=quotedPaths,proto3" json:"quoted_paths,omitempty"` // only these parts of it, if any are named
+	Index         uint32                 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`                                // of its call
+	Atomic        bool                   `protobuf:"varint,9,opt,name=atomic,proto3" json:"atomic,omitempty"`                              // as in Access, instead of ordered, lane and chained
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2216,6 +2217,13 @@ func (x *Held) GetQuoted() bool {
 		return x.Quoted
 	}
 	return false
+}
+
+func (x *Held) GetQuotedPaths() []string {
+	if x != nil {
+		return x.QuotedPaths
+	}
+	return nil
 }
 
 func (x *Held) GetIndex() uint32 {
@@ -3374,6 +3382,7 @@ type Links struct {
 	Heir          uint64                 `protobuf:"varint,4,opt,name=heir,proto3" json:"heir,omitempty"`   // the follower that inherits its quotes and its result
 	Index         uint32                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"` // of its call
 	Quoted        bool                   `protobuf:"varint,6,opt,name=quoted,proto3" json:"quoted,omitempty"`
+	QuotedPaths   []string               `protobuf:"bytes,90,rep,name=quoted_paths,json=quotedPaths,proto3" json:"quoted_paths,omitempty"`
 	Batched       bool                   `protobuf:"varint,7,opt,name=batched,proto3" json:"batched,omitempty"`                // may share a job with its neighbours in its only lane
 	Atomic        bool                   `protobuf:"varint,8,opt,name=atomic,proto3" json:"atomic,omitempty"`                  // and never leaves its workflow's other effects there
 	JobSize       uint32                 `protobuf:"varint,9,opt,name=job_size,json=jobSize,proto3" json:"job_size,omitempty"` // fixed when first sent, so that a resend is the same request
@@ -3457,6 +3466,13 @@ func (x *Links) GetQuoted() bool {
 		return x.Quoted
 	}
 	return false
+}
+
+func (x *Links) GetQuotedPaths() []string {
+	if x != nil {
+		return x.QuotedPaths
+	}
+	return nil
 }
 
 func (x *Links) GetBatched() bool {
@@ -3595,6 +3611,8 @@ type Quote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Result        []byte                 `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	Path          string                 `protobuf:"bytes,90,opt,name=path,proto3" json:"path,omitempty"`                          // the part of the call's result that this is; empty for all of it
+	TooLarge      bool                   `protobuf:"varint,91,opt,name=too_large,json=tooLarge,proto3" json:"too_large,omitempty"` // it was left out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3641,6 +3659,20 @@ func (x *Quote) GetResult() []byte {
 		return x.Result
 	}
 	return nil
+}
+
+func (x *Quote) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Quote) GetTooLarge() bool {
+	if x != nil {
+		return x.TooLarge
+	}
+	return false
 }
 
 // Job is one request's worth of effects, given to one courier. It has more than
@@ -4214,7 +4246,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x06DELETE\x10\x03\x12\a\n" +
 	"\x03ADD\x10\x04B\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\xe6\x01\n" +
+	"\x04_max\"\x89\x02\n" +
 	"\x04Held\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1c\n" +
@@ -4222,7 +4254,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\aordered\x18\x04 \x01(\bR\aordered\x12\x12\n" +
 	"\x04lane\x18\x05 \x01(\tR\x04lane\x12\x18\n" +
 	"\achained\x18\x06 \x01(\bR\achained\x12\x16\n" +
-	"\x06quoted\x18\a \x01(\bR\x06quoted\x12\x14\n" +
+	"\x06quoted\x18\a \x01(\bR\x06quoted\x12!\n" +
+	"\fquoted_paths\x18Z \x03(\tR\vquotedPaths\x12\x14\n" +
 	"\x05index\x18\b \x01(\rR\x05index\x12\x16\n" +
 	"\x06atomic\x18\t \x01(\bR\x06atomic\"5\n" +
 	"\x05Stale\x12\x14\n" +
@@ -4317,14 +4350,15 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x10deadline_wall_ns\x18\v \x01(\x03R\x0edeadlineWallNs\x12+\n" +
 	"\x06parked\x18\f \x01(\v2\x13.sluice.wire.ResultR\x06parked\x12\x16\n" +
 	"\x06grants\x18\r \x01(\rR\x06grants\x12(\n" +
-	"\x05links\x18\x0e \x01(\v2\x12.sluice.wire.LinksR\x05links\"\xf4\x02\n" +
+	"\x05links\x18\x0e \x01(\v2\x12.sluice.wire.LinksR\x05links\"\x97\x03\n" +
 	"\x05Links\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\tR\x05lanes\x12\x1c\n" +
 	"\tfollowers\x18\x02 \x03(\x04R\tfollowers\x12\x1a\n" +
 	"\bblockers\x18\x03 \x01(\rR\bblockers\x12\x12\n" +
 	"\x04heir\x18\x04 \x01(\x04R\x04heir\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x12\x16\n" +
-	"\x06quoted\x18\x06 \x01(\bR\x06quoted\x12\x18\n" +
+	"\x06quoted\x18\x06 \x01(\bR\x06quoted\x12!\n" +
+	"\fquoted_paths\x18Z \x03(\tR\vquotedPaths\x12\x18\n" +
 	"\abatched\x18\a \x01(\bR\abatched\x12\x16\n" +
 	"\x06atomic\x18\b \x01(\bR\x06atomic\x12\x19\n" +
 	"\bjob_size\x18\t \x01(\rR\ajobSize\x12\x12\n" +
@@ -4339,10 +4373,12 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1a\n" +
-	"\bprevious\x18\x04 \x01(\fR\bprevious\"5\n" +
+	"\bprevious\x18\x04 \x01(\fR\bprevious\"f\n" +
 	"\x05Quote\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x16\n" +
-	"\x06result\x18\x02 \x01(\fR\x06result\"b\n" +
+	"\x06result\x18\x02 \x01(\fR\x06result\x12\x12\n" +
+	"\x04path\x18Z \x01(\tR\x04path\x12\x1b\n" +
+	"\ttoo_large\x18[ \x01(\bR\btooLarge\"b\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\x04R\x05grant\x12-\n" +
 	"\aeffects\x18\x02 \x03(\v2\x13.sluice.wire.EffectR\aeffects\x12\x16\n" +

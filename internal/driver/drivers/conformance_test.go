@@ -1,6 +1,7 @@
 package drivers_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -18,6 +19,7 @@ import (
 	"sluice/internal/codec"
 	"sluice/internal/driver"
 	"sluice/internal/driver/drivers"
+	"sluice/internal/placeholder"
 )
 
 // patience bounds every wait, generously enough for a busy machine.
@@ -292,13 +294,20 @@ func (c *cluster) run(calls []call, last func() error) error {
 	return err
 }
 
+// results gives the placeholders in the arguments the workflow's prefix, once a held call has shown it.
 func (c *cluster) results(calls []call, last func() error) (string, error) {
 	result, err := client.Run(c.t.Context(), c.Client, client.Workflow{ID: rand.Text()}, func(ctx context.Context, tx *client.Tx) (string, error) {
 		var results []string
+		prefix := ""
 		for _, call := range calls {
-			value, err := client.Call[json.RawMessage](ctx, tx, call.tool, call.arguments)
+			arguments, _ := json.Marshal(call.arguments)
+			arguments = bytes.ReplaceAll(arguments, []byte(placeholder.Marker), []byte(placeholder.Marker+prefix))
+			value, err := client.Call[json.RawMessage](ctx, tx, call.tool, json.RawMessage(arguments))
 			if err != nil {
 				return "", err
+			}
+			if held, _ := placeholder.Find(string(value)); len(held) > 0 {
+				prefix = held[0].Prefix
 			}
 			results = append(results, string(value))
 		}

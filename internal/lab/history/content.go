@@ -91,8 +91,8 @@ func MailBody(earlier []Step, reference func(step int) string) string {
 	return strings.TrimSuffix(string(body), " ")
 }
 
-// Reference is the placeholder for the reference of the booking made by a run's
-// call with that index.
+// Reference stands for the reference of the booking made by a run's call with
+// that index, on a system that has no placeholders of its own.
 func Reference(call int) string {
 	return "{{sluice:" + strconv.Itoa(call) + ".reference}}"
 }

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"strconv"
@@ -60,6 +61,7 @@ type Script struct {
 type stepState struct {
 	thoughtInTry uint32 // the last try that finished its pause, or 0
 	called       bool
+	placeholder  string // what a booking was last answered with, if the system gave one
 }
 
 // NewScript returns the script of a branch that has not run yet.
@@ -149,6 +151,9 @@ func (s *Script) call(ctx context.Context, session Session, index int) (history.
 	}
 	if made.Refused = answer.Refused; err != nil || made.Refused {
 		return made, err
+	}
+	if made.Verb == history.Book && bytes.HasPrefix(answer.Value, []byte(`"{{`)) {
+		s.steps[index].placeholder = string(bytes.Trim(answer.Value, `"`))
 	}
 	if made.Value, err = valueOf(made.Verb, answer.Value); err != nil {
 		return made, fmt.Errorf("%s %s was answered %s: %w", tool, arguments, answer.Value, err)

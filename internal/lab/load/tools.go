@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"sluice/internal/lab/history"
@@ -71,10 +72,18 @@ func (s *Script) request(step history.Step, index int) (tool string, arguments [
 	case history.Book:
 		o = o.text("subject", step.Key).text("memo", memo.String()).padding(memo, s.plan.Shape.Payload)
 	case history.Mail:
-		body := history.MailBody(s.last.Steps, history.Reference)
+		body := history.MailBody(s.last.Steps, s.reference)
 		o = o.text("subject", step.Key).text("memo", memo.String()).text("body", body).padding(memo, s.plan.Shape.Payload)
 	}
 	return tool, append(o, '}')
+}
+
+// reference quotes the reference of the booking that a step has made.
+func (s *Script) reference(step int) string {
+	if whole := s.steps[step].placeholder; whole != "" {
+		return strings.TrimSuffix(whole, "}}") + ".reference}}"
+	}
+	return history.Reference(step)
 }
 
 // object is a JSON object that lacks its closing brace.

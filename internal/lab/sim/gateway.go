@@ -145,6 +145,7 @@ type response struct {
 	answer  *api.Answer
 	repair  *api.Repair
 	outcome *api.Outcome // only once it is decided
+	prefix  string       // of placeholders, after a Begin
 	err     *api.Error
 }
 
@@ -164,7 +165,7 @@ func (d *desk) begin(r *api.BeginRequest) response {
 		d.tries[r.Try] = t
 		d.tend(r.Try, t)
 	}
-	return respond(response{outcome: outcome}, err)
+	return respond(response{outcome: outcome, prefix: d.gateway.PlaceholderPrefix(r.Workflow)}, err)
 }
 
 func (d *desk) tend(number uint32, t *gateway.Try) {

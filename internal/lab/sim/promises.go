@@ -9,6 +9,7 @@ import (
 	"sluice/internal/catalog"
 	"sluice/internal/driver"
 	"sluice/internal/frontier"
+	"sluice/internal/placeholder"
 	"sluice/internal/wire"
 )
 
@@ -129,9 +130,8 @@ func (p *promises) replay(r *run, s state) state {
 // filled returns a held call as its service must get it.
 func (r *run) filled(c *call) *call {
 	filled := *c
-	var quoted int
-	if _, err := fmt.Sscanf(c.Quote, "{{sluice:%d", &quoted); err == nil {
-		filled.Quote = r.calls[quoted].Memo
+	if quoted, _ := placeholder.Find(c.Quote); len(quoted) > 0 {
+		filled.Quote = r.calls[quoted[0].Call].Memo
 	}
 	return &filled
 }

@@ -1,12 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/flat"
+	"sluice/internal/placeholder"
 )
 
 // shortcutsOf returns what a gateway's welcome offers.
@@ -26,7 +26,7 @@ func (t *try) takeShortcut(m *made) bool {
 	}
 	switch {
 	case shortcut.Tool.Held:
-		m.answer = &api.Answer{Kind: api.Answer_HELD, ValueJson: fmt.Sprintf(`"{{sluice:%d}}"`, len(t.run.calls))}
+		m.answer = &api.Answer{Kind: api.Answer_HELD, ValueJson: `"` + placeholder.For(t.prefix, len(t.run.calls)) + `"`}
 	case t.loaded(shortcut.Record(m.arguments)):
 		m.answer = &api.Answer{Kind: api.Answer_OK, ValueJson: "null"}
 	default:
@@ -38,7 +38,8 @@ func (t *try) takeShortcut(m *made) bool {
 	return true
 }
 
-func (t *try) quotable(index int) bool {
+func (t *try) quotable(p placeholder.Placeholder) bool {
+	index := p.Call
 	return t.run.calls[index].answer.Kind == api.Answer_HELD && t.world.shortcuts[t.run.calls[index].tool.name].Tool.Tier == "irreversible"
 }
 

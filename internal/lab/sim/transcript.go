@@ -1,18 +1,18 @@
 package sim
 
 import (
-	"fmt"
-
 	"google.golang.org/protobuf/proto"
 
 	"sluice/api"
 	"sluice/internal/catalog"
+	"sluice/internal/placeholder"
 )
 
 // transcript answers a repair's calls by the three rules of api.Repair.
 type transcript struct {
 	calls    []*made
 	answers  []*api.Answer
+	prefix   string // of its placeholders
 	matched  []bool
 	diverged bool
 	sloppy   bool // it repeats what the last run was told, true or not
@@ -41,7 +41,7 @@ func (t *transcript) answer(m *made, index int, tool *catalog.Tool) *api.Answer 
 		answer = &api.Answer{Kind: api.Answer_OK, ValueJson: "null"}
 	}
 	if answer.Kind == api.Answer_HELD {
-		answer.ValueJson = fmt.Sprintf(`"{{sluice:%d}}"`, index)
+		answer.ValueJson = `"` + placeholder.For(t.prefix, index) + `"`
 	}
 	return answer
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -37,6 +38,7 @@ type try struct {
 
 	// What the promises go by.
 	sentAt, begunAt time.Duration // when its Begin was first sent, and first answered
+	prefix          string        // of its placeholders
 	commitsBefore   int
 	aborted         bool
 	consent         consent
@@ -151,11 +153,11 @@ func (t *try) runOnce() (r response, final bool) {
 func (t *try) next(s step) *made {
 	c := &call{tool: s.tool, Path: paths[s.path], N: s.n, Memo: fmt.Sprintf("%s.%d.%d", t.flow.id, t.number, s.number)}
 	var seen uint64
-	for i, m := range t.run.calls {
+	for _, m := range t.run.calls {
 		if m.answer.Kind != api.Answer_HELD {
 			seen += xxhash.Sum64String(m.answer.ValueJson) >> 8
 		} else if s.quoting && s.tool.name == "mail" && m.tool.root == "booking" {
-			c.Quote = fmt.Sprintf("{{sluice:%d.ref}}", i)
+			c.Quote = strings.Trim(m.answer.ValueJson, `"}`) + ".ref}}"
 		}
 	}
 	if s.derived {
@@ -219,7 +221,7 @@ func (t *try) startRepair(repair *api.Repair) {
 	for _, answer := range repair.Answers {
 		t.keepReceipt(answer)
 	}
-	last := &transcript{calls: t.run.calls, answers: repair.Answers, matched: make([]bool, len(t.run.calls))}
+	last := &transcript{calls: t.run.calls, answers: repair.Answers, prefix: repair.PlaceholderPrefix, matched: make([]bool, len(t.run.calls))}
 	last.sloppy = t.flow.sloppy && t.run.number == 1
 	t.run = &run{try: t, number: t.run.number + 1, last: last}
 }
@@ -263,7 +265,8 @@ func (t *try) begin(s *stream) *response {
 	w.trace(t.host, "%s.%d begins on %s, hop %d, scope %v", t.flow.id, t.number, s.desk.name, request.Hop, request.Scope)
 	r := t.ask(t.ctx, s, func(d *desk) response { return d.begin(request) })
 	if r != nil && r.outcome == nil && r.err == nil {
-		if t.on, t.hop = s, request.Hop; t.begunAt == 0 {
+		t.on, t.hop, t.prefix = s, request.Hop, r.prefix
+		if t.begunAt == 0 {
 			t.begunAt = w.now
 		}
 		if t.onResume != nil {

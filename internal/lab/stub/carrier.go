@@ -15,6 +15,7 @@ type carrier struct {
 	seen     *dedupe
 	reject   float64
 	serial   atomic.Uint64 // numbers holds and bookings
+	expired  atomic.Uint64 // the holds up to this number have expired
 	holds    table[string, hold]
 	bookings tally
 }
@@ -45,6 +46,7 @@ func (c cancellation) missing() string { return missingIf(c.Hold == "", "hold") 
 
 type hold struct {
 	shipment
+	number          uint64
 	cancelled, used bool
 }
 
@@ -90,13 +92,18 @@ func (c *carrier) hold(req Request, s shipment) Answer {
 	if c.rejects(s) {
 		return c.refuse(req, s, "no capacity")
 	}
-	id := nextName("H-", &c.serial)
+	number := c.serial.Add(1)
+	id := "H-" + strconv.FormatUint(number, 10)
 	holds := c.holds.lock(id)
 	defer holds.Unlock()
-	holds.set(id, hold{shipment: s})
+	holds.set(id, hold{shipment: s, number: number})
 	c.env.log(req, s.effect(history.Hold))
 	return named("hold", id)
 }
+
+func (c *carrier) expireHolds() { c.expired.Store(c.serial.Load()) }
+
+func (c *carrier) hasExpired(h hold) bool { return !h.used && h.number <= c.expired.Load() }
 
 func (c *carrier) cancel(req Request, id string) Answer {
 	holds := c.holds.lock(id)
@@ -105,6 +112,8 @@ func (c *carrier) cancel(req Request, id string) Answer {
 	switch {
 	case !known:
 		return failure(http.StatusUnprocessableEntity, "unknown hold")
+	case c.hasExpired(h):
+		return failure(http.StatusNotFound, "the hold has expired")
 	case h.used:
 		return c.refuse(req, h.shipment, "the hold is already booked")
 	case !h.cancelled:
@@ -126,7 +135,7 @@ func (c *carrier) book(req Request, b booking) Answer {
 		holds := c.holds.lock(b.Hold)
 		defer holds.Unlock()
 		h := holds.rows[b.Hold]
-		if h.shipment != b.shipment || h.cancelled {
+		if h.shipment != b.shipment || h.cancelled || c.hasExpired(h) {
 			return c.refuse(req, b.shipment, "no such hold for this booking")
 		}
 		e.Held, h.used = !h.used, true

@@ -17,7 +17,7 @@ type Health struct {
 	Outage   bool   `json:"outage"`
 }
 
-func (s *Server) control(method string, target *url.URL) Answer {
+func (s *Server) control(method string, target *url.URL, body []byte) Answer {
 	switch route := method + " " + target.Path; route {
 	case "GET /control/health":
 	case "POST /control/outage":
@@ -27,6 +27,16 @@ func (s *Server) control(method string, target *url.URL) Answer {
 			return failure(http.StatusBadRequest, fmt.Sprintf("for: %q is not a duration such as 45s", text))
 		}
 		s.outageEnd.Store(int64(history.Now().Add(length)))
+	case "POST /control/habits":
+		if err := s.habits.set(body); err != nil {
+			return failure(http.StatusBadRequest, err.Error())
+		}
+	case "POST /control/expire-holds":
+		c, ok := s.service.(*carrier)
+		if !ok {
+			return failure(http.StatusNotFound, "only the carrier has holds")
+		}
+		c.expireHolds()
 	case "POST /control/finish":
 		if err := s.Finish(); err != nil {
 			return failure(http.StatusInternalServerError, err.Error())

@@ -46,6 +46,7 @@ type Server struct {
 	received  atomic.Uint64
 	pending   atomic.Int64
 	outageEnd atomic.Int64 // a history.Time
+	habits    habits
 
 	mu        sync.RWMutex // held for reading while the log is written
 	finished  bool
@@ -134,7 +135,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // What it returns waits until the reply is due. A zero reply means silence.
 func (s *Server) receive(method string, target *url.URL, field func(name string) string, body []byte, reached time.Time) func() reply {
 	if strings.HasPrefix(target.Path, "/control/") {
-		return atOnce(s.control(method, target))
+		return atOnce(s.control(method, target, body))
 	}
 	req := Request{
 		Method: method, Path: target.Path, Body: body, Reached: history.At(reached),
@@ -147,7 +148,7 @@ func (s *Server) receive(method string, target *url.URL, field func(name string)
 		}
 		req.Deadline = history.At(time.UnixMilli(ms))
 	}
-	call, fate := s.service.Receive(req), s.nextFate()
+	call, fate := s.habits.distort(req, s.service.Receive(req)), s.nextFate()
 	s.logRequest(call.Memo, req.Reached, fate)
 	return func() reply {
 		if answer := s.play(call, fate, reached); !s.inOutage() {

@@ -29,6 +29,8 @@
 //
 //	GET  /control/health          a [Health]
 //	POST /control/outage?for=45s  answer nothing for that long
+//	POST /control/habits          misbehave as a JSON list of [Habit] says, in place of the last list
+//	POST /control/expire-holds    the carrier forgets every hold so far, and answers 404 for it
 //	POST /control/finish          log the final state, and apply nothing more
 package stub
 

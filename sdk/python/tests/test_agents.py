@@ -6,6 +6,7 @@ A turn is a list of calls, the final answer, or a function that is run while the
 import asyncio
 import itertools
 import json
+import re
 
 import agents
 import pytest
@@ -122,14 +123,17 @@ def meanwhile(action, turn):
 
 
 def test_an_agent_commits_once(scripted, order):
+    def placeholder():
+        return re.search(r"\{\{sluice:\w+:0", agent.shown()[1][0])[0]
+
     agent = scripted(
         [("book", order.text())],
-        [("reserve", order.key(qty=3)), ("email", order.text("see {{sluice:0.reference}}"))],
+        lambda: [("reserve", order.key(qty=3)), ("email", order.text("see " + placeholder() + ".reference}}"))],
         "Shipped.",
     )
     answer, result = agent.run(order.id)
     assert (answer, result.repeat) == ("Shipped.", False)
-    assert "Held" in agent.shown()[1][0] and "{{sluice:0}}" in agent.shown()[1][0]
+    assert "Held" in agent.shown()[1][0] and placeholder() + "}}" in agent.shown()[1][0]
     answer, result = agent.run(order.id)
     assert (answer, result.repeat, len(agent.shown())) == ("Shipped.", True, 3)
     assert order.settled() == (7, ["book()", f"email(see ref-{order.id})"])

@@ -18,6 +18,7 @@ export class Transcript {
   constructor(
     calls: Signature[],
     private readonly answers: Answer[],
+    private readonly prefix: string, // of its placeholders
   ) {
     this.#unmatched = [...calls];
   }
@@ -31,14 +32,14 @@ export class Transcript {
       const last: Answer | undefined = this.answers[i];
       if (!last || last.kind === Kind.KIND_UNSPECIFIED) return undefined;
       if (!this.#diverged) return last;
-      if (last.steady) return last.kind === Kind.HELD ? held(index, last.tag) : last;
+      if (last.steady) return last.kind === Kind.HELD ? held(this.prefix, index, last.tag) : last;
       if (last.kind === Kind.FAILED) return undefined; // guessing that it succeeds would earn the same repair again
     }
     if (!tool?.blind) return undefined;
-    return tool.held ? held(index, 0n) : create(AnswerSchema, { kind: Kind.OK, valueJson: "null" });
+    return tool.held ? held(this.prefix, index, 0n) : create(AnswerSchema, { kind: Kind.OK, valueJson: "null" });
   }
 }
 
-function held(index: number, tag: bigint): Answer {
-  return create(AnswerSchema, { kind: Kind.HELD, valueJson: `"{{sluice:${index}}}"`, tag });
+function held(prefix: string, index: number, tag: bigint): Answer {
+  return create(AnswerSchema, { kind: Kind.HELD, valueJson: `"{{sluice:${prefix}${index}}}"`, tag });
 }

@@ -12,15 +12,15 @@ import type { Try } from "./workflow.js";
  * a string, and Sluice fills it in on delivery.
  */
 export class Placeholder {
-  constructor(readonly index: number) {}
+  constructor(private readonly text: string) {}
 
   /** Stands for one part of the result, such as "reference" or "price.amount". */
   ref(path: string): string {
-    return `{{sluice:${this.index}.${path}}}`;
+    return `${this.text.slice(0, -2)}.${path}}}`;
   }
 
   toString(): string {
-    return `{{sluice:${this.index}}}`;
+    return this.text;
   }
 
   toJSON(): string {
@@ -122,7 +122,7 @@ export class Run implements Tx {
   async call<T>(tool: string, args?: object): Promise<T> {
     const answer = await this.attempt(tool, args);
     if (answer.error) throw answer.error;
-    return answer.kind === "HELD" ? (new Placeholder(answer.index) as T) : JSON.parse(answer.json);
+    return answer.kind === "HELD" ? (new Placeholder(JSON.parse(answer.json)) as T) : JSON.parse(answer.json);
   }
 
   async attempt(tool: string, args?: object): Promise<Answer> {
@@ -162,7 +162,7 @@ export class Run implements Tx {
   }
 
   next(repair: pb.Repair): Run {
-    return new Run(this.#owner, this.run + 1, repair.changes, new Transcript(this.calls, repair.answers));
+    return new Run(this.#owner, this.run + 1, repair.changes, new Transcript(this.calls, repair.answers, repair.placeholderPrefix));
   }
 
   /** Lists the answered calls that a stream has not carried, which it is about to. */

@@ -65,16 +65,16 @@ class Run:
             if last.kind == pb.Answer.KIND_UNSPECIFIED:
                 return None
             if not self._diverged or last.steady:
-                return _held(call.index, last.tag) if last.kind == pb.Answer.HELD else last
+                return _held(self.repair, call.index, last.tag) if last.kind == pb.Answer.HELD else last
             if last.kind == pb.Answer.FAILED:
                 return None  # guessing that a blind call succeeds would earn the same repair again
         if declared is None or not declared.blind:
             return None
-        return _held(call.index, 0) if declared.held else pb.Answer(kind=pb.Answer.OK, value_json="null")
+        return _held(self.repair, call.index, 0) if declared.held else pb.Answer(kind=pb.Answer.OK, value_json="null")
 
 
-def _held(index: int, tag: int) -> pb.Answer:
-    return pb.Answer(kind=pb.Answer.HELD, value_json=f'"{{{{sluice:{index}}}}}"', tag=tag)
+def _held(repair: pb.Repair, index: int, tag: int) -> pb.Answer:
+    return pb.Answer(kind=pb.Answer.HELD, value_json=f'"{{{{sluice:{repair.placeholder_prefix}{index}}}}}"', tag=tag)
 
 
 def fire(event: Future[None]) -> None:

@@ -149,11 +149,13 @@ class BeginRequest(_message.Message):
     def __init__(self, workflow: _Optional[str] = ..., input_json: _Optional[str] = ..., scope: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., lease: _Optional[int] = ..., hop: _Optional[int] = ..., receipts: _Optional[_Iterable[bytes]] = ..., traceparent: _Optional[str] = ..., **kwargs) -> None: ...
 
 class BeginResponse(_message.Message):
-    __slots__ = ("outcome",)
+    __slots__ = ("outcome", "placeholder_prefix")
     TRY_FIELD_NUMBER: _ClassVar[int]
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    PLACEHOLDER_PREFIX_FIELD_NUMBER: _ClassVar[int]
     outcome: Outcome
-    def __init__(self, outcome: _Optional[_Union[Outcome, _Mapping]] = ..., **kwargs) -> None: ...
+    placeholder_prefix: str
+    def __init__(self, outcome: _Optional[_Union[Outcome, _Mapping]] = ..., placeholder_prefix: _Optional[str] = ..., **kwargs) -> None: ...
 
 class CallRequest(_message.Message):
     __slots__ = ("workflow", "tool", "arguments_json", "run", "index", "made")
@@ -269,12 +271,14 @@ class CommitResponse(_message.Message):
     def __init__(self, outcome: _Optional[_Union[Outcome, _Mapping]] = ..., repair: _Optional[_Union[Repair, _Mapping]] = ...) -> None: ...
 
 class Repair(_message.Message):
-    __slots__ = ("answers", "changes")
+    __slots__ = ("answers", "changes", "placeholder_prefix")
     ANSWERS_FIELD_NUMBER: _ClassVar[int]
     CHANGES_FIELD_NUMBER: _ClassVar[int]
+    PLACEHOLDER_PREFIX_FIELD_NUMBER: _ClassVar[int]
     answers: _containers.RepeatedCompositeFieldContainer[Answer]
     changes: _containers.RepeatedCompositeFieldContainer[Change]
-    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ...) -> None: ...
+    placeholder_prefix: str
+    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., placeholder_prefix: _Optional[str] = ...) -> None: ...
 
 class Change(_message.Message):
     __slots__ = ("index", "tool", "arguments_json", "description")
