@@ -243,21 +243,24 @@ const (
 	Replica_BEHIND      Replica_State = 1
 	Replica_FOLLOWER    Replica_State = 2
 	Replica_LEADER      Replica_State = 3
+	Replica_FOREIGN     Replica_State = 100 // it belongs to another cluster, or has other members
 )
 
 // Enum value maps for Replica_State.
 var (
 	Replica_State_name = map[int32]string{
-		0: "UNREACHABLE",
-		1: "BEHIND",
-		2: "FOLLOWER",
-		3: "LEADER",
+		0:   "UNREACHABLE",
+		1:   "BEHIND",
+		2:   "FOLLOWER",
+		3:   "LEADER",
+		100: "FOREIGN",
 	}
 	Replica_State_value = map[string]int32{
 		"UNREACHABLE": 0,
 		"BEHIND":      1,
 		"FOLLOWER":    2,
 		"LEADER":      3,
+		"FOREIGN":     100,
 	}
 )
 
@@ -453,7 +456,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{58, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{62, 0}
 }
 
 // Hello opens a Work stream without gRPC, on the same port and inside the same TLS.
@@ -4016,7 +4019,7 @@ type ResolveRequest struct {
 	Effect     uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"`
 	Action     ResolveRequest_Action  `protobuf:"varint,2,opt,name=action,proto3,enum=sluice.v1.ResolveRequest_Action" json:"action,omitempty"`
 	ResultJson string                 `protobuf:"bytes,3,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"` // for DONE, if later effects quote it
-	// Parked.round, or 0 for the present one. The request fails if the effect has been
+	// Parked.round, which is required. The request fails if the effect has been
 	// retried since, when what was found out about it may no longer be true.
 	Round         uint32 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
 	By            string `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"` // who is asking, in their own words. The gateway puts the token's name in front
@@ -4125,6 +4128,241 @@ func (*ResolveResponse) Descriptor() ([]byte, []int) {
 	return file_api_sluice_proto_rawDescGZIP(), []int{49}
 }
 
+type GetConfigurationRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetConfigurationRequest) Reset() {
+	*x = GetConfigurationRequest{}
+	mi := &file_api_sluice_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetConfigurationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetConfigurationRequest) ProtoMessage() {}
+
+func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
+func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{50}
+}
+
+// Configuration is the sluice.toml that every gateway of the cluster uses.
+type Configuration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // 0 for the first gateway's file, and one more for each change
+	Text          string                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	History       []*Revision            `protobuf:"bytes,3,rep,name=history,proto3" json:"history,omitempty"` // the latest 1000 versions, the oldest first
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Configuration) Reset() {
+	*x = Configuration{}
+	mi := &file_api_sluice_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Configuration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Configuration) ProtoMessage() {}
+
+func (x *Configuration) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
+func (*Configuration) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *Configuration) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Configuration) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *Configuration) GetHistory() []*Revision {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+type Revision struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Sha256        string                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`                // of its text, in hex
+	By            string                 `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`                        // as in ResolveRequest
+	WallMs        int64                  `protobuf:"varint,4,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"` // as in Resolution
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revision) Reset() {
+	*x = Revision{}
+	mi := &file_api_sluice_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revision) ProtoMessage() {}
+
+func (x *Revision) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revision.ProtoReflect.Descriptor instead.
+func (*Revision) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *Revision) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Revision) GetSha256() string {
+	if x != nil {
+		return x.Sha256
+	}
+	return ""
+}
+
+func (x *Revision) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Revision) GetWallMs() int64 {
+	if x != nil {
+		return x.WallMs
+	}
+	return 0
+}
+
+// ConfigureRequest replaces the configuration. It is refused if it drops a tool or a
+// collection, or changes its terms, while an effect or an undo is owed through it.
+type ConfigureRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Text          string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	Replaces      uint64                 `protobuf:"varint,2,opt,name=replaces,proto3" json:"replaces,omitempty"` // the present version. The request fails if that has changed
+	Strand        bool                   `protobuf:"varint,3,opt,name=strand,proto3" json:"strand,omitempty"`     // park such effects, instead of refusing the request
+	By            string                 `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`              // as in ResolveRequest
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigureRequest) Reset() {
+	*x = ConfigureRequest{}
+	mi := &file_api_sluice_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigureRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigureRequest) ProtoMessage() {}
+
+func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
+func (*ConfigureRequest) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *ConfigureRequest) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *ConfigureRequest) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+func (x *ConfigureRequest) GetStrand() bool {
+	if x != nil {
+		return x.Strand
+	}
+	return false
+}
+
+func (x *ConfigureRequest) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
 type ListResolutionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Limit         uint32                 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"` // the newest first; 0 means 100
@@ -4134,7 +4372,7 @@ type ListResolutionsRequest struct {
 
 func (x *ListResolutionsRequest) Reset() {
 	*x = ListResolutionsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[50]
+	mi := &file_api_sluice_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4146,7 +4384,7 @@ func (x *ListResolutionsRequest) String() string {
 func (*ListResolutionsRequest) ProtoMessage() {}
 
 func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[50]
+	mi := &file_api_sluice_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4159,7 +4397,7 @@ func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsRequest.ProtoReflect.Descriptor instead.
 func (*ListResolutionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{50}
+	return file_api_sluice_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListResolutionsRequest) GetLimit() uint32 {
@@ -4178,7 +4416,7 @@ type ListResolutionsResponse struct {
 
 func (x *ListResolutionsResponse) Reset() {
 	*x = ListResolutionsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[51]
+	mi := &file_api_sluice_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4190,7 +4428,7 @@ func (x *ListResolutionsResponse) String() string {
 func (*ListResolutionsResponse) ProtoMessage() {}
 
 func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[51]
+	mi := &file_api_sluice_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4203,7 +4441,7 @@ func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsResponse.ProtoReflect.Descriptor instead.
 func (*ListResolutionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{51}
+	return file_api_sluice_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListResolutionsResponse) GetResolutions() []*Resolution {
@@ -4228,7 +4466,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_api_sluice_proto_msgTypes[52]
+	mi := &file_api_sluice_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4240,7 +4478,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[52]
+	mi := &file_api_sluice_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4253,7 +4491,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{52}
+	return file_api_sluice_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Resolution) GetEffect() uint64 {
@@ -4308,7 +4546,7 @@ type ListApprovalsRequest struct {
 
 func (x *ListApprovalsRequest) Reset() {
 	*x = ListApprovalsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[53]
+	mi := &file_api_sluice_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4320,7 +4558,7 @@ func (x *ListApprovalsRequest) String() string {
 func (*ListApprovalsRequest) ProtoMessage() {}
 
 func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[53]
+	mi := &file_api_sluice_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4333,7 +4571,7 @@ func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsRequest.ProtoReflect.Descriptor instead.
 func (*ListApprovalsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{53}
+	return file_api_sluice_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListApprovalsRequest) GetAfter() uint64 {
@@ -4360,7 +4598,7 @@ type ListApprovalsResponse struct {
 
 func (x *ListApprovalsResponse) Reset() {
 	*x = ListApprovalsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[54]
+	mi := &file_api_sluice_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4372,7 +4610,7 @@ func (x *ListApprovalsResponse) String() string {
 func (*ListApprovalsResponse) ProtoMessage() {}
 
 func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[54]
+	mi := &file_api_sluice_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4385,7 +4623,7 @@ func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsResponse.ProtoReflect.Descriptor instead.
 func (*ListApprovalsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{54}
+	return file_api_sluice_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListApprovalsResponse) GetPending() []*Approval {
@@ -4418,7 +4656,7 @@ type Approval struct {
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_api_sluice_proto_msgTypes[55]
+	mi := &file_api_sluice_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4430,7 +4668,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[55]
+	mi := &file_api_sluice_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4443,7 +4681,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{55}
+	return file_api_sluice_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Approval) GetWorkflow() string {
@@ -4505,7 +4743,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_api_sluice_proto_msgTypes[56]
+	mi := &file_api_sluice_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4517,7 +4755,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[56]
+	mi := &file_api_sluice_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4530,7 +4768,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{56}
+	return file_api_sluice_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Preview) GetEffects() []*Effect {
@@ -4554,7 +4792,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_api_sluice_proto_msgTypes[57]
+	mi := &file_api_sluice_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4566,7 +4804,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[57]
+	mi := &file_api_sluice_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4579,7 +4817,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{57}
+	return file_api_sluice_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Effect) GetTool() string {
@@ -4640,7 +4878,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_api_sluice_proto_msgTypes[58]
+	mi := &file_api_sluice_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4652,7 +4890,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[58]
+	mi := &file_api_sluice_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4665,7 +4903,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{58}
+	return file_api_sluice_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Verdict) GetWorkflow() string {
@@ -4718,7 +4956,7 @@ type JudgeResponse struct {
 
 func (x *JudgeResponse) Reset() {
 	*x = JudgeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[59]
+	mi := &file_api_sluice_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4730,7 +4968,7 @@ func (x *JudgeResponse) String() string {
 func (*JudgeResponse) ProtoMessage() {}
 
 func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[59]
+	mi := &file_api_sluice_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4743,7 +4981,7 @@ func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeResponse.ProtoReflect.Descriptor instead.
 func (*JudgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{59}
+	return file_api_sluice_proto_rawDescGZIP(), []int{63}
 }
 
 var File_api_sluice_proto protoreflect.FileDescriptor
@@ -4968,21 +5206,22 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\bcommands\x18\x0e \x01(\x04R\bcommands\x12.\n" +
 	"\breplicas\x18\x0f \x03(\v2\x12.sluice.v1.ReplicaR\breplicas\x120\n" +
 	"\tconnected\x18\x10 \x03(\v2\x12.sluice.v1.GatewayR\tconnected\x12\x1c\n" +
-	"\tapprovals\x18\x11 \x01(\x04R\tapprovals\"\xe9\x01\n" +
+	"\tapprovals\x18\x11 \x01(\x04R\tapprovals\"\xf6\x01\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12.\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x18.sluice.v1.Replica.StateR\x05state\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x18\n" +
-	"\aapplied\x18\x06 \x01(\x04R\aapplied\">\n" +
+	"\aapplied\x18\x06 \x01(\x04R\aapplied\"K\n" +
 	"\x05State\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x00\x12\n" +
 	"\n" +
 	"\x06BEHIND\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\n" +
 	"\n" +
-	"\x06LEADER\x10\x03\"@\n" +
+	"\x06LEADER\x10\x03\x12\v\n" +
+	"\aFOREIGN\x10d\"@\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fconnected_ms\x18\x02 \x01(\x03R\vconnectedMs\"T\n" +
@@ -5089,7 +5328,22 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05RETRY\x10\x01\x12\b\n" +
 	"\x04DONE\x10\x02\x12\v\n" +
 	"\aGIVE_UP\x10\x03\"\x11\n" +
-	"\x0fResolveResponse\".\n" +
+	"\x0fResolveResponse\"\x19\n" +
+	"\x17GetConfigurationRequest\"l\n" +
+	"\rConfiguration\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12-\n" +
+	"\ahistory\x18\x03 \x03(\v2\x13.sluice.v1.RevisionR\ahistory\"e\n" +
+	"\bRevision\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12\x0e\n" +
+	"\x02by\x18\x03 \x01(\tR\x02by\x12\x17\n" +
+	"\awall_ms\x18\x04 \x01(\x03R\x06wallMs\"j\n" +
+	"\x10ConfigureRequest\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\x12\x1a\n" +
+	"\breplaces\x18\x02 \x01(\x04R\breplaces\x12\x16\n" +
+	"\x06strand\x18\x03 \x01(\bR\x06strand\x12\x0e\n" +
+	"\x02by\x18\x04 \x01(\tR\x02by\".\n" +
 	"\x16ListResolutionsRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\"R\n" +
 	"\x17ListResolutionsResponse\x127\n" +
@@ -5145,7 +5399,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05Abort\x12\x17.sluice.v1.AbortRequest\x1a\x12.sluice.v1.Outcome\x12>\n" +
 	"\n" +
 	"GetOutcome\x12\x1c.sluice.v1.GetOutcomeRequest\x1a\x12.sluice.v1.Outcome\x12F\n" +
-	"\tListTools\x12\x1b.sluice.v1.ListToolsRequest\x1a\x1c.sluice.v1.ListToolsResponse2\xdb\x05\n" +
+	"\tListTools\x12\x1b.sluice.v1.ListToolsRequest\x1a\x1c.sluice.v1.ListToolsResponse2\xf1\x06\n" +
 	"\x05Admin\x12;\n" +
 	"\tGetStatus\x12\x1b.sluice.v1.GetStatusRequest\x1a\x11.sluice.v1.Status\x12A\n" +
 	"\vGetActivity\x12\x1d.sluice.v1.GetActivityRequest\x1a\x13.sluice.v1.Activity\x12A\n" +
@@ -5158,7 +5412,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\aResolve\x12\x19.sluice.v1.ResolveRequest\x1a\x1a.sluice.v1.ResolveResponse\x12X\n" +
 	"\x0fListResolutions\x12!.sluice.v1.ListResolutionsRequest\x1a\".sluice.v1.ListResolutionsResponse\x12R\n" +
 	"\rListApprovals\x12\x1f.sluice.v1.ListApprovalsRequest\x1a .sluice.v1.ListApprovalsResponse\x125\n" +
-	"\x05Judge\x12\x12.sluice.v1.Verdict\x1a\x18.sluice.v1.JudgeResponseB\fZ\n" +
+	"\x05Judge\x12\x12.sluice.v1.Verdict\x1a\x18.sluice.v1.JudgeResponse\x12P\n" +
+	"\x10GetConfiguration\x12\".sluice.v1.GetConfigurationRequest\x1a\x18.sluice.v1.Configuration\x12B\n" +
+	"\tConfigure\x12\x1b.sluice.v1.ConfigureRequest\x1a\x18.sluice.v1.ConfigurationB\fZ\n" +
 	"sluice/apib\x06proto3"
 
 var (
@@ -5174,7 +5430,7 @@ func file_api_sluice_proto_rawDescGZIP() []byte {
 }
 
 var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_api_sluice_proto_goTypes = []any{
 	(Answer_Kind)(0),                // 0: sluice.v1.Answer.Kind
 	(Outcome_State)(0),              // 1: sluice.v1.Outcome.State
@@ -5233,21 +5489,25 @@ var file_api_sluice_proto_goTypes = []any{
 	(*Parked)(nil),                  // 54: sluice.v1.Parked
 	(*ResolveRequest)(nil),          // 55: sluice.v1.ResolveRequest
 	(*ResolveResponse)(nil),         // 56: sluice.v1.ResolveResponse
-	(*ListResolutionsRequest)(nil),  // 57: sluice.v1.ListResolutionsRequest
-	(*ListResolutionsResponse)(nil), // 58: sluice.v1.ListResolutionsResponse
-	(*Resolution)(nil),              // 59: sluice.v1.Resolution
-	(*ListApprovalsRequest)(nil),    // 60: sluice.v1.ListApprovalsRequest
-	(*ListApprovalsResponse)(nil),   // 61: sluice.v1.ListApprovalsResponse
-	(*Approval)(nil),                // 62: sluice.v1.Approval
-	(*Preview)(nil),                 // 63: sluice.v1.Preview
-	(*Effect)(nil),                  // 64: sluice.v1.Effect
-	(*Verdict)(nil),                 // 65: sluice.v1.Verdict
-	(*JudgeResponse)(nil),           // 66: sluice.v1.JudgeResponse
-	nil,                             // 67: sluice.v1.Welcome.ShortcutsEntry
+	(*GetConfigurationRequest)(nil), // 57: sluice.v1.GetConfigurationRequest
+	(*Configuration)(nil),           // 58: sluice.v1.Configuration
+	(*Revision)(nil),                // 59: sluice.v1.Revision
+	(*ConfigureRequest)(nil),        // 60: sluice.v1.ConfigureRequest
+	(*ListResolutionsRequest)(nil),  // 61: sluice.v1.ListResolutionsRequest
+	(*ListResolutionsResponse)(nil), // 62: sluice.v1.ListResolutionsResponse
+	(*Resolution)(nil),              // 63: sluice.v1.Resolution
+	(*ListApprovalsRequest)(nil),    // 64: sluice.v1.ListApprovalsRequest
+	(*ListApprovalsResponse)(nil),   // 65: sluice.v1.ListApprovalsResponse
+	(*Approval)(nil),                // 66: sluice.v1.Approval
+	(*Preview)(nil),                 // 67: sluice.v1.Preview
+	(*Effect)(nil),                  // 68: sluice.v1.Effect
+	(*Verdict)(nil),                 // 69: sluice.v1.Verdict
+	(*JudgeResponse)(nil),           // 70: sluice.v1.JudgeResponse
+	nil,                             // 71: sluice.v1.Welcome.ShortcutsEntry
 }
 var file_api_sluice_proto_depIdxs = []int32{
 	34, // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
-	67, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
+	71, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
 	12, // 2: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
 	13, // 3: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
 	14, // 4: sluice.v1.Request.heartbeat:type_name -> sluice.v1.Heartbeat
@@ -5291,56 +5551,61 @@ var file_api_sluice_proto_depIdxs = []int32{
 	15, // 42: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
 	50, // 43: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
 	51, // 44: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
-	62, // 45: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
+	66, // 45: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
 	54, // 46: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
 	5,  // 47: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
-	59, // 48: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
-	5,  // 49: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
-	62, // 50: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
-	65, // 51: sluice.v1.ListApprovalsResponse.verdicts:type_name -> sluice.v1.Verdict
-	63, // 52: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
-	64, // 53: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
-	6,  // 54: sluice.v1.Verdict.kind:type_name -> sluice.v1.Verdict.Kind
-	9,  // 55: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
-	10, // 56: sluice.v1.Sluice.Work:input_type -> sluice.v1.WorkRequest
-	16, // 57: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
-	18, // 58: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
-	24, // 59: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
-	28, // 60: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
-	29, // 61: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
-	32, // 62: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
-	35, // 63: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
-	40, // 64: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
-	43, // 65: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
-	46, // 66: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
-	48, // 67: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
-	52, // 68: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
-	55, // 69: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
-	57, // 70: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
-	60, // 71: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
-	65, // 72: sluice.v1.Admin.Judge:input_type -> sluice.v1.Verdict
-	11, // 73: sluice.v1.Sluice.Work:output_type -> sluice.v1.WorkResponse
-	17, // 74: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
-	21, // 75: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
-	25, // 76: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
-	30, // 77: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
-	30, // 78: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
-	33, // 79: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
-	36, // 80: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
-	41, // 81: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
-	44, // 82: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
-	47, // 83: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
-	49, // 84: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
-	53, // 85: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
-	56, // 86: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
-	58, // 87: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
-	61, // 88: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
-	66, // 89: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
-	73, // [73:90] is the sub-list for method output_type
-	56, // [56:73] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	59, // 48: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
+	63, // 49: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
+	5,  // 50: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
+	66, // 51: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
+	69, // 52: sluice.v1.ListApprovalsResponse.verdicts:type_name -> sluice.v1.Verdict
+	67, // 53: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
+	68, // 54: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
+	6,  // 55: sluice.v1.Verdict.kind:type_name -> sluice.v1.Verdict.Kind
+	9,  // 56: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
+	10, // 57: sluice.v1.Sluice.Work:input_type -> sluice.v1.WorkRequest
+	16, // 58: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
+	18, // 59: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
+	24, // 60: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
+	28, // 61: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
+	29, // 62: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
+	32, // 63: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
+	35, // 64: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
+	40, // 65: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
+	43, // 66: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
+	46, // 67: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
+	48, // 68: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
+	52, // 69: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
+	55, // 70: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
+	61, // 71: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
+	64, // 72: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
+	69, // 73: sluice.v1.Admin.Judge:input_type -> sluice.v1.Verdict
+	57, // 74: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
+	60, // 75: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
+	11, // 76: sluice.v1.Sluice.Work:output_type -> sluice.v1.WorkResponse
+	17, // 77: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
+	21, // 78: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
+	25, // 79: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
+	30, // 80: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
+	30, // 81: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
+	33, // 82: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
+	36, // 83: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
+	41, // 84: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
+	44, // 85: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
+	47, // 86: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
+	49, // 87: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
+	53, // 88: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
+	56, // 89: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
+	62, // 90: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
+	65, // 91: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
+	70, // 92: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
+	58, // 93: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
+	58, // 94: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
+	76, // [76:95] is the sub-list for method output_type
+	57, // [57:76] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_api_sluice_proto_init() }
@@ -5372,7 +5637,7 @@ func file_api_sluice_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_sluice_proto_rawDesc), len(file_api_sluice_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   61,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -380,16 +380,18 @@ var Sluice_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Admin_GetStatus_FullMethodName       = "/sluice.v1.Admin/GetStatus"
-	Admin_GetActivity_FullMethodName     = "/sluice.v1.Admin/GetActivity"
-	Admin_GetTimeline_FullMethodName     = "/sluice.v1.Admin/GetTimeline"
-	Admin_ListLeases_FullMethodName      = "/sluice.v1.Admin/ListLeases"
-	Admin_ListWorkflows_FullMethodName   = "/sluice.v1.Admin/ListWorkflows"
-	Admin_ListParked_FullMethodName      = "/sluice.v1.Admin/ListParked"
-	Admin_Resolve_FullMethodName         = "/sluice.v1.Admin/Resolve"
-	Admin_ListResolutions_FullMethodName = "/sluice.v1.Admin/ListResolutions"
-	Admin_ListApprovals_FullMethodName   = "/sluice.v1.Admin/ListApprovals"
-	Admin_Judge_FullMethodName           = "/sluice.v1.Admin/Judge"
+	Admin_GetStatus_FullMethodName        = "/sluice.v1.Admin/GetStatus"
+	Admin_GetActivity_FullMethodName      = "/sluice.v1.Admin/GetActivity"
+	Admin_GetTimeline_FullMethodName      = "/sluice.v1.Admin/GetTimeline"
+	Admin_ListLeases_FullMethodName       = "/sluice.v1.Admin/ListLeases"
+	Admin_ListWorkflows_FullMethodName    = "/sluice.v1.Admin/ListWorkflows"
+	Admin_ListParked_FullMethodName       = "/sluice.v1.Admin/ListParked"
+	Admin_Resolve_FullMethodName          = "/sluice.v1.Admin/Resolve"
+	Admin_ListResolutions_FullMethodName  = "/sluice.v1.Admin/ListResolutions"
+	Admin_ListApprovals_FullMethodName    = "/sluice.v1.Admin/ListApprovals"
+	Admin_Judge_FullMethodName            = "/sluice.v1.Admin/Judge"
+	Admin_GetConfiguration_FullMethodName = "/sluice.v1.Admin/GetConfiguration"
+	Admin_Configure_FullMethodName        = "/sluice.v1.Admin/Configure"
 )
 
 // AdminClient is the client API for Admin service.
@@ -408,6 +410,8 @@ type AdminClient interface {
 	ListResolutions(ctx context.Context, in *ListResolutionsRequest, opts ...grpc.CallOption) (*ListResolutionsResponse, error)
 	ListApprovals(ctx context.Context, in *ListApprovalsRequest, opts ...grpc.CallOption) (*ListApprovalsResponse, error)
 	Judge(ctx context.Context, in *Verdict, opts ...grpc.CallOption) (*JudgeResponse, error)
+	GetConfiguration(ctx context.Context, in *GetConfigurationRequest, opts ...grpc.CallOption) (*Configuration, error)
+	Configure(ctx context.Context, in *ConfigureRequest, opts ...grpc.CallOption) (*Configuration, error)
 }
 
 type adminClient struct {
@@ -518,6 +522,26 @@ func (c *adminClient) Judge(ctx context.Context, in *Verdict, opts ...grpc.CallO
 	return out, nil
 }
 
+func (c *adminClient) GetConfiguration(ctx context.Context, in *GetConfigurationRequest, opts ...grpc.CallOption) (*Configuration, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Configuration)
+	err := c.cc.Invoke(ctx, Admin_GetConfiguration_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Configure(ctx context.Context, in *ConfigureRequest, opts ...grpc.CallOption) (*Configuration, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Configuration)
+	err := c.cc.Invoke(ctx, Admin_Configure_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -534,6 +558,8 @@ type AdminServer interface {
 	ListResolutions(context.Context, *ListResolutionsRequest) (*ListResolutionsResponse, error)
 	ListApprovals(context.Context, *ListApprovalsRequest) (*ListApprovalsResponse, error)
 	Judge(context.Context, *Verdict) (*JudgeResponse, error)
+	GetConfiguration(context.Context, *GetConfigurationRequest) (*Configuration, error)
+	Configure(context.Context, *ConfigureRequest) (*Configuration, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -573,6 +599,12 @@ func (UnimplementedAdminServer) ListApprovals(context.Context, *ListApprovalsReq
 }
 func (UnimplementedAdminServer) Judge(context.Context, *Verdict) (*JudgeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Judge not implemented")
+}
+func (UnimplementedAdminServer) GetConfiguration(context.Context, *GetConfigurationRequest) (*Configuration, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetConfiguration not implemented")
+}
+func (UnimplementedAdminServer) Configure(context.Context, *ConfigureRequest) (*Configuration, error) {
+	return nil, status.Error(codes.Unimplemented, "method Configure not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -775,6 +807,42 @@ func _Admin_Judge_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_GetConfiguration_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetConfigurationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetConfiguration(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetConfiguration_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetConfiguration(ctx, req.(*GetConfigurationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Configure_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfigureRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Configure(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Configure_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Configure(ctx, req.(*ConfigureRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -821,6 +889,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Judge",
 			Handler:    _Admin_Judge_Handler,
+		},
+		{
+			MethodName: "GetConfiguration",
+			Handler:    _Admin_GetConfiguration_Handler,
+		},
+		{
+			MethodName: "Configure",
+			Handler:    _Admin_Configure_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -102,7 +102,7 @@ class Cluster:
                 env = {"AUDIT_URL": "http://" + await self.net.proxy(name, "services", self.ports["services"]),
                        "AUDIT_SECRET": SECRET}
             (file := self.folder / f"{name}.replicas").write_text(",".join(peers) + "\n")
-            self.commands[name] = [self.binary, "serve", "--replicas", f"@{file}" if listed else ",".join(peers), *role], env
+            self.commands[name] = [self.binary, "serve", "--cluster", "audit", "--replicas", f"@{file}" if listed else ",".join(peers), *role], env
         for replica, gateway in zip(REPLICAS, GATEWAYS) if joined else ():
             command, env = self.commands.pop(gateway)
             self.commands[replica] = self.commands[replica][0] + command[command.index("--config"):], env

@@ -391,7 +391,7 @@ class Trial:
             if parked["service"] == "fax":
                 action = "DONE" if parked["arguments"]["memo"] in applied else "RETRY"
                 with contextlib.suppress(Rejected, Unanswered):
-                    await self.http.ask(0, "Resolve", effect=parked["effect"], action=action)
+                    await self.http.ask(0, "Resolve", effect=parked["effect"], round=parked["round"], action=action)
 
     async def drain(self):
         for name in self.workers:

@@ -116,7 +116,7 @@ class Operations(Probes):
         return all(code for code, _ in seen) and own[0] == 0 and not file.exists(), [seen, own]
 
     async def probe_nothing_is_open_beyond_loopback(self):
-        serve = ["serve", "--replicas", ",".join(f"{r[1]}=127.0.0.1:{free_port()}" for r in REPLICAS)]
+        serve = ["serve", "--cluster", "audit", "--replicas", ",".join(f"{r[1]}=127.0.0.1:{free_port()}" for r in REPLICAS)]
         gateway = [*serve, "--config", self.c.folder / "sluice.toml", "--listen"]
         asks = [[*gateway, f"{host}:{free_port()}", *flags] for host in ("", "0.0.0.0", "[::]")
                 for flags in ([], ["--certs", self.certs], ["--tokens", self.c.folder / "tokens.toml"])]
@@ -132,7 +132,7 @@ class Operations(Probes):
         await self.c.services(refuse=[])
         asks = {m: {} for m in ADMIN} | {"GetTimeline": {"workflow": "ann:" + a.name["workflow"]},
                                          "Begin": {"workflow": "role", "scope": ["unused/role"], "timeout_ms": 500},
-                                         "Resolve": {"effect": effect, "action": "RETRY", "by": "ann"}}
+                                         "Resolve": {"effect": effect, "round": 1, "action": "RETRY", "by": "ann"}}
         for who in ("bob", "eye", "ops"):
             seen[who] = [m for m, body in asks.items() if await served(self.by[who].ask(0, m, **body))]
             await served(self.by[who].ask(0, "Abort", **a.name | asks["GetTimeline"]))
@@ -311,7 +311,7 @@ class Operations(Probes):
         parked = (await self.all_parked(1))[0]
         await self.c.services(down=[])
         seen.append(await self.with_page(PAGE))
-        await self.by["ops"].ask(0, "Resolve", effect=parked["effect"], action="RETRY")
+        await self.by["ops"].ask(0, "Resolve", effect=parked["effect"], round=parked["round"], action="RETRY")
         seen.append(await self.landed("stranded"))
         return seen == ["COMMITTED", "started", "started", ["stranded"]], seen
 
@@ -422,7 +422,7 @@ class Operations(Probes):
 
     async def probe_giving_up_a_restored_undo_keeps_the_call(self):
         for parked in await self.all_parked(2):
-            await self.by["ops"].ask(0, "Resolve", effect=parked["effect"], action="GIVE_UP" if parked["compensation"] else "DONE")
+            await self.by["ops"].ask(0, "Resolve", effect=parked["effect"], round=parked["round"], action="GIVE_UP" if parked["compensation"] else "DONE")
         await sleep(1)
         a, seen = await self.open(), self.seen
         seen += [(await a.call("balance", key="backup"))["value"], await end(a.commit())]
@@ -473,7 +473,7 @@ class Operations(Probes):
         return seen == ["later", "COMMITTED", ["beside"], True], seen
 
     async def probe_a_record_works_once_its_parked_write_is_done(self):
-        await self.by["ops"].ask(0, "Resolve", effect=(await self.all_parked(1))[0]["effect"], action="DONE")
+        await self.by["ops"].ask(0, "Resolve", effect=(await self.all_parked(1))[0]["effect"], round=1, action="DONE")
         a, seen = await self.open(gateway=1), self.seen
         seen.append((await a.call("get", key="moved"))["value"])
         await a.call("put", key="moved", value="settled")

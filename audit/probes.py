@@ -75,7 +75,7 @@ class Probes:
         raise asyncio.TimeoutError("nothing was parked")
 
     async def resolve(self, parked, action):
-        await self.http.ask(0, "Resolve", effect=parked["effect"], action=action)
+        await self.http.ask(0, "Resolve", effect=parked["effect"], round=parked["round"], action=action)
         await sleep(0.7)
 
     @contextlib.asynccontextmanager

@@ -24,7 +24,7 @@ func adminCommands() []*cobra.Command {
 			func(ctx context.Context, o *operator.Operator, args []string) error { return o.Outcome(ctx, args[0]) }),
 		adminCommand("why ID", "Show what a workflow waits for, who holds it, and since when", 1,
 			func(ctx context.Context, o *operator.Operator, args []string) error { return o.Why(ctx, args[0]) }),
-		toolsCommand(), hotCommand(), workflowsCommand(), abortCommand(), parkedCommand(), resolveCommand(), resolvedCommand(),
+		toolsCommand(), configCommand(), hotCommand(), workflowsCommand(), abortCommand(), parkedCommand(), resolveCommand(), resolvedCommand(),
 		approvalsCommand(),
 		judgeCommand("approve", "Let a workflow commit the effects that you were shown", api.Verdict_APPROVE),
 		judgeCommand("deny", "End a workflow that waits for approval, for good, and undo what it did", api.Verdict_DENY),
@@ -75,11 +75,12 @@ func parkedCommand() *cobra.Command {
 
 func resolveCommand() *cobra.Command {
 	var result, by string
-	cmd := adminCommand("resolve EFFECT retry|done|give-up", "Settle a parked effect", 2,
+	cmd := adminCommand("resolve EFFECT.ROUND retry|done|give-up", "Settle a parked effect", 2,
 		func(ctx context.Context, o *operator.Operator, args []string) error {
 			return o.Resolve(ctx, args[0], args[1], result, by)
 		})
 	cmd.Long = `Settle a parked effect, once you have found out from its service what happened.
+Name it as "sluice parked" listed it before you looked. If it has been retried since, this fails.
 
   retry    it did not take effect: send it again, under a new key
   done     it took effect

@@ -25,7 +25,7 @@ func TestClientsCannotTakeTheFilesOfTheReplicaBesideTheirGateway(t *testing.T) {
 	d.group = group
 	replica, gateway := d.freeAddr(), d.freeAddr()
 	serve := func(files int) *exec.Cmd {
-		return exec.CommandContext(t.Context(), "sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, files), "sh", binary, "serve",
+		return exec.CommandContext(t.Context(), "sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, files), "sh", binary, "serve", "--cluster", "test",
 			"--replicas", "1="+replica, "--id", "1", "--data", d.data(0), "--found",
 			"--config", "testdata/operations.toml", "--listen", gateway)
 	}

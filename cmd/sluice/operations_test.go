@@ -34,8 +34,8 @@ func sluice(ctx context.Context, args ...string) (output string, err error) {
 
 func TestListeningBeyondLoopbackTakesAuthenticationOrAFlag(t *testing.T) {
 	d := newDeployment(t, "http://127.0.0.1:1")
-	gateway := []string{"serve", "--replicas", "1=127.0.0.1:1", "--config", "testdata/operations.toml"}
-	replica := []string{"serve", "--replicas", "1=0.0.0.0:0", "--id", "1", "--data", t.TempDir()}
+	gateway := []string{"serve", "--cluster", "test", "--replicas", "1=127.0.0.1:1", "--config", "testdata/operations.toml"}
+	replica := []string{"serve", "--cluster", "test", "--replicas", "1=0.0.0.0:0", "--id", "1", "--data", t.TempDir()}
 	open, certs, tokens := []string{"--listen", ":0"}, []string{"--certs", d.certs}, []string{"--tokens", d.tokens}
 	stopped, stop := context.WithCancel(t.Context()) // so that one which does start ends at once
 	stop()
@@ -156,7 +156,7 @@ func (d *deployment) place(i int) {
 func (d *deployment) roster() string { return filepath.Join(d.dir, "replicas") }
 
 func (d *deployment) serve() []string {
-	return []string{"serve", "--replicas", "@" + d.roster(), "--certs", d.certs}
+	return []string{"serve", "--cluster", "test", "--replicas", "@" + d.roster(), "--certs", d.certs}
 }
 
 func (d *deployment) gatewayFlags(i int) []string {

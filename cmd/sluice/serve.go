@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"net"
 	"net/http"
 	_ "net/http/pprof"
 	"strings"
@@ -15,6 +17,7 @@ import (
 
 	"sluice/internal/access"
 	"sluice/internal/catalog"
+	"sluice/internal/gateway"
 	"sluice/internal/node"
 	"sluice/internal/replica"
 	"sluice/internal/socket"
@@ -27,20 +30,21 @@ type serveFlags struct {
 	config, listen, debugListen string
 	certs, tokens               string
 	cacheMiB, copyMiB           uint32
-	insecure                    bool
+	insecure, isGateway         bool
 }
 
 func serveCommand() *cobra.Command {
 	var f serveFlags
 	cmd := &cobra.Command{
 		Use:   "serve",
-		Short: "Run a replica (--id, --data), a gateway (--config), or both",
-		Example: "  sluice serve --replicas 1=a:7421,2=b:7421,3=c:7421 --id 1 --data /var/lib/sluice --found\n" +
-			"  sluice serve --replicas 1=a:7421,2=b:7421,3=c:7421 --config sluice.toml",
+		Short: "Run a replica (--id, --data), a gateway (--config or --gateway), or both",
+		Example: "  sluice serve --cluster prod --replicas 1=a:7421,2=b:7421,3=c:7421 --id 1 --data /var/lib/sluice --found\n" +
+			"  sluice serve --cluster prod --replicas 1=a:7421,2=b:7421,3=c:7421 --config sluice.toml",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.serve(cmd.Context()) },
 	}
 	flags := cmd.Flags()
+	flags.StringVar(&f.replica.Cluster, "cluster", "", "the cluster's `name`, such as prod. Replicas refuse a node that gives another")
 	flags.StringSliceVar(&f.replicas, "replicas", nil, "every replica, as ID=HOST:PORT,..., or @FILE to read that from a file, and again when it changes")
 	flags.Uint64Var(&f.replica.ID, "id", 0, "be the replica with this id")
 	flags.StringVar(&f.replica.Dir, "data", "", "the replica's directory")
@@ -49,21 +53,25 @@ func serveCommand() *cobra.Command {
 	flags.BoolVar(&f.replica.TrustDisk, "trust-disk", false, "start while another replica is dead, on your word that this disk is not an old copy")
 	flags.Uint32Var(&f.cacheMiB, "cache-mib", replica.DefaultCacheBytes>>20, "memory for reading the replica's data")
 	flags.Uint32Var(&f.copyMiB, "copy-mib", replica.DefaultCopyRate>>20, "how much a second the replica may send to a blank one, or to a backup")
-	flags.StringVar(&f.config, "config", "", "be a gateway for the tools in this file")
+	flags.StringVar(&f.config, "config", "", "be a gateway, and give a new cluster the tools in this file; to change them, see sluice config")
+	flags.BoolVar(&f.isGateway, "gateway", false, "be a gateway of a cluster that has its tools already")
 	flags.StringVar(&f.listen, "listen", defaultGateway, "where the gateway serves gRPC, plain frames and HTTP/JSON")
 	flags.StringVar(&f.debugListen, "debug-listen", "", "where to serve Go's profiles")
 	certsFlag(cmd, &f.certs)
 	flags.StringVar(&f.tokens, "tokens", "", "serve only the callers in this `file`, which sluice token writes")
 	flags.BoolVar(&f.insecure, "insecure", false, "listen beyond loopback without --certs and --tokens, where anyone who can connect can do anything")
 	flags.DurationVar(&f.gateway.Drain, "drain", 30*time.Second, "after SIGTERM, the longest that the gateway takes to hand its work on")
-	flags.BoolVar(&f.gateway.Strand, "strand", false, "start though --config cannot deliver effects that are owed, which are then parked")
-	requireFlags(cmd, "replicas")
+	requireFlags(cmd, "cluster", "replicas")
 	cmd.MarkFlagsRequiredTogether("id", "data")
-	cmd.MarkFlagsOneRequired("id", "config")
+	cmd.MarkFlagsOneRequired("id", "config", "gateway")
 	return cmd
 }
 
 func (f *serveFlags) serve(ctx context.Context) error {
+	if f.replica.Cluster == "" {
+		return errors.New("--cluster is empty: give the cluster's name")
+	}
+	f.gateway.Cluster, f.isGateway = f.replica.Cluster, f.isGateway || f.config != ""
 	roster, err := newRoster(strings.Join(f.replicas, ","))
 	if err != nil {
 		return fmt.Errorf("--replicas: %w", err)
@@ -83,8 +91,8 @@ func (f *serveFlags) serve(ctx context.Context) error {
 	replicaLife, stopReplica := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
 		defer stopReplica()
-		if f.config != "" {
-			return node.RunGateway(ctx, f.gateway)
+		if f.isGateway {
+			return f.runGateway(ctx)
 		}
 		<-ctx.Done()
 		return nil
@@ -97,12 +105,36 @@ func (f *serveFlags) serve(ctx context.Context) error {
 
 // divideFiles keeps a gateway's callers from taking the files that the replica beside it needs.
 func (f *serveFlags) divideFiles() error {
-	if f.config == "" || f.replica.Dir == "" {
+	if !f.isGateway || f.replica.Dir == "" {
 		return nil
 	}
 	shares, err := socket.DivideFiles()
 	f.gateway.MaxConnections, f.replica.Files = shares.Clients, shares.Replica
 	return err
+}
+
+// rejoinEvery is how often a gateway beside a replica looks for a configuration that it can use.
+const rejoinEvery = 2 * time.Second
+
+// runGateway keeps the process alive for its replica's sake while the gateway cannot use the cluster's
+// configuration. Otherwise a variable that two machines lack would cost the cluster its majority.
+func (f *serveFlags) runGateway(ctx context.Context) error {
+	for {
+		err := node.RunGateway(ctx, f.gateway)
+		if f.replica.Dir == "" || !errors.Is(err, gateway.ErrConfiguration) {
+			return err
+		}
+		slog.Error("the gateway is not serving, and the replica goes on", "error", err)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(rejoinEvery):
+		}
+		f.gateway.Listener, err = net.Listen("tcp", f.listen)
+		if err != nil {
+			return err
+		}
+	}
 }
 
 func (f *serveFlags) openDebug() error {
@@ -126,12 +158,15 @@ func (f *serveFlags) openReplica() (err error) {
 }
 
 func (f *serveFlags) openGateway() (err error) {
-	if f.config == "" {
+	if !f.isGateway {
 		return nil
 	}
 	f.gateway.Replicas, f.gateway.TLS = f.replica.Peers, f.replica.TLS
-	if f.gateway.Catalog, err = catalog.Load(f.config); err != nil {
-		return err
+	if f.config != "" {
+		f.gateway.Catalog, err = catalog.Load(f.config)
+		if err != nil {
+			return err
+		}
 	}
 	if f.gateway.Tokens, err = access.LoadTokens(f.tokens); err != nil {
 		return fmt.Errorf("--tokens: %w", err)

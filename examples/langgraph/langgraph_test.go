@@ -135,7 +135,7 @@ func (d desk) delivered(status *api.Status) bool {
 		}
 		conn, err := codec.Dial(d.rig.Gateways[0].Addr, nil, "")
 		d.must(err)
-		_, err = api.NewAdminClient(conn).Resolve(d.Context(), &api.ResolveRequest{Effect: effect.Effect, Action: action})
+		_, err = api.NewAdminClient(conn).Resolve(d.Context(), &api.ResolveRequest{Effect: effect.Effect, Round: effect.Round, Action: action})
 		d.Logf("the mail of order %d was in doubt: %v (%v)", mail.Order, action, err)
 		conn.Close()
 	}

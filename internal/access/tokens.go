@@ -28,17 +28,17 @@ type Role string
 const (
 	Worker   Role = "worker"   // runs workflows, and sees only its own
 	Viewer   Role = "viewer"   // sees everything, and changes nothing
-	Operator Role = "operator" // also aborts workflows and resolves parked effects
+	Operator Role = "operator" // also aborts workflows, resolves parked effects and changes the configuration
 )
 
 // methods lists what each role may call. A method that is added to the API is nobody's until it is here.
 var methods = func() map[Role][]string {
 	view := []string{"ListTools", "GetOutcome", "GetStatus", "ListLeases", "ListWorkflows", "ListParked", "ListResolutions",
-		"ListApprovals", "GetActivity", "GetTimeline", "metrics"}
+		"ListApprovals", "GetActivity", "GetTimeline", "GetConfiguration", "metrics"}
 	return map[Role][]string{
 		Worker:   {"ListTools", "GetOutcome", "Work", "Begin", "Call", "Commit", "Abort"},
 		Viewer:   view,
-		Operator: slices.Concat(view, []string{"Abort", "Resolve", "Judge"}),
+		Operator: slices.Concat(view, []string{"Abort", "Resolve", "Judge", "Configure"}),
 	}
 }()
 

@@ -36,7 +36,7 @@ func (r *Recorder) describe(e *event, now time.Duration) *api.Event {
 	case api.Event_COMMIT:
 		shown.TookUs = 0
 	case api.Event_CALL:
-		if tool := r.catalog.Tools[shown.Name]; tool != nil {
+		if tool := r.catalog.Load().Tools[shown.Name]; tool != nil {
 			shown.Tier = tool.Tier.String()
 		}
 	}

@@ -23,7 +23,7 @@ type Recorder struct {
 	// Metrics has the gateway's own, and those of its process.
 	Metrics *prometheus.Registry
 
-	catalog *catalog.Catalog
+	catalog atomic.Pointer[catalog.Catalog]
 	started time.Time
 	ring    *ring
 	tracer  trace.Tracer // or nil
@@ -39,7 +39,7 @@ func New(tools *catalog.Catalog) *Recorder {
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	add := promauto.With(metrics)
 	r := &Recorder{
-		Metrics: metrics, catalog: tools, started: time.Now(), ring: new(ring),
+		Metrics: metrics, started: time.Now(), ring: new(ring),
 		waits: add.NewHistogram(prometheus.HistogramOpts{
 			Name: "sluice_gateway_wait_seconds", Buckets: prometheus.ExponentialBuckets(0.001, 2, 17),
 			Help: "How long a committed try's requests spent in this gateway, less their waits for services.",
@@ -50,12 +50,16 @@ func New(tools *catalog.Catalog) *Recorder {
 			Name: "sluice_gateway_refusals_total", Help: "Begins that were turned away, and calls that were refused or failed.",
 		}, []string{"code"}),
 	}
+	r.Use(tools)
 	for _, code := range api.Error_Code_name { // or an alert would miss the first of each
 		r.aborts.WithLabelValues(code)
 		r.refusals.WithLabelValues(code)
 	}
 	return r
 }
+
+// Use names the catalog of the calls from now on.
+func (r *Recorder) Use(tools *catalog.Catalog) { r.catalog.Store(tools) }
 
 // Now reads the clock by which requests are timed.
 func (r *Recorder) Now() time.Duration { return time.Since(r.started) }
@@ -168,7 +172,7 @@ func (t *Try) repair(changes []*api.Change, now time.Duration) {
 	t.recorder.repairs.Inc()
 	for _, change := range changes[:min(len(changes), maxChanges)] {
 		e := newEvent(api.Event_REPAIR, t.workflow, t.try, now)
-		if tool := t.recorder.catalog.Tools[change.Tool]; tool != nil {
+		if tool := t.recorder.catalog.Load().Tools[change.Tool]; tool != nil {
 			call, _ := tool.Bind(change.ArgumentsJson) // as it was bound before
 			e.describe(call)
 		}

@@ -6,7 +6,6 @@
 package catalog
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -18,6 +17,11 @@ import (
 
 // Catalog is one parsed configuration file.
 type Catalog struct {
+	Text string // what it was parsed from
+	// Version and termsSince are a cluster's, and zero until At has set them.
+	Version    uint64
+	termsSince map[string]uint64
+
 	Runtime  Runtime
 	Services map[string]*Service
 	Records  map[string]*Records
@@ -47,8 +51,10 @@ type Runtime struct {
 
 // Service is something outside that tools call.
 type Service struct {
-	Name   string
-	Driver string // one of the constants below
+	Name string
+	// Definition is a digest of its whole table, and terms of the part that says how it deduplicates.
+	Definition, terms uint64
+	Driver            string // one of the constants below
 	// Atomic says that all of its bufferable effects travel in one lane, and that
 	// one job may mix writes with opaque calls. Only PostgreSQL is.
 	Atomic      bool
@@ -98,6 +104,7 @@ type Records struct {
 	Service *Service
 	// Account says that they are balances, changed by reversible entries.
 	Account bool
+	terms   uint64 // as in Tool
 
 	Table *SQLTable // for PostgreSQL, in place of all that follows
 
@@ -129,9 +136,11 @@ func (t Tier) String() string { return tierNames[t] }
 type Tool struct {
 	Name        string
 	Description string
-	Service     *Service
-	Tier        Tier
-	Records     *Records // nil for an opaque tool
+	// Terms is a digest of all that decides what a call of it does: see terms.go.
+	Terms   uint64
+	Service *Service
+	Tier    Tier
+	Records *Records // nil for an opaque tool
 	// Hold is a reversible opaque tool that runs at the call, with the same arguments.
 	Hold *Tool
 	// CommutesWith is sorted, and lists a tool if either of the two declares the other.
@@ -190,29 +199,6 @@ func (c *Catalog) Settings() *wire.Settings {
 		})
 	}
 	return settings
-}
-
-// duties lists what this configuration can deliver, and on what terms.
-func (c *Catalog) duties() (duties []*wire.Duty) {
-	for _, tool := range inOrder(c.Tools) {
-		if tool.Request != nil && tool.Tier != Read {
-			terms := fmt.Sprintf("%s, on service %s, with dedupe %s", tool.Tier, tool.Service.Name, tool.Dedupe)
-			duties = append(duties, &wire.Duty{Tool: tool.Name, Terms: terms})
-		}
-	}
-	for _, records := range inOrder(c.Records) {
-		if !records.Account {
-			duties = append(duties, &wire.Duty{Records: records.Name, Terms: "on service " + records.Service.Name})
-		}
-	}
-	return duties
-}
-
-// Offered returns, by name, the tools that are permitted and not retired.
-func (c *Catalog) Offered(permitted func(name string) bool) map[string]*Tool {
-	tools := maps.Clone(c.Tools)
-	maps.DeleteFunc(tools, func(name string, tool *Tool) bool { return tool.Retired || !permitted(name) })
-	return tools
 }
 
 // List describes the tools to agents, by name.

@@ -48,14 +48,18 @@ func TestSettingsHaveDefaultsAndAnOrder(t *testing.T) {
 		want.Services = append(want.Services, &wire.ServiceLimits{Name: name, Concurrency: 16384, MaxBacklog: 5e6})
 	}
 	want.Duties = []*wire.Duty{
-		{Tool: "book", Terms: "irreversible, on service carrier, with dedupe key"},
-		{Tool: "charge", Terms: "reversible, on service ledger, with dedupe key"},
-		{Tool: "credit", Terms: "reversible, on service ledger, with dedupe key"},
-		{Tool: "email", Terms: "irreversible, on service email, with dedupe key"},
-		{Tool: "hold", Terms: "reversible, on service carrier, with dedupe key"},
-		{Records: "inventory", Terms: "on service inventory"},
+		{Name: "tools.book", Service: "carrier"},
+		{Name: "tools.charge", Service: "ledger"},
+		{Name: "tools.credit", Service: "ledger"},
+		{Name: "tools.email", Service: "email"},
+		{Name: "tools.hold", Service: "carrier"},
+		{Name: "records.inventory", Service: "inventory"},
 	}
-	if got := example(t).Settings(); !proto.Equal(got, want) {
+	got := example(t).Settings()
+	for _, duty := range got.Duties {
+		duty.Terms = 0 // terms_test.go has what these depend on
+	}
+	if !proto.Equal(got, want) {
 		t.Errorf("got %v", got)
 	}
 }

@@ -35,6 +35,7 @@ func Parse(name string, data []byte) (*Catalog, error) {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	c := &Catalog{
+		Text:     string(data),
 		Runtime:  parseRuntime(file.table("runtime")),
 		Services: map[string]*Service{},
 		Records:  map[string]*Records{},
@@ -47,6 +48,7 @@ func Parse(name string, data []byte) (*Catalog, error) {
 	if len(mistakes) > 0 {
 		return nil, errors.New(name + ": " + strings.Join(mistakes, "\n"+name+": "))
 	}
+	c.digestTerms(file)
 	return c, nil
 }
 

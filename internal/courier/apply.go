@@ -18,7 +18,7 @@ func (e *errand) apply(ctx context.Context, job *wire.Job) (*wire.Result, error)
 		return unsendable(job, fmt.Errorf("the configuration has no atomic service %q", job.Effects[0].Service)), nil
 	}
 	e.aim(service)
-	request := &driver.Job{Lane: e.config.Cluster + "/" + e.service.Name, Grant: job.Grant}
+	request := &driver.Job{Lane: history(e.config.Cluster, job.Effects[0]) + "/" + e.service.Name, Grant: job.Grant}
 	for _, effect := range job.Effects {
 		part, err := e.partOf(effect)
 		if err != nil {

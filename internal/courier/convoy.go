@@ -34,6 +34,10 @@ func (c *Courier) gatherable(job *wire.Job) (b batch, ok bool) {
 	if first := job.Effects[0]; job.Atomic || len(first.Writes) == 0 || first.Grants > 1 {
 		return b, false // one that may have been sent would likely stop the others with a mismatch
 	}
+	c = c.latest.Load()
+	if neededVersion(job) > c.config.Catalog.Version || c.changedTerms(job) != nil {
+		return b, false
+	}
 	batches, err := c.batches(job)
 	if err != nil || len(batches) != 1 || batches[0].records.Gather == 0 {
 		return b, false
@@ -91,7 +95,7 @@ func (p *Pool) lead(v *convoy) {
 }
 
 func (c *Courier) storeOnce(ctx context.Context, records *catalog.Records, writes []driver.Write, seed uint64) driver.Answer {
-	e := &errand{Courier: c, seed: seed}
+	e := &errand{Courier: c.latest.Load(), seed: seed}
 	e.aim(records.Service)
 	if e.awaitTurn(ctx) != nil {
 		return driver.Answer{Kind: driver.Retry}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"sluice/api"
@@ -46,10 +47,12 @@ type Config struct {
 	Cluster string // starts every idempotency key
 }
 
-// Courier is safe for concurrent use.
+// Courier is safe for concurrent use. Each value has one version of the
+// configuration, and hands new work to the latest: see Reconfigure.
 type Courier struct {
 	config   Config
 	breakers map[string]*breaker // by service
+	latest   *atomic.Pointer[Courier]
 }
 
 // New returns a Courier.
@@ -57,7 +60,8 @@ func New(config Config) *Courier {
 	if config.Clock == nil {
 		config.Clock = systemClock{}
 	}
-	c := &Courier{config: config, breakers: map[string]*breaker{}}
+	c := &Courier{config: config, breakers: map[string]*breaker{}, latest: new(atomic.Pointer[Courier])}
+	c.latest.Store(c)
 	for name := range config.Catalog.Services {
 		if config.Drivers[name] == nil {
 			panic("courier: no driver for service " + name)
@@ -72,16 +76,20 @@ func New(config Config) *Courier {
 // ErrNotOurs.
 func (c *Courier) Deliver(ctx context.Context, job *wire.Job) (*wire.Result, []*api.ServiceWait, error) {
 	first := job.Effects[0]
-	e := &errand{Courier: c, seed: first.Id}
+	e := &errand{Courier: c.latest.Load(), seed: first.Id, job: job}
 	var result *wire.Result
-	var err error
+	err := e.checkTerms(ctx)
 	switch {
+	case err != nil:
 	case job.Atomic:
 		result, err = e.apply(ctx, job)
 	case len(first.Writes) > 0:
 		result, err = e.store(ctx, job)
 	default:
 		result, err = e.send(ctx, job)
+	}
+	if changed, ok := errors.AsType[termsChanged](err); ok {
+		result, err = e.strand(changed), nil
 	}
 	if err != nil {
 		return nil, e.waits, err
@@ -132,7 +140,7 @@ func (c *Courier) Load(ctx context.Context, records *catalog.Records, resource s
 
 func (c *Courier) newRead(service *catalog.Service) *errand {
 	now := c.config.Clock.Now()
-	e := &errand{Courier: c, seed: uint64(now.UnixNano()), giveUp: now.Add(service.ReadPatience)}
+	e := &errand{Courier: c.latest.Load(), seed: uint64(now.UnixNano()), giveUp: now.Add(service.ReadPatience)}
 	e.aim(service)
 	return e
 }

@@ -11,6 +11,7 @@ import (
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/driver"
+	"sluice/internal/wire"
 )
 
 const (
@@ -25,6 +26,7 @@ var errOutOfPatience = errors.New("no answer within its read_patience")
 // errand is the requests that one job or one read makes, and their pacing.
 type errand struct {
 	*Courier
+	job     *wire.Job // nil for a read
 	service *catalog.Service
 	driver  driver.Driver
 	breaker *breaker
@@ -48,6 +50,9 @@ func (e *errand) deadline() time.Time { return e.now().Add(e.service.Timeout) }
 // awaitTurn returns when the next request may go. The first retry goes at once,
 // since most failures are one lost packet.
 func (e *errand) awaitTurn(ctx context.Context) error {
+	if err := e.followConfiguration(); err != nil {
+		return err
+	}
 	pause := e.retryAfter
 	if e.failures > 1 {
 		pause = max(pause, e.jitter(min(firstBackoff<<min(e.failures-2, 16), maxBackoff)))

@@ -73,7 +73,7 @@ func (c *Courier) callOf(effect *wire.Effect) (*driver.Call, error) {
 	call := &driver.Call{
 		Tool:      tool,
 		Arguments: payload.Arguments,
-		Key:       fmt.Sprintf("%s-%d-%d", c.config.Cluster, effect.Id, effect.Generation),
+		Key:       Key(c.config.Cluster, effect),
 		Hold:      payload.Hold,
 		Undo:      effect.Undo,
 	}

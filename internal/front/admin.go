@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"sluice/api"
+	"sluice/internal/catalog"
 	"sluice/internal/gateway"
 	"sluice/internal/wire"
 )
@@ -15,7 +16,8 @@ import (
 type admin struct {
 	api.UnimplementedAdminServer
 	Watch
-	gateway *gateway.Gateway
+	gateway      *gateway.Gateway
+	checkCatalog func(*catalog.Catalog) error
 }
 
 func (a admin) GetStatus(ctx context.Context, r *api.GetStatusRequest) (*api.Status, error) {
@@ -78,22 +80,10 @@ func describeWrites(writes []*wire.Write) []byte {
 }
 
 func (a admin) Resolve(ctx context.Context, r *api.ResolveRequest) (*api.ResolveResponse, error) {
-	if limit := a.gateway.Catalog.Runtime.MaxArguments; len(r.ResultJson) > limit || r.ResultJson != "" && !json.Valid([]byte(r.ResultJson)) {
+	if limit := a.gateway.Catalog().Runtime.MaxArguments; len(r.ResultJson) > limit || r.ResultJson != "" && !json.Valid([]byte(r.ResultJson)) {
 		return nil, api.Errorf(api.Error_INVALID, "result must be JSON of at most %d bytes", limit)
 	}
 	r.By = signed(ctx, r.By)
-	// The command may be applied twice, and a second RETRY must not meet the effect parked again.
-	if r.Round == 0 {
-		page := &api.ListParkedRequest{After: r.Effect - 1, Limit: 1}
-		reply, err := a.gateway.Confirm(ctx, &wire.Query{Body: &wire.Query_Parked{Parked: page}})
-		if err != nil {
-			return typed(&api.ResolveResponse{}, err)
-		}
-		if len(reply.Parked) == 0 || reply.Parked[0].Id != r.Effect {
-			return nil, api.Errorf(api.Error_NOT_FOUND, "effect %d is not parked", r.Effect)
-		}
-		r.Round = reply.Parked[0].Generation + 1
-	}
 	reply, err := a.gateway.Uplink.Do(ctx, &wire.Command{Body: &wire.Command_Resolve{Resolve: r}})
 	if reply.GetError() != nil {
 		return nil, reply.Error

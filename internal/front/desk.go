@@ -79,7 +79,7 @@ func (d *desk) reserve(r *api.BeginRequest) error {
 	if r.Hop > 0 {
 		return d.caller.reserveTry(true)
 	}
-	if limit := d.gateway.Catalog.Runtime.MaxOpen; d.open.Load() >= int64(limit) {
+	if limit := d.gateway.Catalog().Runtime.MaxOpen; d.open.Load() >= int64(limit) {
 		return api.Errorf(api.Error_OVERLOADED, "this gateway has %d workflows open already", limit)
 	}
 	// The door comes last, or a token at its bound would use up permits, and be counted as work done.
@@ -94,7 +94,7 @@ func (d *desk) reserve(r *api.BeginRequest) error {
 }
 
 func (d *desk) begin(r *api.BeginRequest, asked time.Duration) (*api.BeginResponse, error) {
-	t, outcome, err := d.gateway.Begin(d.ctx, r, d.caller.tools)
+	t, outcome, err := d.gateway.Begin(d.ctx, r, d.caller.permits)
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +126,7 @@ func (d *desk) add(key tryKey, open *openTry) error {
 	d.removeLocked(key)
 	open.refresh = time.AfterFunc(d.gateway.RefreshEvery(), func() { d.tend(key, open) })
 	if d == d.caller.unary {
-		open.presence = newPresence(open.Try, d.gateway.Catalog.Runtime.Idle)
+		open.presence = newPresence(open.Try, d.gateway.Catalog().Runtime.Idle)
 	}
 	d.tries[key] = open
 	d.open.Add(1)

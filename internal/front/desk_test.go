@@ -14,7 +14,7 @@ import (
 // overloadedServer has a door that has just begun to ration, with all of its permits left.
 func overloadedServer() *server {
 	s := &server{door: new(door), gateway: &gateway.Gateway{Config: gateway.Config{Catalog: new(catalog.Catalog)}}}
-	s.gateway.Catalog.Runtime.MaxOpen = 1 << 20
+	s.gateway.Catalog().Runtime.MaxOpen = 1 << 20
 	var now time.Duration
 	for ; s.door.limit() == 0; now += probeEvery {
 		s.door.rules.Observe(now, time.Millisecond+now/10, 1000)
@@ -53,7 +53,7 @@ func TestABeginThatWasOvertakenDoesNotDisplaceTheLaterHop(t *testing.T) {
 	d, key, later := overloadedServer().deskOf("ann", 2), tryKey{"w", 1}, &openTry{hop: 2}
 	d.tries = map[tryKey]*openTry{key: later}
 	d.ctx, later.refresh = t.Context(), time.NewTimer(time.Hour)
-	d.gateway.Catalog.Runtime = catalog.Runtime{Idle: time.Hour, RecordMemory: time.Hour}
+	d.gateway.Catalog().Runtime = catalog.Runtime{Idle: time.Hour, RecordMemory: time.Hour}
 	if err := d.add(key, &openTry{hop: 1}); err == nil || d.find(key) != later {
 		t.Errorf("hop %d is open, and hop 1 was told %v", d.find(key).hop, err)
 	}

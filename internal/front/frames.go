@@ -56,7 +56,7 @@ func (s *server) serveFramed(conn net.Conn) {
 	ctx, hangUp := context.WithCancel(s.life)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { conn.Close() })
-	f := &framed{Frames: codec.NewFrames(conn), conn: conn, hangUp: hangUp, lease: s.gateway.Catalog.Runtime.Lease}
+	f := &framed{Frames: codec.NewFrames(conn), conn: conn, hangUp: hangUp, lease: s.gateway.Catalog().Runtime.Lease}
 	_ = conn.SetDeadline(time.Now().Add(greetingTimeout)) // fails only if it is closed
 	hello, err := f.ReadHello()
 	if err != nil {
@@ -77,13 +77,13 @@ func (s *server) serveFramed(conn net.Conn) {
 }
 
 func (s *server) welcome(ctx context.Context) *api.Welcome {
-	list, _ := s.ListTools(ctx, nil)
-	limits := s.gateway.Catalog.Runtime
+	c := s.gateway.Catalog()
 	welcome := &api.Welcome{
-		Tools: list.Tools, Shortcuts: map[string]*api.Shortcut{}, MaxCalls: uint32(limits.MaxCalls), ClaimsAtBegin: limits.Claims == "begin",
+		Tools: c.ListFor(callerOf(ctx).permits), Shortcuts: map[string]*api.Shortcut{},
+		MaxCalls: uint32(c.Runtime.MaxCalls), ClaimsAtBegin: c.Runtime.Claims == "begin",
 	}
-	for name, tool := range callerOf(ctx).tools {
-		welcome.Shortcuts[name] = tool.Shortcut()
+	for _, tool := range welcome.Tools {
+		welcome.Shortcuts[tool.Name] = c.Tools[tool.Name].Shortcut()
 	}
 	return welcome
 }

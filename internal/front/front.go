@@ -17,6 +17,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/access"
+	"sluice/internal/catalog"
 	"sluice/internal/codec"
 	"sluice/internal/console"
 	"sluice/internal/gateway"
@@ -35,6 +36,8 @@ type Config struct {
 	Drain  time.Duration // the longest that it may take to hand its work on; 0 stops at once
 	// IdleTimeout is how long an HTTP or gRPC connection may have no request. The default is [access.DefaultIdleTimeout].
 	IdleTimeout time.Duration
+	// CheckCatalog refuses an operator's new configuration, though it parses.
+	CheckCatalog func(*catalog.Catalog) error
 }
 
 type server struct {
@@ -69,7 +72,7 @@ func Serve(stop context.Context, g *gateway.Gateway, turns *turnstile.Turnstile,
 		drained()
 	})()
 
-	rpc := grpc.NewServer(append(codec.ServerOptions(), pingCallers(g.Catalog.Runtime, s.IdleTimeout), grpc.InTapHandle(s.admitRPC),
+	rpc := grpc.NewServer(append(codec.ServerOptions(), pingCallers(g.Catalog().Runtime, s.IdleTimeout), grpc.InTapHandle(s.admitRPC),
 		grpc.ChainUnaryInterceptor(codec.StatusInterceptor, pacedCalls(turns.Yield)))...)
 	s.register(rpc)
 	web := access.HTTPServer(s.routes(), s.IdleTimeout)
@@ -98,14 +101,14 @@ func Serve(stop context.Context, g *gateway.Gateway, turns *turnstile.Turnstile,
 
 func (s *server) register(registrar grpc.ServiceRegistrar) {
 	api.RegisterSluiceServer(registrar, s)
-	api.RegisterAdminServer(registrar, admin{gateway: s.gateway, Watch: s.Watch})
+	api.RegisterAdminServer(registrar, admin{gateway: s.gateway, checkCatalog: s.CheckCatalog, Watch: s.Watch})
 }
 
 func (s *server) routes() http.Handler {
 	json := httpjson.New()
 	s.register(json)
 	routes := http.NewServeMux()
-	routes.Handle("/v1/", s.checkHost(s.admitHTTP(awaitPickups(json, s.gateway.Catalog.Runtime.Budget))))
+	routes.Handle("/v1/", s.checkHost(s.admitHTTP(awaitPickups(json, s.gateway.Catalog().Runtime.Budget))))
 	routes.Handle("GET /metrics", s.checkHost(s.admitHTTP(s.metrics())))
 	routes.Handle("GET "+console.Path, s.checkHost(console.Handler()))
 	routes.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))

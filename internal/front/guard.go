@@ -13,15 +13,14 @@ import (
 
 	"sluice/api"
 	"sluice/internal/access"
-	"sluice/internal/catalog"
 	"sluice/internal/httpjson"
 )
 
 // caller is a token, and what it has open on this gateway.
 type caller struct {
 	*access.Caller
-	tools   map[string]*catalog.Tool // those that it may call
-	unary   *desk                    // its tries that belong to no stream
+	permits func(tool string) bool // Caller.Permits, bound once
+	unary   *desk                  // its tries that belong to no stream
 	tries   atomic.Int64
 	streams atomic.Int64
 }
@@ -40,7 +39,7 @@ func (s *server) addCallers() {
 	}
 	s.callers = map[*access.Caller]*caller{}
 	for _, token := range tokens {
-		c := &caller{Caller: token, tools: s.gateway.Catalog.Offered(token.Permits)}
+		c := &caller{Caller: token, permits: token.Permits}
 		c.unary, s.callers[token] = s.newDesk(s.life, c), c
 	}
 }

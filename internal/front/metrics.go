@@ -32,11 +32,14 @@ func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
 	s := c.statusWithMembers(context.Background())
 	m := samples{out: out}
 	m.gauge("leader", "The leader's id, or 0 if this gateway reaches none.", s.Leader)
+	var leaders uint64
 	for _, r := range s.Replicas {
+		leaders += oneIf(r.State == api.Replica_LEADER)
 		m := samples{out, prometheus.Labels{"replica": fmt.Sprint(r.Id)}}
-		m.gauge("replica_up", "Whether a replica answers this gateway.", oneIf(r.State != api.Replica_UNREACHABLE))
+		m.gauge("replica_up", "Whether a replica answers this gateway.", oneIf(r.State != api.Replica_UNREACHABLE && r.State != api.Replica_FOREIGN))
 		m.gauge("replica_caught_up", "Whether it leads, or votes and follows a leader.", oneIf(r.State == api.Replica_LEADER || r.State == api.Replica_FOLLOWER))
 	}
+	m.gauge("leaders", "Replicas that say that they lead. More than one, for long, is a split cluster.", leaders)
 	if s.Leader == 0 {
 		return // a counter that fell to 0 would look like a restart
 	}
@@ -53,7 +56,7 @@ func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
 		m := samples{out, prometheus.Labels{"service": service.Name}}
 		m.gauge("outbox_owed", "Effects and compensations that a service is owed.", service.Owed)
 		m.gauge("outbox_in_flight", "Requests to it that couriers are working on.", service.InFlight)
-		if configured := c.gateway.Catalog.Services[service.Name]; configured != nil {
+		if configured := c.gateway.Catalog().Services[service.Name]; configured != nil {
 			m.gauge("outbox_limit", "Its max_backlog, at which new effects are refused.", uint64(configured.MaxBacklog))
 		}
 	}

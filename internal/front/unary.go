@@ -2,7 +2,6 @@ package front
 
 import (
 	"context"
-	"slices"
 
 	"google.golang.org/grpc/metadata"
 
@@ -87,8 +86,7 @@ func (s *server) GetOutcome(ctx context.Context, r *api.GetOutcomeRequest) (*api
 }
 
 func (s *server) ListTools(ctx context.Context, _ *api.ListToolsRequest) (*api.ListToolsResponse, error) {
-	hidden := func(tool *api.Tool) bool { return callerOf(ctx).tools[tool.Name] == nil }
-	return &api.ListToolsResponse{Tools: slices.DeleteFunc(s.gateway.Catalog.List(), hidden)}, nil
+	return &api.ListToolsResponse{Tools: s.gateway.Catalog().ListFor(callerOf(ctx).permits)}, nil
 }
 
 // attend counts a request as a sign of life for its try, if that is open here.

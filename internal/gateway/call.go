@@ -19,7 +19,9 @@ type Call struct {
 	invalid       *api.Error // and why
 	reversible    *catalog.Call
 	index         int
-	digest        uint64 // of its tool and arguments
+	version       uint64 // of the catalog that it is bound to
+	asked         struct{ tool, arguments string }
+	digest        uint64 // of its arguments and its tool's name and terms
 
 	told  tag           // what the workflow was told, once it has been
 	done  chan struct{} // nil from then on
@@ -115,7 +117,7 @@ func (t *Try) enterRun(run uint32, made []*api.MadeCall) *api.Error {
 }
 
 func (t *Try) place(index uint32, tool, arguments string) (*Call, *api.Error) {
-	if limit := t.gateway.Catalog.Runtime.MaxCalls; index >= uint32(limit) {
+	if limit := t.gateway.Catalog().Runtime.MaxCalls; index >= uint32(limit) {
 		return nil, api.Errorf(api.Error_TOO_LARGE, "a run may make %d calls at most", limit)
 	}
 	if int(index) < len(t.calls) {
@@ -128,22 +130,28 @@ func (t *Try) place(index uint32, tool, arguments string) (*Call, *api.Error) {
 		return nil, api.Errorf(api.Error_INVALID, "call %d is in flight already", index)
 	}
 	c := &Call{index: int(index)}
-	if c.invalid = c.bind(t.tools, tool, arguments); c.invalid != nil {
-		c.Call, c.reversible = nil, nil
-	}
+	c.asked.tool, c.asked.arguments = tool, arguments
+	t.bind(c, t.gateway.Catalog())
 	t.calls[index] = c
 	return c, nil
 }
 
-func (c *Call) bind(tools map[string]*catalog.Tool, name, arguments string) (err *api.Error) {
-	tool := tools[name]
+func (t *Try) bind(c *Call, tools *catalog.Catalog) {
+	c.version, c.reversible = tools.Version, nil
+	c.invalid = c.bind(tools.Offer(c.asked.tool, t.permits), c.asked.tool, c.asked.arguments)
+	if c.invalid != nil {
+		c.Call, c.reversible = nil, nil
+	}
+}
+
+func (c *Call) bind(tool *catalog.Tool, name, arguments string) (err *api.Error) {
 	if tool == nil {
 		return api.Errorf(api.Error_UNKNOWN_TOOL, "there is no tool named %.100q that this caller may use", name)
 	}
 	if c.Call, err = tool.Bind(arguments); err != nil {
 		return err
 	}
-	c.digest = mix(xxhash.Sum64String(name), xxhash.Sum64(c.Arguments))
+	c.digest = mix(tool.Terms, xxhash.Sum64(c.Arguments))
 	switch {
 	case tool.Hold != nil:
 		c.reversible, err = tool.Hold.Bind(arguments)

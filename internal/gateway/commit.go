@@ -83,6 +83,7 @@ func (t *Try) endRun(r *api.CommitRequest) *api.Error {
 // every call the answer it had, the workflow need not hear of them.
 func (t *Try) decide(ctx context.Context, r *api.CommitRequest) (err error) {
 	for {
+		version := t.rebind()
 		if t.repair, err = t.review(ctx); t.repair != nil || err != nil {
 			return err
 		}
@@ -94,12 +95,16 @@ func (t *Try) decide(ctx context.Context, r *api.CommitRequest) (err error) {
 			continue
 		}
 		t.seals++
+		seal.ConfigurationVersion = version
 		seal.Number, seal.Result, seal.BudgetMs = t.seals, []byte(r.ResultJson), 2*min(r.SlowestStepMs, 1<<30)
 		if size := seal.SizeVT(); size > maxSealBytes {
 			return api.Errorf(api.Error_TOO_LARGE, "the workflow's effects take %d bytes, and the limit is %d", size, maxSealBytes)
 		}
 		reply, err := t.submit(ctx, seal)
 		if err != nil {
+			return err
+		}
+		if err := t.awaitConfiguration(ctx, reply.ConfigurationVersion); err != nil {
 			return err
 		}
 		for _, b := range reply.Bases {

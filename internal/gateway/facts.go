@@ -309,6 +309,7 @@ func (t *Try) doubtRefusal(ctx context.Context, c *Call, result *wire.Result) er
 func (t *Try) newPosting(c *Call) *wire.Posting {
 	call := c.reversible
 	p := &wire.Posting{Name: t.name(c), Service: call.Tool.Service.Name, Resources: call.Resources}
+	p.ConfigurationVersion = c.version
 	p.Payload = encode(&wire.Payload{Tool: call.Tool.Name, Arguments: call.Arguments})
 	if call.Op != nil {
 		p.Account, p.Delta = true, call.Op.Delta

@@ -43,11 +43,15 @@ type Uplink interface {
 
 // Config is what a Gateway works with.
 type Config struct {
-	ID      uint64 // as the uplink gives it
+	ID uint64 // as the uplink gives it
+	// Catalog becomes the cluster's if it has none, and otherwise must be one that it has had.
+	// It may be nil. Gateway.Catalog returns the one that is in use.
 	Catalog *catalog.Catalog
-	Drivers map[string]driver.Driver
-	Uplink  Uplink
-	Clock   courier.Clock // nil for the system's
+	Drivers map[string]driver.Driver // for the services of every version, unless Open is set
+	// Open returns the drivers for each version of the catalog, as that comes into use.
+	Open   func(*catalog.Catalog) (map[string]driver.Driver, error)
+	Uplink Uplink
+	Clock  courier.Clock // nil for the system's
 	// Identity is random, and becomes the cluster's if this is its first gateway.
 	Identity *wire.Identity
 }
@@ -56,6 +60,8 @@ type Config struct {
 type Gateway struct {
 	Config
 	Courier *courier.Courier
+
+	configured configured
 
 	// life ends when the gateway stops. A reversible call is seen through to its
 	// answer under it, whatever becomes of the worker that made the call.
@@ -75,16 +81,19 @@ type Gateway struct {
 
 // Join announces a gateway to the cluster, and returns once that is logged. The gateway works until life ends.
 func Join(life context.Context, config Config) (*Gateway, error) {
-	join := &wire.Join{Settings: config.Catalog.Settings(), Identity: config.Identity}
+	join := &wire.Join{Identity: config.Identity}
+	if config.Catalog != nil {
+		join.Text, join.Settings = config.Catalog.Text, config.Catalog.Settings()
+	}
 	reply, err := config.Uplink.Do(life, &wire.Command{Body: &wire.Command_Join{Join: join}})
 	if err != nil {
 		return nil, err
 	}
 	config.Identity = reply.Identity
 	g := &Gateway{Config: config, life: life}
-	g.Courier = courier.New(courier.Config{
-		Catalog: config.Catalog, Drivers: config.Drivers, Log: config.Uplink, Clock: config.Clock, Cluster: reply.Identity.Cluster,
-	})
+	if err := g.startWith(reply.Configuration); err != nil {
+		return nil, err
+	}
 	g.clockUs.Store(reply.ClockUs)
 	return g, nil
 }
@@ -121,6 +130,7 @@ func (g *Gateway) pulsed(pulse *wire.Pulse, reply *wire.Reply, err error) Renewa
 	if reply.GetClockUs() > g.clockUs.Load() {
 		g.clockUs.Store(reply.ClockUs)
 		g.status.Store(reply.Status)
+		g.configured.heard.Store(reply.ConfigurationVersion)
 	}
 	backlogged := g.anyBacklogged()
 	return func(i int) (*api.Lease, error) {
@@ -267,7 +277,7 @@ func (g *Gateway) backlogged(service *catalog.Service) *api.Error {
 }
 
 func (g *Gateway) anyBacklogged() bool {
-	for _, service := range g.Catalog.Services {
+	for _, service := range g.Catalog().Services {
 		if g.backlogged(service) != nil {
 			return true
 		}

@@ -80,7 +80,7 @@ func TestADrainGivesBackAnUnsentCallOnceItsTryHasEnded(t *testing.T) {
 	w.drain = func() { g.HoldFragile(); hangUp() }
 	lease, err := g.Grant(stream, "worker", "")
 	must(err)
-	try, _, err := g.Begin(stream, &api.BeginRequest{Workflow: "w", Try: 1, Lease: lease.Id}, config.Tools)
+	try, _, err := g.Begin(stream, &api.BeginRequest{Workflow: "w", Try: 1, Lease: lease.Id}, nil)
 	must(err)
 	call, err := try.Accept(&api.CallRequest{Tool: "bump", ArgumentsJson: "{}"})
 	must(err)

@@ -29,7 +29,7 @@ type guesses struct {
 func (g *Gateway) FollowWrites(ctx context.Context) error {
 	reply, err := g.Uplink.Ask(ctx, &wire.Query{Body: &wire.Query_WrittenAfter{WrittenAfter: g.guesses.followed()}})
 	if err == nil && reply.Error == nil { // an older leader keeps no list
-		g.guesses.follow(reply, g.Catalog.Runtime.RecordMemory)
+		g.guesses.follow(reply, g.Catalog().Runtime.RecordMemory)
 	}
 	return err
 }

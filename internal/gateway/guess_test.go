@@ -66,7 +66,7 @@ func (s racingService) Load(ctx context.Context, _ time.Time, _ *catalog.Records
 
 // get begins a try, and reads item/1.
 func (r *race) get() (*Try, *api.Answer) {
-	try, _, err := r.gateway.Begin(r.t.Context(), &api.BeginRequest{Workflow: "reader", Try: 1}, r.gateway.Catalog.Tools)
+	try, _, err := r.gateway.Begin(r.t.Context(), &api.BeginRequest{Workflow: "reader", Try: 1}, nil)
 	r.must(err)
 	c, err := try.Accept(&api.CallRequest{Tool: "get", ArgumentsJson: `{"key":"1"}`})
 	r.must(err)

@@ -13,7 +13,7 @@ import (
 
 // RefreshEvery is how often to call Refresh on a try that is still open.
 func (g *Gateway) RefreshEvery() time.Duration {
-	return min(g.Catalog.Runtime.RecordMemory, g.Catalog.Runtime.Idle) / 2
+	return min(g.Catalog().Runtime.RecordMemory, g.Catalog().Runtime.Idle) / 2
 }
 
 // Refresh moves a long try's reads forward, so that txn can forget old writes
@@ -65,7 +65,7 @@ func (t *Try) reportAbsence() {
 // stir notes a call. The next Refresh would tell txn, but in a starved gateway that comes too late.
 func (t *Try) stir() {
 	t.unheard = true
-	if t.gateway.clockUs.Load()-t.heardUs > t.gateway.Catalog.Runtime.Idle.Microseconds()/4 {
+	if t.gateway.clockUs.Load()-t.heardUs > t.gateway.Catalog().Runtime.Idle.Microseconds()/4 {
 		t.touch()
 	}
 }

@@ -105,7 +105,7 @@ func TestReadsThatTakeLongerThanTheRecordMemoryAreRepeatedOnlyOnce(t *testing.T)
 		Uplink: w, Clock: w, Identity: &wire.Identity{Secret: []byte("s")},
 	})
 	must(err)
-	try, _, err := g.Begin(t.Context(), &api.BeginRequest{Workflow: "slow", Try: 1}, g.Catalog.Tools)
+	try, _, err := g.Begin(t.Context(), &api.BeginRequest{Workflow: "slow", Try: 1}, nil)
 	must(err)
 	for i := range reads { // with no refresh, as when the try's gateway is lost
 		c, err := try.Accept(&api.CallRequest{Tool: "get", ArgumentsJson: fmt.Sprintf(`{"key":"%d"}`, i)})
@@ -135,7 +135,7 @@ func TestCallsKeepATryFromIdlingThoughItIsNeverRefreshed(t *testing.T) {
 	}
 	log := new(touchedLog)
 	g := &Gateway{Config: Config{Catalog: config, Uplink: log}}
-	try := &Try{gateway: g, id: &wire.Try{}, tools: config.Tools, logged: true}
+	try := &Try{gateway: g, id: &wire.Try{}, logged: true}
 	for range 10 { // in one idle limit
 		g.clockUs.Add(config.Runtime.Idle.Microseconds() / 10)
 		if _, err := try.Accept(&api.CallRequest{Tool: "get", ArgumentsJson: `{"key":"1"}`}); err != nil {

@@ -15,7 +15,6 @@ import (
 	"unicode/utf8"
 
 	"sluice/api"
-	"sluice/internal/catalog"
 	"sluice/internal/stack"
 	"sluice/internal/wire"
 )
@@ -26,7 +25,7 @@ const maxNameBytes = 256
 type Try struct {
 	gateway *Gateway
 	id      *wire.Try
-	tools   map[string]*catalog.Tool // no call of another is made or sealed, whatever a transcript says
+	permits func(tool string) bool // no call of another is made or sealed, whatever a transcript says
 
 	// Under the default time-out, the time that it waits for approval moves its deadline by graceUs.
 	patient bool
@@ -56,15 +55,15 @@ type Try struct {
 // errDecided unwinds a call or a commit once Try.outcome is set.
 var errDecided = errors.New("decided")
 
-// Begin opens or resumes a try that may call the given tools. Its number must be
+// Begin opens or resumes a try that may call the permitted tools, or any if permits is nil. Its number must be
 // set. If there is nothing left to do, it returns the outcome instead.
-func (g *Gateway) Begin(ctx context.Context, r *api.BeginRequest, tools map[string]*catalog.Tool) (*Try, *api.Outcome, error) {
+func (g *Gateway) Begin(ctx context.Context, r *api.BeginRequest, permits func(tool string) bool) (*Try, *api.Outcome, error) {
 	stack.Reserve()
 	t, scope, err := g.newTry(r)
 	if err != nil {
 		return nil, nil, err
 	}
-	t.tools = tools
+	t.permits = permits
 	if n := g.Uplink.Backlog(); n > maxUplinkBacklog && r.Hop == 0 {
 		return nil, nil, api.Errorf(api.Error_OVERLOADED, "%d commands are waiting for the leader", n)
 	}
@@ -88,7 +87,7 @@ func (g *Gateway) Begin(ctx context.Context, r *api.BeginRequest, tools map[stri
 }
 
 func (g *Gateway) newTry(r *api.BeginRequest) (t *Try, scope []string, err error) {
-	limits := g.Catalog.Runtime
+	limits := g.Catalog().Runtime
 	timeout := cmp.Or(time.Duration(r.TimeoutMs)*time.Millisecond, limits.Timeout)
 	if timeout > limits.MaxTimeout {
 		return nil, nil, api.Errorf(api.Error_INVALID, "timeout_ms is above the limit of %s", limits.MaxTimeout)
@@ -112,11 +111,11 @@ func (g *Gateway) newTry(r *api.BeginRequest) (t *Try, scope []string, err error
 }
 
 func (g *Gateway) scopeOf(r *api.BeginRequest) (scope []string, err error) {
-	if len(r.Scope) == 0 && g.Catalog.Runtime.Claims == "begin" {
+	if len(r.Scope) == 0 && g.Catalog().Runtime.Claims == "begin" {
 		return []string{""}, nil
 	}
-	if len(r.Scope) > g.Catalog.Runtime.MaxCalls {
-		return nil, api.Errorf(api.Error_TOO_LARGE, "scope has more than %d resources", g.Catalog.Runtime.MaxCalls)
+	if len(r.Scope) > g.Catalog().Runtime.MaxCalls {
+		return nil, api.Errorf(api.Error_TOO_LARGE, "scope has more than %d resources", g.Catalog().Runtime.MaxCalls)
 	}
 	for _, resource := range r.Scope {
 		resource = strings.TrimSuffix(resource, "/")
@@ -136,7 +135,7 @@ func checkName(field, name string) *api.Error {
 }
 
 func (g *Gateway) checkJSON(field, text string) *api.Error {
-	switch limit := g.Catalog.Runtime.MaxArguments; {
+	switch limit := g.Catalog().Runtime.MaxArguments; {
 	case len(text) > limit:
 		return api.Errorf(api.Error_TOO_LARGE, "%s has %d bytes, and the limit is %d", field, len(text), limit)
 	case text != "" && !(json.Valid([]byte(text)) && utf8.ValidString(text)):

@@ -92,9 +92,9 @@ func heartbeat(lease uint64) *api.Request {
 
 func TestEachRoleMayCallItsOwnMethodsAndNoOthers(t *testing.T) {
 	as := guarded(t)
-	view := []string{"ListTools", "GetOutcome", "GetStatus", "ListLeases", "ListWorkflows", "ListParked", "ListResolutions", "ListApprovals", "GetActivity", "GetTimeline"}
+	view := []string{"ListTools", "GetOutcome", "GetStatus", "ListLeases", "ListWorkflows", "ListParked", "ListResolutions", "ListApprovals", "GetActivity", "GetTimeline", "GetConfiguration"}
 	for holder, allowed := range map[string][]string{
-		"nobody": nil, "guesser": nil, "viewer": view, "operator": slices.Concat(view, []string{"Abort", "Resolve", "Judge"}),
+		"nobody": nil, "guesser": nil, "viewer": view, "operator": slices.Concat(view, []string{"Abort", "Resolve", "Judge", "Configure"}),
 		"ann": {"Work", "Begin", "Call", "Commit", "Abort", "GetOutcome", "ListTools"},
 	} {
 		c, wantCode, wantStatus := as[holder], codes.PermissionDenied, http.StatusForbidden
@@ -266,10 +266,10 @@ func TestWhoResolvedAnEffectIsRecorded(t *testing.T) {
 	as["ann"].once("w", "page", "{'key':'1'}")
 	for _, action := range []string{"RETRY", "GIVE_UP"} {
 		ops.await("it is parked", func() bool { return ops.status().Get("parked").Int() == 1 })
-		effect := ops.curl("ListParked", "{}").Get("parked.0.effect").String()
-		ops.curl("Resolve", "{'effect':"+effect+",'action':'"+action+"','by':'viewer:bob'}")
+		parked := ops.curl("ListParked", "{}").Get("parked.0")
+		ops.curl("Resolve", "{'round':"+parked.Get("round").String()+",'effect':"+parked.Get("effect").String()+",'action':'"+action+"','by':'viewer:bob'}")
 	}
-	ops.curl("Resolve", "{'effect':1,'action':'DONE'}").fails(http.StatusNotFound, "NOT_FOUND", "parked")
+	ops.curl("Resolve", "{'round':1,'effect':1,'action':'DONE'}").fails(http.StatusNotFound, "NOT_FOUND", "parked")
 	as["viewer"].curlAt(1, "ListResolutions", "{}").has(
 		"resolutions.#.action", `["GIVE_UP","RETRY"]`, "resolutions.0.by", "ops:viewer:bob", "resolutions.0.workflow", "ann:w")
 }

@@ -69,9 +69,9 @@ func TestAnUnansweredCallToAServiceWithoutKeysIsParked(t *testing.T) {
 
 			parked := c.curl("ListParked", "{}").has("parked.0.workflow", "first", "parked.0.arguments.key", "1", "parked.0.in_doubt", "true", "parked.0.followers.#", "1")
 			effect := "'effect':" + parked.Get("parked.0.effect").Raw
-			c.curl("Resolve", "{"+effect+"}").fails(http.StatusBadRequest, "INVALID", "action")
-			c.curl("Resolve", "{"+effect+",'action':'"+action+"'}").has("code", "")
-			c.curl("Resolve", "{"+effect+",'action':'RETRY'}").fails(http.StatusNotFound, "NOT_FOUND", "not parked")
+			c.curl("Resolve", "{'round':1,"+effect+"}").fails(http.StatusBadRequest, "INVALID", "action")
+			c.curl("Resolve", "{'round':1,"+effect+",'action':'"+action+"'}").has("code", "")
+			c.curl("Resolve", "{'round':1,"+effect+",'action':'RETRY'}").fails(http.StatusNotFound, "NOT_FOUND", "not parked")
 			c.delivered(want...)
 		})
 	}
@@ -184,7 +184,7 @@ func TestAForeignWriteIsShownAndStopsOnlyItsRecord(t *testing.T) {
 	next.commit().has("outcome.error.code", "FOREIGN_WRITE")
 	c.begin("late").call("take", "{'key':'a','n':1}").fails(http.StatusConflict, "FOREIGN_WRITE", "stock/a")
 	c.once("other", "take", "{'key':'b','n':1}")
-	c.curl("Resolve", "{'action':'GIVE_UP','effect':"+parked.Get("parked.0.effect").Raw+"}")
+	c.curl("Resolve", "{'round':1,'action':'GIVE_UP','effect':"+parked.Get("parked.0.effect").Raw+"}")
 	c.once("after", "take", "{'key':'a','n':1}")
 	c.delivered("b=9", "a=6")
 }

@@ -6,12 +6,12 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"os"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -47,13 +47,12 @@ func Restore(config replica.Config, backup io.Reader) error {
 
 // GatewayConfig describes a gateway.
 type GatewayConfig struct {
-	Catalog  *catalog.Catalog
+	Cluster  string           // its name, as in replica.Config
+	Catalog  *catalog.Catalog // as in gateway.Config
 	Replicas map[uint64]string
 	Locate   func(id uint64) string // see uplink.Config
 	Listener net.Listener           // closed when the gateway stops
 	TLS      *tls.Config            // this node's, from access.NodeTLS
-	// Strand lets it start though its catalog cannot deliver something that is owed, which is then parked.
-	Strand bool
 	// MaxConnections is how many clients' connections may be open at once. Zero means no limit.
 	MaxConnections int
 	front.Config
@@ -65,29 +64,29 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
 	startServing := context.AfterFunc(stop, cancel) // until then there is nothing to drain
-	open, closeDrivers, err := drivers.OpenAll(config.Catalog)
-	if err != nil {
-		return err
+	if config.Catalog != nil {
+		if err := checkCatalog(config.Catalog); err != nil {
+			return err
+		}
 	}
-	defer closeDrivers()
+	config.CheckCatalog = checkCatalog
+	var services drivers.Set
+	defer services.Close()
 	id, jobs := binary.BigEndian.Uint64(random(8))|1, newJobFeed()
 	link := dial(id, config, jobs)
 	defer link.Close()
 
-	slow := time.AfterFunc(explainAfter, func() { explainWait(ctx, config) })
+	slow := time.AfterFunc(explainAfter, func() { explainWait(ctx, link) })
 	defer slow.Stop()
-	if err := checkDuties(ctx, link, config); err != nil {
-		return err
-	}
 	identity := &wire.Identity{Cluster: "sluice-" + rand.Text()[:12], Secret: random(32)}
-	g, err := gateway.Join(ctx, gateway.Config{ID: id, Catalog: config.Catalog, Drivers: open, Uplink: link, Identity: identity})
+	g, err := gateway.Join(ctx, gateway.Config{ID: id, Catalog: config.Catalog, Open: services.Open, Uplink: link, Identity: identity})
 	if !startServing() {
 		return nil // stop ended while it waited for a leader
 	} else if err != nil {
-		return fmt.Errorf("sending the configuration to the leader: %w", err)
+		return fmt.Errorf("joining the cluster: %w", err)
 	}
 	slow.Stop()
-	watch := front.Watch{Recorder: activity.New(config.Catalog), Replicas: link.Replicas}
+	watch := front.Watch{Recorder: activity.New(g.Catalog()), Replicas: link.Replicas}
 	stopExport, err := watch.Recorder.Export(ctx)
 	if err != nil {
 		return fmt.Errorf("the OTEL_ environment variables: %w", err)
@@ -106,15 +105,22 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	jobs.start(ctx, g, pool)
 	go followWrites(ctx, g)
 	slog.Info("gateway joined", "cluster", g.Identity.Cluster, "listen", config.Listener.Addr())
-	listener := socket.Listener(front.KeepAlive(config.Listener, g.Catalog.Runtime))
+	listener := socket.Listener(front.KeepAlive(config.Listener, g.Catalog().Runtime))
 	listener = socket.Limit(listener, config.MaxConnections)
-	return front.Serve(stop, g, turns, access.ForClients(listener, config.TLS), config.Config, watch)
+	serving, fail := context.WithCancelCause(stop)
+	defer fail(nil)
+	go func() { fail(g.FollowConfiguration(ctx, watch.Recorder.Use)) }()
+	err = front.Serve(serving, g, turns, access.ForClients(listener, config.TLS), config.Config, watch)
+	if cause := context.Cause(serving); errors.Is(cause, gateway.ErrConfiguration) {
+		return cause
+	}
+	return err
 }
 
 func dial(id uint64, config GatewayConfig, jobs *jobFeed) *uplink.Link {
 	host, _ := os.Hostname() // without one, the address must do
 	return uplink.Dial(uplink.Config{
-		Gateway: id, Name: fmt.Sprint(host, " ", config.Listener.Addr()), Replicas: config.Replicas, Locate: config.Locate, TLS: config.TLS,
+		Cluster: config.Cluster, Gateway: id, Name: fmt.Sprint(host, " ", config.Listener.Addr()), Replicas: config.Replicas, Locate: config.Locate, TLS: config.TLS,
 		OnJobs: jobs.take, OnConnect: jobs.reconnected,
 	})
 }
@@ -123,36 +129,10 @@ func dial(id uint64, config GatewayConfig, jobs *jobFeed) *uplink.Link {
 const explainAfter = 5 * time.Second
 
 // explainWait logs what each replica says, since a wrong certificate looks just like no leader.
-func explainWait(ctx context.Context, config GatewayConfig) {
-	for id, address := range config.Replicas {
-		if config.Locate != nil {
-			address = config.Locate(id)
-		}
-		status, err := replica.Ask(ctx, address, config.TLS)
-		slog.Warn("the gateway has not joined yet", "replica", id, "waiting", status.Waiting, "error", err)
+func explainWait(ctx context.Context, link *uplink.Link) {
+	for _, r := range link.Replicas(ctx) {
+		slog.Warn("the gateway has not joined yet", "replica", r.Id, "state", r.State, "reason", r.Reason)
 	}
-}
-
-// checkDuties refuses a catalog that has dropped or changed what an owed effect needs.
-func checkDuties(ctx context.Context, link *uplink.Link, config GatewayConfig) error {
-	if config.Strand {
-		return nil
-	}
-	// It fails only if ctx ends or the settings are too large, and then so does Join.
-	reply, _ := link.Ask(ctx, &wire.Query{Body: &wire.Query_Stranded{Stranded: config.Catalog.Settings()}})
-	var needed []string
-	for _, duty := range reply.GetStranded() {
-		name := "tools." + duty.Tool
-		if duty.Tool == "" {
-			name = "records." + duty.Records
-		}
-		needed = append(needed, fmt.Sprintf("%s (%s)", name, duty.Terms))
-	}
-	if len(needed) == 0 {
-		return nil
-	}
-	return fmt.Errorf("effects or undos are still owed through %s, which this configuration drops or changes; "+
-		"keep it until they are delivered, with retired = true on a tool to stop new calls", strings.Join(needed, " and "))
 }
 
 // jobFeed passes the leader's jobs to the pool. Those that are pushed before there

@@ -97,44 +97,6 @@ func TestAGatewayThatCannotJoinSaysWhy(t *testing.T) {
 	}
 }
 
-func TestACatalogThatWouldStrandAnEffectIsRefused(t *testing.T) {
-	c := start(t)
-	c.shop.fail("/mail", http.StatusServiceUnavailable)
-	c.shop.fail("/writes", http.StatusServiceUnavailable)
-	c.once("mailed", "mail", "{'key':'1'}")
-	c.once("written", "put", "{'key':'a','n':1}")
-	open := c.begin("open")
-	open.call("charge", "{'key':'ann','n':1}")
-	for needed, changes := range map[string][]string{
-		"tools.mail (irr": {"[tools.mail]", "[tools.post]"},
-		"dedupe key":      {"[tools.mail]", "[tools.mail]\ndedupe = 'none'"},
-		"tools.charge":    {"[tools.charge]", "[tools.debit]"},
-		"records.stock":   {"stock", "goods"},
-	} {
-		c.configure(changes...)
-		ctx, cancel := context.WithTimeout(t.Context(), patience/4)
-		config := c.config
-		config.Listener = c.listen()
-		if err := node.RunGateway(ctx, config); err == nil || !strings.Contains(err.Error(), needed) {
-			t.Errorf("%q: got %v, want an error naming %s", changes, err, needed)
-		}
-		cancel()
-	}
-
-	// What nothing is owed through may go, and a retired tool takes no calls but is still delivered.
-	c.configure("[tools.mail]", "[tools.mail]\nretired = true", "[tools.note]", "[tools.jot]")
-	open.send("Abort", "")
-	c.stops[0]()
-	c.stops[1]()
-	c.gateways, c.stops = nil, nil
-	c.addGateway()
-	c.addGateway()
-	c.begin("late").call("mail", "{'key':'2'}").fails(http.StatusBadRequest, "UNKNOWN_TOOL", "mail")
-	c.shop.fail("/mail", 0)
-	c.shop.fail("/writes", 0)
-	c.delivered("mail 1", "a=1", "ann-1", "ann+1")
-}
-
 func (c *cluster) backUp() []byte {
 	since := c.status().Get("clock_us").Int()
 	c.await("a checkpoint has all that", func() bool { return c.status().Get("clock_us").Int() > since+2e6 })
@@ -198,7 +160,7 @@ func TestARestoreRepeatsNoEffectAndReusesNoKey(t *testing.T) {
 		c.await("they are parked", func() bool { return c.status().Get("parked").Int() == int64(len(workflows)) })
 		for _, workflow := range workflows {
 			parked := response{Result: c.curl("ListParked", "{}").Get("parked.#(workflow==" + workflow + ")"), t: t}.has("in_doubt", "true")
-			c.curl("Resolve", "{'effect':"+parked.Get("effect").String()+",'action':'DONE'}")
+			c.curl("Resolve", "{'round':1,'effect':"+parked.Get("effect").String()+",'action':'DONE'}")
 		}
 	}
 	w := c.begin("new")
@@ -244,7 +206,7 @@ func TestARestoredRecordWithAWriteOwedIsRefusedUntilThatIsSettled(t *testing.T) 
 	refused("while it is parked")
 
 	effect := c.curl("ListParked", "{}").has("parked.0.workflow", "owed").Get("parked.0.effect").String()
-	c.curl("Resolve", "{'effect':"+effect+",'action':'DONE'}")
+	c.curl("Resolve", "{'round':1,'effect':"+effect+",'action':'DONE'}")
 	w := c.begin("settled")
 	w.call("get", "{'key':'a'}").has("answer.value", "2")
 	w.call("put", "{'key':'a','n':3}")

@@ -10,6 +10,7 @@ import (
 	"io"
 	"math"
 	"strconv"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -58,7 +59,24 @@ func (o *Operator) Status(ctx context.Context) error {
 	if s.Leader == 0 {
 		return errors.Join(o.show(s, func(p *page) { p.members(s) }), errors.New("the gateway reaches no leader"))
 	}
-	return o.show(s, func(p *page) { p.status(s); p.members(s) })
+	return errors.Join(o.show(s, func(p *page) { p.status(s); p.members(s) }), checkOneCluster(s.Replicas))
+}
+
+// checkOneCluster fails if the replicas are not one cluster with one leader.
+func checkOneCluster(replicas []*api.Replica) error {
+	var leaders []uint64
+	for _, r := range replicas {
+		switch r.State {
+		case api.Replica_FOREIGN:
+			return fmt.Errorf("replica %d is not of this cluster: check its --cluster, --replicas and --data", r.Id)
+		case api.Replica_LEADER:
+			leaders = append(leaders, r.Id)
+		}
+	}
+	if len(leaders) > 1 {
+		return fmt.Errorf("replicas %v each say that they lead; if that lasts, stop the workers and check every --replicas", leaders)
+	}
+	return nil
 }
 
 // Hot lists the hottest resources, with what the gateway saw of them within a window.
@@ -188,18 +206,20 @@ var actions = map[string]struct {
 	done   string
 }{
 	"retry":   {api.ResolveRequest_RETRY, "will be sent again"},
-	"done":    {api.ResolveRequest_DONE, "is recorded as done"},
+	"done":    {api.ResolveRequest_DONE, "is recorded as done, on your word and for good: Sluice will never send it"},
 	"give-up": {api.ResolveRequest_GIVE_UP, "is given up"},
 }
 
 // Resolve settles a parked effect. The action is retry, done or give-up, and only
 // done takes a result. It is recorded as done by the token and the given person.
 func (o *Operator) Resolve(ctx context.Context, effect, action, resultJSON, by string) error {
-	id, err := strconv.ParseUint(effect, 10, 64)
+	idText, roundText, _ := strings.Cut(effect, ".")
+	id, idErr := strconv.ParseUint(idText, 10, 64)
+	round, roundErr := strconv.ParseUint(roundText, 10, 32)
 	chosen, known := actions[action]
 	switch {
-	case err != nil:
-		return fmt.Errorf("%q is not an effect id, as `sluice parked` lists them", effect)
+	case idErr != nil || roundErr != nil:
+		return fmt.Errorf("%q is not EFFECT.ROUND, as `sluice parked` lists them", effect)
 	case !known:
 		return fmt.Errorf("the action must be retry, done or give-up, not %q", action)
 	case resultJSON != "" && chosen.action != api.ResolveRequest_DONE:
@@ -207,7 +227,8 @@ func (o *Operator) Resolve(ctx context.Context, effect, action, resultJSON, by s
 	case resultJSON != "" && !json.Valid([]byte(resultJSON)):
 		return fmt.Errorf("the result is not JSON: %s", resultJSON)
 	}
-	resp, err := o.admin.Resolve(ctx, &api.ResolveRequest{Effect: id, Action: chosen.action, ResultJson: resultJSON, By: by})
+	request := &api.ResolveRequest{Effect: id, Round: uint32(round), Action: chosen.action, ResultJson: resultJSON, By: by}
+	resp, err := o.admin.Resolve(ctx, request)
 	if err != nil {
 		return err
 	}

@@ -103,12 +103,12 @@ It waits for no resource.
 w committed at epoch 8, with the result 3
 [] <nil>`},
 		{"why, when an effect is parked", map[string]string{
-			"GetOutcome": `state:COMMITTED epoch:8`, "ListParked": `parked{effect:4 workflow:"other"} parked{effect:5 workflow:"w" service:"s" tool:"pay" reason:"no" arguments_json:"{}"}`,
+			"GetOutcome": `state:COMMITTED epoch:8`, "ListParked": `parked{effect:4 workflow:"other"} parked{effect:5 round:2 workflow:"w" service:"s" tool:"pay" reason:"no" arguments_json:"{}"}`,
 		}, false, func(o op) error { return o.Why(ctx, "w") }, `
 w committed at epoch 8, with the result null
 These effects of it are parked, and wait for ` + "`sluice resolve`" + `:
-EFFECT  WORKFLOW  SERVICE  TOOL  STATE    FOLLOWERS  REASON  ARGUMENTS
-5       w         s        pay   refused  0          no      {}
+EFFECT.ROUND  WORKFLOW  SERVICE  TOOL  STATE    FOLLOWERS  REASON  ARGUMENTS
+5.2           w         s        pay   refused  0          no      {}
 [] <nil>`},
 		{"outcome as JSON", map[string]string{"GetOutcome": `state:COMMITTED epoch:8 result_json:"[3]"`},
 			true, func(o op) error { return o.Outcome(ctx, "w") }, `
@@ -130,10 +130,10 @@ w committed at epoch 8, with the result null
 TOOL  TIER  ARGUMENTS  DESCRIPTION
 get   read  at? key    Read.
 [] <nil>`},
-		{"parked", map[string]string{"ListParked": `parked{effect:5 workflow:"w" service:"s" tool:"pay" compensation:true in_doubt:true reason:"silence" arguments_json:"{}" followers:6}`},
+		{"parked", map[string]string{"ListParked": `parked{effect:5 round:2 workflow:"w" service:"s" tool:"pay" compensation:true in_doubt:true reason:"silence" arguments_json:"{}" followers:6}`},
 			false, func(o op) error { return o.Parked(ctx, 0, 1) }, `
-EFFECT  WORKFLOW  SERVICE  TOOL      STATE     FOLLOWERS  REASON   ARGUMENTS
-5       w         s        undo pay  in doubt  1          silence  {}
+EFFECT.ROUND  WORKFLOW  SERVICE  TOOL      STATE     FOLLOWERS  REASON   ARGUMENTS
+5.2           w         s        undo pay  in doubt  1          silence  {}
 Use --after 5 to see any others.
 [] <nil>`},
 		{"approvals hide nothing", map[string]string{"ListApprovals": `
@@ -151,10 +151,12 @@ Its digest is d1
 ANSWERED              BY       VERDICT  WORKFLOW  DIGEST  REASON
 1970-01-01T00:00:00Z  ops:ann  DENY     v         d0      too dear
 [] <nil>`},
-		{"resolve", nil, false, func(o op) error { return o.Resolve(ctx, "5", "done", `{"a":1}`, "ann") }, `
-Effect 5 is recorded as done.
-[{"effect":5,"action":"DONE","result":{"a":1},"round":0,"by":"ann"}] <nil>`},
-		{"resolve with no such action", nil, false, func(o op) error { return o.Resolve(ctx, "5", "drop", "", "ann") }, `
+		{"resolve", nil, false, func(o op) error { return o.Resolve(ctx, "5.2", "done", `{"a":1}`, "ann") }, `
+Effect 5 is recorded as done, on your word and for good: Sluice will never send it.
+[{"effect":5,"action":"DONE","result":{"a":1},"round":2,"by":"ann"}] <nil>`},
+		{"resolve needs the round", nil, false, func(o op) error { return o.Resolve(ctx, "5", "retry", "", "ann") }, `
+[] "5" is not EFFECT.ROUND, as ` + "`sluice parked`" + ` lists them`},
+		{"resolve with no such action", nil, false, func(o op) error { return o.Resolve(ctx, "5.2", "drop", "", "ann") }, `
 [] the action must be retry, done or give-up, not "drop"`},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
@@ -165,5 +167,14 @@ Effect 5 is recorded as done.
 				t.Errorf("got%s\n\nwant%s", got, tc.want)
 			}
 		})
+	}
+}
+
+func TestStatusFailsUnlessTheReplicasAreOneClusterWithOneLeader(t *testing.T) {
+	for third, want := range map[string]string{"FOLLOWER": "<nil>", "LEADER": "[1 3] each say that they lead", "FOREIGN": "replica 3 is not of"} {
+		g := &gateway{responses: map[string]string{"GetStatus": "leader:1 replicas{id:1 state:LEADER} replicas{id:3 state:" + third + "}"}}
+		if err := operator.New(g, new(strings.Builder), false).Status(t.Context()); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("beside a %s: got %v, want %s", third, err, want)
+		}
 	}
 }

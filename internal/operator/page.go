@@ -188,7 +188,7 @@ func (p *page) parked(list []*api.Parked, limit uint32) {
 		p.line("Nothing is parked.")
 		return
 	}
-	p.row("EFFECT", "WORKFLOW", "SERVICE", "TOOL", "STATE", "FOLLOWERS", "REASON", "ARGUMENTS")
+	p.row("EFFECT.ROUND", "WORKFLOW", "SERVICE", "TOOL", "STATE", "FOLLOWERS", "REASON", "ARGUMENTS")
 	for _, e := range list {
 		tool, state := e.Tool, "refused"
 		if e.Compensation {
@@ -197,7 +197,7 @@ func (p *page) parked(list []*api.Parked, limit uint32) {
 		if e.InDoubt {
 			state = "in doubt"
 		}
-		p.row(e.Effect, e.Workflow, e.Service, tool, state, len(e.Followers), shorten(e.Reason), shorten(e.ArgumentsJson))
+		p.row(fmt.Sprintf("%d.%d", e.Effect, e.Round), e.Workflow, e.Service, tool, state, len(e.Followers), shorten(e.Reason), shorten(e.ArgumentsJson))
 	}
 	if len(list) == int(limit) {
 		p.line("Use --after %d to see any others.", list[len(list)-1].Effect)

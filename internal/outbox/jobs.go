@@ -176,7 +176,9 @@ func (o *Outbox) measure(head *wire.Effect, limit uint32) uint32 {
 		size += e.SizeVT()
 		next := o.get(e.Links.Followers[0])
 		inseparable := e.Links.Atomic && next.Workflow == e.Workflow
-		if !inseparable && (count >= limit || size >= maxJobBytes) {
+		// An atomic service keeps one lane for each leadership, and a job goes in one lane.
+		otherLane := e.Links.Atomic && next.Leadership != e.Leadership
+		if otherLane || !inseparable && (count >= limit || size >= maxJobBytes) {
 			break
 		}
 		e = next
@@ -196,6 +198,7 @@ func (o *Outbox) describe(job *wire.Job, head *wire.Effect, grant uint64) *wire.
 			job.Effects[i] = new(wire.Effect)
 		}
 		*job.Effects[i] = wire.Effect{
+			Leadership: e.Leadership, ConfigurationVersion: e.ConfigurationVersion,
 			Id: e.Id, Workflow: e.Workflow, Service: e.Service, Payload: e.Payload, Writes: e.Writes,
 			Undo: e.Undo, Quotes: e.Quotes, Generation: e.Generation, FirstWallMs: e.FirstWallMs,
 			Attempts: e.Attempts, DeadlineWallNs: e.DeadlineWallNs, Grants: e.Grants,

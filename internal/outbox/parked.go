@@ -33,9 +33,15 @@ func (o *Outbox) Parked(id uint64) *wire.Effect {
 }
 
 // Retry sends a parked effect again, as a new generation and so under a new key.
-func (o *Outbox) Retry(id uint64) {
+// No earlier copy took effect, so its job may go out on the terms of the present configuration.
+func (o *Outbox) Retry(id, configurationVersion uint64) {
 	e := o.edit(id)
 	o.parked.Delete(id)
+	for member, left := e, e.Links.JobSize; left > 1; left-- {
+		member = o.edit(member.Links.Followers[0])
+		member.ConfigurationVersion = configurationVersion
+	}
+	e.ConfigurationVersion = configurationVersion
 	e.Generation++
 	e.Parked, e.Grants, e.Attempts, e.DeadlineWallNs = nil, 0, 0, 0
 	o.ready(e)

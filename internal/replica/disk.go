@@ -17,11 +17,12 @@ import (
 //
 //	LOCK
 //	data/FORMAT       the version of all below, and whose it is
+//	data/MEMBERS      its cluster's name, and the ids of all the replicas
 //	data/log/         package wal
 //	data/checkpoint/  package store
 //	damaged/          the last data/ that was set aside
 const (
-	diskVersion = 1
+	diskVersion = 2
 	formatText  = "sluice format %d, replica %d\n"
 )
 
@@ -104,7 +105,8 @@ func checkFormat(cfg Config) error {
 	case err != nil:
 		return fmt.Errorf("%s: %w: %w", path, core.ErrDamaged, err)
 	case version != diskVersion:
-		return fmt.Errorf("%s has format %d, and this program reads format %d", cfg.Dir, version, diskVersion)
+		return fmt.Errorf("%s has format %d, and this program reads format %d: let the build that wrote it deliver "+
+			"all that it owes, and found a new cluster on empty directories", cfg.Dir, version, diskVersion)
 	case id != cfg.ID:
 		return fmt.Errorf("%s belongs to replica %d", cfg.Dir, id)
 	}

@@ -49,7 +49,7 @@ func (s *server) serveSockets(sockets <-chan net.Conn) error {
 
 // serveSocket returns only errors of this replica's own disk.
 func (s *server) serveSocket(socket net.Conn) error {
-	conn, greeting, err := link.Accept(s.ctx, socket, s.cfg.TLS, s.cfg.ID)
+	conn, greeting, err := link.Accept(s.ctx, socket, s.cfg.TLS, s.cfg.ID, s.cfg.membership())
 	if err != nil {
 		s.cfg.Logger.Debug("refused a connection", "from", socket.RemoteAddr(), "error", err)
 		return nil
@@ -125,7 +125,8 @@ func (s *server) peer(id uint64) *peer {
 }
 
 func (s *server) dial(id uint64, role link.Role) (*link.Conn, error) {
-	conn, _, err := link.Dial(s.ctx, s.cfg.Locate(id), s.cfg.TLS, link.Greeting{Role: role, From: s.cfg.ID, To: id})
+	greeting := link.Greeting{Role: role, Membership: s.cfg.membership(), From: s.cfg.ID, To: id}
+	conn, _, err := link.Dial(s.ctx, s.cfg.Locate(id), s.cfg.TLS, greeting)
 	return conn, err
 }
 

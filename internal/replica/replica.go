@@ -43,6 +43,7 @@ const (
 
 // Config describes one replica.
 type Config struct {
+	Cluster  string // its name, which the disk remembers along with the ids in Peers
 	ID       uint64
 	Dir      string
 	Listen   string            // for peers and gateways alike

@@ -60,6 +60,9 @@ func serve(ctx context.Context, cfg Config, sockets <-chan net.Conn) error {
 	if err != nil {
 		return err
 	}
+	if err := bindMembership(cfg, d); err != nil {
+		return errors.Join(err, d.close())
+	}
 	s, err := newServer(cfg, d)
 	if err != nil {
 		return errors.Join(err, d.close())

@@ -55,16 +55,3 @@ func TestAGatewaysResendOfAYesThatCountedSucceeds(t *testing.T) {
 		t.Errorf("a yes, its resend and another gateway's got %v", codes)
 	}
 }
-
-func TestNoNewConfigurationStrandsWhatWaitsForApproval(t *testing.T) {
-	w := newWorld(t)
-	w.settings.Duties = []*wire.Duty{{Tool: "mail"}, {Tool: "unused"}, {Records: "stock"}}
-	w.join(1)
-	payload, _ := (&wire.Payload{Tool: "mail"}).MarshalVT()
-	w.flow("a").run.Held = []*wire.Held{{Service: "email", Payload: payload}}
-	w.step("a: put stock/1 1")
-	w.step("a: seal ask=x")
-	if got := w.query(&wire.Query{Body: &wire.Query_Stranded{Stranded: &wire.Settings{}}}).Stranded; len(got) != 2 || got[0].Tool != "mail" || got[1].Records != "stock" {
-		t.Errorf("got %v", got)
-	}
-}

@@ -101,5 +101,6 @@ func joinServiceLane(e *wire.Effect) {
 func (m *Machine) effect(t *try, gateway uint64, service string) *wire.Effect {
 	e := m.outbox.New(m.next(), service)
 	e.Workflow, e.Links.Gateway = t.Id.Workflow, gateway
+	e.Leadership, e.ConfigurationVersion = m.cluster.Leadership, m.configurationVersion()
 	return e
 }

@@ -83,12 +83,16 @@ func (m *Machine) resolve(r *api.ResolveRequest) *wire.Reply {
 	switch {
 	case e == nil:
 		return failure(api.Error_NOT_FOUND, "effect %d is not parked", r.Effect)
-	case r.Round != 0 && r.Round != e.Generation+1:
-		return failure(api.Error_NOT_FOUND, "effect %d has been retried and parked again: look at it anew", r.Effect)
+	case r.Round == 0:
+		return failure(api.Error_INVALID, "round is required: give the one with which effect %d was listed", r.Effect)
+	case r.Round != e.Generation+1:
+		// Or two operators who both found that round 1 had no effect would each have it sent again.
+		return failure(api.Error_NOT_FOUND, "effect %d is parked in round %d, not %d: it has been retried, so look at it anew",
+			r.Effect, e.Generation+1, r.Round)
 	}
 	switch r.Action {
 	case api.ResolveRequest_RETRY:
-		m.outbox.Retry(r.Effect)
+		m.outbox.Retry(r.Effect, m.configurationVersion())
 	case api.ResolveRequest_DONE:
 		m.outbox.Settle(r.Effect, &wire.Result{Kind: wire.Result_DONE, Value: []byte(r.ResultJson)})
 	case api.ResolveRequest_GIVE_UP:

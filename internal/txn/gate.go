@@ -254,7 +254,9 @@ func (m *Machine) obstructed(t *try, held *wire.Held) *obstacle {
 
 // validate reports whether everything a run saw is still true, and returns what it needs for a repair.
 func (m *Machine) validate(t *try, seal *wire.Seal) (repair *wire.Reply, valid bool) {
-	repair, valid = m.blank(), true
+	// A gateway that has not heard of a new configuration would leave out an approval or an order that it adds.
+	repair, valid = m.blank(), seal.ConfigurationVersion == m.configurationVersion()
+	repair.ConfigurationVersion = m.configurationVersion()
 	repair.Stale = &wire.Stale{Undone: t.undone(seal)}
 	for _, a := range seal.Records {
 		if a.Base == nil || a.Account && record.Unconditional(a.Ops) {

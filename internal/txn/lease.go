@@ -17,12 +17,11 @@ func (m *Machine) join(gateway uint64, join *wire.Join) *wire.Reply {
 	if m.cluster.Identity == nil {
 		m.cluster.Identity = join.Identity
 	}
-	if join.Settings != nil {
-		m.cluster.Settings = join.Settings
-		m.outbox.Stir()
+	if m.configuration() == nil && join.Settings != nil {
+		m.install(m.configurations.Insert(0), join.Text, join.Settings, "the first gateway")
 	}
 	m.renewCourier(gateway)
-	return &wire.Reply{Identity: m.cluster.Identity, ClockUs: m.now()}
+	return &wire.Reply{Identity: m.cluster.Identity, Configuration: m.configuration(), ClockUs: m.now()}
 }
 
 func (m *Machine) renewCourier(gateway uint64) {
@@ -37,7 +36,7 @@ func (m *Machine) grant(grant *wire.Grant) *wire.Reply {
 
 func (m *Machine) pulse(gateway uint64, pulse *wire.Pulse) *wire.Reply {
 	m.renewCourier(gateway)
-	reply := &wire.Reply{ClockUs: m.now(), Status: m.summary()}
+	reply := &wire.Reply{ClockUs: m.now(), Status: m.summary(), ConfigurationVersion: m.configurationVersion()}
 	for i, id := range pulse.Leases[:min(len(pulse.Leases), len(pulse.ClocksUs))] {
 		lease := m.leases.Edit(id)
 		if lease == nil {

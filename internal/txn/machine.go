@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"cmp"
+
 	"github.com/google/btree"
 
 	"sluice/api"
@@ -21,6 +23,8 @@ type Machine struct {
 	shelf     *shelf
 	outbox    *outbox.Outbox
 	cluster   *wire.ClusterRow
+
+	configurations *table.Table[uint64, wire.Configuration, *wire.Configuration] // has one row
 
 	// Indexes.
 	byWorkflow map[string][]*try // oldest first
@@ -78,6 +82,7 @@ func Load(store table.Store) *Machine {
 		subtrees:   map[string]*subtree{},
 		asking:     map[*try]bool{},
 	}
+	m.configurations = table.Resident[uint64, wire.Configuration](set, 'f')
 	m.outbox = outbox.Load(set, courierDesk{m})
 	if m.cluster = m.clusters.Get(0); m.cluster == nil {
 		m.cluster = m.clusters.Insert(0)
@@ -94,6 +99,7 @@ func (m *Machine) Apply(e *wire.Entry, reply func(gateway uint64, r *wire.Reply)
 	m.clusters.Edit(0)
 	m.wallMs, m.reply = e.WallMs, reply
 	m.cluster.ClockUs += max(0, e.ElapsedUs)
+	m.cluster.Leadership = cmp.Or(e.Leadership, m.cluster.Leadership)
 	for _, batch := range e.Batches {
 		for _, command := range batch.Commands {
 			m.cluster.Commands++
@@ -110,6 +116,8 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 	switch body := command.Body.(type) {
 	case *wire.Command_Join:
 		return m.join(gateway, body.Join)
+	case *wire.Command_Configure:
+		return m.configure(gateway+command.Id, body.Configure)
 	case *wire.Command_Pulse:
 		return m.pulse(gateway, body.Pulse)
 	case *wire.Command_Leave:

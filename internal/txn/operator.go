@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"sluice/api"
-	"sluice/internal/record"
 	"sluice/internal/wire"
 )
 
@@ -24,44 +23,6 @@ func (m *Machine) listResolutions(limit uint32) *api.ListResolutionsResponse {
 	latest := slices.Clone(m.cluster.Resolutions[max(0, len(m.cluster.Resolutions)-page(limit)):])
 	slices.Reverse(latest)
 	return &api.ListResolutionsResponse{Resolutions: latest}
-}
-
-// stranded returns the present duties that are not among next, though an effect or an
-// undo may still need them. It reads the whole outbox, but only if a duty is dropped.
-func (m *Machine) stranded(next []*wire.Duty) []*wire.Duty {
-	dropped := slices.DeleteFunc(slices.Clone(m.settings().Duties), func(d *wire.Duty) bool {
-		return slices.ContainsFunc(next, func(n *wire.Duty) bool { return n.Tool == d.Tool && n.Records == d.Records && n.Terms == d.Terms })
-	})
-	if len(dropped) == 0 {
-		return nil
-	}
-	tools, records := map[string]bool{}, map[string]bool{}
-	need := func(encoded []byte) {
-		var payload wire.Payload
-		if payload.UnmarshalVT(encoded) == nil && payload.Tool != "" {
-			tools[payload.Tool] = true
-		}
-	}
-	m.outbox.Each(func(e *wire.Effect) {
-		need(e.Payload)
-		for _, w := range e.Writes {
-			records[root(w.Resource)] = true
-		}
-	})
-	for t := range m.tries.All() {
-		for _, p := range t.Postings {
-			need(p.Payload)
-		}
-		for _, held := range t.seal().GetHeld() { // which may wait a long time for approval
-			need(held.Payload)
-		}
-		for _, a := range t.seal().GetRecords() {
-			if slices.ContainsFunc(a.Ops, record.Writes) {
-				records[root(a.Base.Resource)] = true
-			}
-		}
-	}
-	return slices.DeleteFunc(dropped, func(d *wire.Duty) bool { return !tools[d.Tool] && !records[d.Records] })
 }
 
 // Restore makes the state of a backup safe to run, though the services have seen

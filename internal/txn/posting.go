@@ -72,6 +72,9 @@ func (m *Machine) post(t *try, gateway, command uint64, p *wire.Posting, waited 
 // refusePosting holds a call to the backlog only when it arrives, as a seal is. Later the backlog may be
 // the very compensations that it waits for, and a try that yields would turn away all who made it yield.
 func (m *Machine) refusePosting(t *try, p *wire.Posting, waited bool) *api.Error {
+	if err := m.outdatedPosting(p); err != nil {
+		return err
+	}
 	for _, name := range p.Resources {
 		if r := m.resources.Get(name); r != nil && r.Foreign {
 			return foreign(r)
@@ -177,6 +180,7 @@ func (m *Machine) undo(t *try, chosen func(*wire.Posting) bool) {
 func (m *Machine) compensate(t *try, p *wire.Posting, after uint64) (effect uint64) {
 	e := m.effect(t, 0, p.Service)
 	e.Undo, e.Payload = true, p.Payload
+	e.ConfigurationVersion = p.ConfigurationVersion
 	e.Links.Try, e.Links.Account, e.Links.Delta = t.Born, p.Account, p.Delta
 	for _, name := range p.Resources {
 		r := m.resources.Edit(name)

@@ -63,8 +63,8 @@ func (m *Machine) show(q *wire.Query) *wire.Reply {
 		r.Resolutions = m.listResolutions(body.Resolutions.Limit)
 	case *wire.Query_Approvals:
 		r.Approvals = m.listApprovals(body.Approvals)
-	case *wire.Query_Stranded:
-		r.Stranded = m.stranded(body.Stranded.GetDuties())
+	case *wire.Query_Configuration:
+		r.Configuration = m.configuration()
 	default:
 		return failure(api.Error_INVALID, "query %d is of no known kind", q.GetId())
 	}

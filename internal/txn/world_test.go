@@ -74,7 +74,12 @@ func newWorld(t testing.TB) *world {
 
 func (w *world) printf(format string, args ...any) { fmt.Fprintf(&w.out, format+"\n", args...) }
 
+// join also puts the world's settings in force, without the new version that would send waiting seals back.
 func (w *world) join(gateway uint64) {
+	for _, m := range []*Machine{w.machine, w.twin} {
+		m.clusters.Edit(0).Settings = proto.CloneOf(w.settings)
+		m.outbox.Stir()
+	}
 	w.gateways[gateway] = true
 	join := &wire.Join{Settings: w.settings, Identity: &wire.Identity{Cluster: "test"}}
 	w.log(gateway, &wire.Command{Body: &wire.Command_Join{Join: join}}, nil)
@@ -301,7 +306,7 @@ func (w *world) checkNothingIsLeft() {
 		w.t.Errorf("the machine ends as\n%q\nbut its restarted twin as\n%q", image, w.twinStore)
 	}
 	for key, value := range image {
-		if !strings.Contains("coSC", key[:1]) { // the cluster, outcomes, services and couriers
+		if !strings.Contains("cfoSC", key[:1]) { // the cluster, its configuration, outcomes, services and couriers
 			w.t.Errorf("row %q is left: %q", key, value)
 		}
 	}
@@ -310,7 +315,7 @@ func (w *world) checkNothingIsLeft() {
 func (w *world) resolve(id uint64, action api.ResolveRequest_Action) {
 	e, _ := w.effect(id)
 	w.tainted, e.result = true, nil
-	request := &api.ResolveRequest{Effect: id, Action: action, ResultJson: "an operator's word"}
+	request := &api.ResolveRequest{Effect: id, Round: w.machine.outbox.Parked(id).GetGeneration() + 1, Action: action, ResultJson: "an operator's word"}
 	w.log(1, &wire.Command{Body: &wire.Command_Resolve{Resolve: request}}, func(r *wire.Reply) {
 		if r.Error != nil {
 			w.printf("%s", r.Error.Code)

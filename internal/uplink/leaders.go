@@ -56,7 +56,8 @@ func (l *leaders) find() (leader, cluster uint64, changed <-chan struct{}) {
 }
 
 func (l *Link) dial(ctx context.Context, id uint64, role link.Role) (*link.Conn, core.Status, error) {
-	return link.Dial(ctx, l.cfg.Locate(id), l.cfg.TLS, link.Greeting{Role: role, From: l.cfg.Gateway, To: id, Name: l.cfg.Name})
+	greeting := link.Greeting{Role: role, Membership: l.membership, From: l.cfg.Gateway, To: id, Name: l.cfg.Name}
+	return link.Dial(ctx, l.cfg.Locate(id), l.cfg.TLS, greeting)
 }
 
 func pause(ctx context.Context) {

@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -27,11 +28,17 @@ func (l *Link) describe(ctx context.Context, r *api.Replica) {
 	conn, status, err := l.dial(ctx, r.Id, link.Watch)
 	if err != nil {
 		r.State, r.Reason = api.Replica_UNREACHABLE, strings.ToValidUTF8(err.Error(), "?")
+		if errors.Is(err, link.ErrForeign) {
+			r.State = api.Replica_FOREIGN
+		}
 		return
 	}
 	conn.Close()
 	r.Term, r.Applied = status.Term, status.Applied
+	_, cluster, _ := l.leaders.find()
 	switch {
+	case cluster != 0 && status.Cluster != 0 && status.Cluster != cluster:
+		r.State, r.Reason = api.Replica_FOREIGN, "its disk is from another founding, restore or recovery of a cluster with this name"
 	case status.Leading:
 		r.State = api.Replica_LEADER
 	case status.CaughtUp:

@@ -11,6 +11,8 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -28,6 +30,7 @@ var (
 
 // Config describes a gateway's link.
 type Config struct {
+	Cluster  string // its name. A replica refuses a gateway that has another, or other ids in Replicas
 	Gateway  uint64
 	Name     string // for operators
 	Replicas map[uint64]string
@@ -44,6 +47,7 @@ type Config struct {
 // own: the gateway admits work by Backlog.
 type Link struct {
 	cfg             Config
+	membership      link.Membership
 	ctx             context.Context
 	cancel          context.CancelFunc
 	workers         sync.WaitGroup
@@ -58,6 +62,7 @@ func Dial(cfg Config) *Link {
 		cfg.Locate = func(id uint64) string { return cfg.Replicas[id] }
 	}
 	l := &Link{cfg: cfg, leaders: newLeaders(), ordered: newLane(link.Ordered), urgent: newLane(link.Urgent)}
+	l.membership = link.NewMembership(cfg.Cluster, slices.Collect(maps.Keys(cfg.Replicas))...)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	for id := range cfg.Replicas {
 		l.workers.Go(func() { l.watch(id) })

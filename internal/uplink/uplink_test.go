@@ -56,7 +56,7 @@ func playLeader(t *testing.T) (*uplink.Link, map[link.Role]chan *link.Conn) {
 	}
 	go func() {
 		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
-			if conn, g, err := link.Accept(t.Context(), socket, nil, 1); err == nil {
+			if conn, g, err := link.Accept(t.Context(), socket, nil, 1, link.NewMembership("", 1)); err == nil {
 				_ = conn.Write(link.Status, link.JSON(core.Status{ID: 1, Cluster: 1, Term: 1, Leading: true}))
 				conns[g.Role] <- conn
 			}

@@ -235,7 +235,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{43, 0}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{45, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -244,9 +244,12 @@ type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Since this leader's previous entry, by its monotonic clock: 0 for its first,
 	// and at most 250 ms, so that a time without a working leader expires nobody.
-	ElapsedUs     int64    `protobuf:"varint,1,opt,name=elapsed_us,json=elapsedUs,proto3" json:"elapsed_us,omitempty"`
-	WallMs        int64    `protobuf:"varint,2,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"` // only to age idempotency keys
-	Batches       []*Batch `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
+	ElapsedUs int64    `protobuf:"varint,1,opt,name=elapsed_us,json=elapsedUs,proto3" json:"elapsed_us,omitempty"`
+	WallMs    int64    `protobuf:"varint,2,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"` // only to age idempotency keys
+	Batches   []*Batch `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
+	// Random, and only in a leader's first entry of its term. Two copies of one log that go their own
+	// ways count the same positions, and this is what tells their effects apart.
+	Leadership    uint64 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +303,13 @@ func (x *Entry) GetBatches() []*Batch {
 		return x.Batches
 	}
 	return nil
+}
+
+func (x *Entry) GetLeadership() uint64 {
+	if x != nil {
+		return x.Leadership
+	}
+	return 0
 }
 
 type Batch struct {
@@ -372,6 +382,7 @@ type Command struct {
 	//	*Command_Touch
 	//	*Command_Abort
 	//	*Command_Join
+	//	*Command_Configure
 	//	*Command_Pulse
 	//	*Command_Grant
 	//	*Command_Attempt
@@ -517,6 +528,15 @@ func (x *Command) GetJoin() *Join {
 	return nil
 }
 
+func (x *Command) GetConfigure() *Configure {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Configure); ok {
+			return x.Configure
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetPulse() *Pulse {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Pulse); ok {
@@ -629,6 +649,10 @@ type Command_Join struct {
 	Join *Join `protobuf:"bytes,11,opt,name=join,proto3,oneof"`
 }
 
+type Command_Configure struct {
+	Configure *Configure `protobuf:"bytes,100,opt,name=configure,proto3,oneof"`
+}
+
 type Command_Pulse struct {
 	Pulse *Pulse `protobuf:"bytes,12,opt,name=pulse,proto3,oneof"`
 }
@@ -679,6 +703,8 @@ func (*Command_Abort) isCommand_Body() {}
 
 func (*Command_Join) isCommand_Body() {}
 
+func (*Command_Configure) isCommand_Body() {}
+
 func (*Command_Pulse) isCommand_Body() {}
 
 func (*Command_Grant) isCommand_Body() {}
@@ -714,7 +740,7 @@ type Query struct {
 	//	*Query_Workflows
 	//	*Query_Parked
 	//	*Query_Resolutions
-	//	*Query_Stranded
+	//	*Query_Configuration
 	//	*Query_Approvals
 	Body          isQuery_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -873,10 +899,10 @@ func (x *Query) GetResolutions() *api.ListResolutionsRequest {
 	return nil
 }
 
-func (x *Query) GetStranded() *Settings {
+func (x *Query) GetConfiguration() *api.GetConfigurationRequest {
 	if x != nil {
-		if x, ok := x.Body.(*Query_Stranded); ok {
-			return x.Stranded
+		if x, ok := x.Body.(*Query_Configuration); ok {
+			return x.Configuration
 		}
 	}
 	return nil
@@ -943,8 +969,8 @@ type Query_Resolutions struct {
 	Resolutions *api.ListResolutionsRequest `protobuf:"bytes,11,opt,name=resolutions,proto3,oneof"`
 }
 
-type Query_Stranded struct {
-	Stranded *Settings `protobuf:"bytes,12,opt,name=stranded,proto3,oneof"` // the duties that these would drop while something is owed under them
+type Query_Configuration struct {
+	Configuration *api.GetConfigurationRequest `protobuf:"bytes,100,opt,name=configuration,proto3,oneof"`
 }
 
 type Query_Approvals struct {
@@ -975,37 +1001,38 @@ func (*Query_Parked) isQuery_Body() {}
 
 func (*Query_Resolutions) isQuery_Body() {}
 
-func (*Query_Stranded) isQuery_Body() {}
+func (*Query_Configuration) isQuery_Body() {}
 
 func (*Query_Approvals) isQuery_Body() {}
 
 type Reply struct {
-	state         protoimpl.MessageState       `protogen:"open.v1"`
-	Id            uint64                       `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // 0 for jobs that are pushed to a courier
-	Error         *api.Error                   `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	Outcome       *api.Outcome                 `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"` // the try is decided
-	Position      uint64                       `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
-	ClockUs       int64                        `protobuf:"varint,5,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
-	Bases         []*Base                      `protobuf:"bytes,6,rep,name=bases,proto3" json:"bases,omitempty"`
-	Written       []uint32                     `protobuf:"fixed32,41,rep,packed,name=written,proto3" json:"written,omitempty"` // records, by HashName; some may be left out
-	Postings      []*Posting                   `protobuf:"bytes,7,rep,name=postings,proto3" json:"postings,omitempty"`
-	Jobs          []*Job                       `protobuf:"bytes,8,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	Stale         *Stale                       `protobuf:"bytes,9,opt,name=stale,proto3" json:"stale,omitempty"`
-	LostLeases    []uint64                     `protobuf:"varint,10,rep,packed,name=lost_leases,json=lostLeases,proto3" json:"lost_leases,omitempty"`
-	Strangers     []uint32                     `protobuf:"varint,30,rep,packed,name=strangers,proto3" json:"strangers,omitempty"` // the heartbeats of a Pulse, by index, that are not from their lease's owner
-	Lease         uint64                       `protobuf:"varint,11,opt,name=lease,proto3" json:"lease,omitempty"`
-	Identity      *Identity                    `protobuf:"bytes,12,opt,name=identity,proto3" json:"identity,omitempty"`
-	Status        *api.Status                  `protobuf:"bytes,13,opt,name=status,proto3" json:"status,omitempty"`
-	WaitedFor     []*api.HotResource           `protobuf:"bytes,20,rep,name=waited_for,json=waitedFor,proto3" json:"waited_for,omitempty"`
-	Leases        *api.ListLeasesResponse      `protobuf:"bytes,14,opt,name=leases,proto3" json:"leases,omitempty"`
-	Workflows     *api.ListWorkflowsResponse   `protobuf:"bytes,15,opt,name=workflows,proto3" json:"workflows,omitempty"`
-	Parked        []*Effect                    `protobuf:"bytes,16,rep,name=parked,proto3" json:"parked,omitempty"`
-	Resolutions   *api.ListResolutionsResponse `protobuf:"bytes,17,opt,name=resolutions,proto3" json:"resolutions,omitempty"`
-	JobsLeft      uint32                       `protobuf:"varint,18,opt,name=jobs_left,json=jobsLeft,proto3" json:"jobs_left,omitempty"`
-	Stranded      []*Duty                      `protobuf:"bytes,19,rep,name=stranded,proto3" json:"stranded,omitempty"`
-	Approvals     *api.ListApprovalsResponse   `protobuf:"bytes,23,opt,name=approvals,proto3" json:"approvals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                protoimpl.MessageState       `protogen:"open.v1"`
+	Id                   uint64                       `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // 0 for jobs that are pushed to a courier
+	Error                *api.Error                   `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Outcome              *api.Outcome                 `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"` // the try is decided
+	Position             uint64                       `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	ClockUs              int64                        `protobuf:"varint,5,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	Bases                []*Base                      `protobuf:"bytes,6,rep,name=bases,proto3" json:"bases,omitempty"`
+	Written              []uint32                     `protobuf:"fixed32,41,rep,packed,name=written,proto3" json:"written,omitempty"` // records, by HashName; some may be left out
+	Postings             []*Posting                   `protobuf:"bytes,7,rep,name=postings,proto3" json:"postings,omitempty"`
+	Jobs                 []*Job                       `protobuf:"bytes,8,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	Stale                *Stale                       `protobuf:"bytes,9,opt,name=stale,proto3" json:"stale,omitempty"`
+	LostLeases           []uint64                     `protobuf:"varint,10,rep,packed,name=lost_leases,json=lostLeases,proto3" json:"lost_leases,omitempty"`
+	Strangers            []uint32                     `protobuf:"varint,30,rep,packed,name=strangers,proto3" json:"strangers,omitempty"` // the heartbeats of a Pulse, by index, that are not from their lease's owner
+	Lease                uint64                       `protobuf:"varint,11,opt,name=lease,proto3" json:"lease,omitempty"`
+	Identity             *Identity                    `protobuf:"bytes,12,opt,name=identity,proto3" json:"identity,omitempty"`
+	Configuration        *Configuration               `protobuf:"bytes,100,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	ConfigurationVersion uint64                       `protobuf:"varint,101,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // the present one, for a Pulse and for a stale Seal
+	Status               *api.Status                  `protobuf:"bytes,13,opt,name=status,proto3" json:"status,omitempty"`
+	WaitedFor            []*api.HotResource           `protobuf:"bytes,20,rep,name=waited_for,json=waitedFor,proto3" json:"waited_for,omitempty"`
+	Leases               *api.ListLeasesResponse      `protobuf:"bytes,14,opt,name=leases,proto3" json:"leases,omitempty"`
+	Workflows            *api.ListWorkflowsResponse   `protobuf:"bytes,15,opt,name=workflows,proto3" json:"workflows,omitempty"`
+	Parked               []*Effect                    `protobuf:"bytes,16,rep,name=parked,proto3" json:"parked,omitempty"`
+	Resolutions          *api.ListResolutionsResponse `protobuf:"bytes,17,opt,name=resolutions,proto3" json:"resolutions,omitempty"`
+	JobsLeft             uint32                       `protobuf:"varint,18,opt,name=jobs_left,json=jobsLeft,proto3" json:"jobs_left,omitempty"`
+	Approvals            *api.ListApprovalsResponse   `protobuf:"bytes,23,opt,name=approvals,proto3" json:"approvals,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -1136,6 +1163,20 @@ func (x *Reply) GetIdentity() *Identity {
 	return nil
 }
 
+func (x *Reply) GetConfiguration() *Configuration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
+func (x *Reply) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
+	}
+	return 0
+}
+
 func (x *Reply) GetStatus() *api.Status {
 	if x != nil {
 		return x.Status
@@ -1183,13 +1224,6 @@ func (x *Reply) GetJobsLeft() uint32 {
 		return x.JobsLeft
 	}
 	return 0
-}
-
-func (x *Reply) GetStranded() []*Duty {
-	if x != nil {
-		return x.Stranded
-	}
-	return nil
 }
 
 func (x *Reply) GetApprovals() *api.ListApprovalsResponse {
@@ -1616,19 +1650,20 @@ func (x *Post) GetPosting() *Posting {
 
 // Posting is a reversible call that has been logged and is not yet settled.
 type Posting struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          uint64                 `protobuf:"fixed64,1,opt,name=name,proto3" json:"name,omitempty"` // the same for the same call in any run of its try
-	Effect        uint64                 `protobuf:"varint,2,opt,name=effect,proto3" json:"effect,omitempty"`
-	Service       string                 `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
-	Payload       []byte                 `protobuf:"bytes,4,opt,name=payload,proto3" json:"payload,omitempty"`
-	Resources     []string               `protobuf:"bytes,5,rep,name=resources,proto3" json:"resources,omitempty"`
-	Account       bool                   `protobuf:"varint,6,opt,name=account,proto3" json:"account,omitempty"` // an entry of `delta` on resources[0], and otherwise opaque
-	Delta         int64                  `protobuf:"zigzag64,7,opt,name=delta,proto3" json:"delta,omitempty"`
-	Tool          string                 `protobuf:"bytes,8,opt,name=tool,proto3" json:"tool,omitempty"`         // opaque only, with
-	Commutes      []string               `protobuf:"bytes,9,rep,name=commutes,proto3" json:"commutes,omitempty"` // the tools that may share its resources
-	Result        *Result                `protobuf:"bytes,10,opt,name=result,proto3" json:"result,omitempty"`    // once known
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Name                 uint64                 `protobuf:"fixed64,1,opt,name=name,proto3" json:"name,omitempty"`                                                              // the same for the same call in any run of its try
+	ConfigurationVersion uint64                 `protobuf:"varint,100,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // under which the call was made
+	Effect               uint64                 `protobuf:"varint,2,opt,name=effect,proto3" json:"effect,omitempty"`
+	Service              string                 `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
+	Payload              []byte                 `protobuf:"bytes,4,opt,name=payload,proto3" json:"payload,omitempty"`
+	Resources            []string               `protobuf:"bytes,5,rep,name=resources,proto3" json:"resources,omitempty"`
+	Account              bool                   `protobuf:"varint,6,opt,name=account,proto3" json:"account,omitempty"` // an entry of `delta` on resources[0], and otherwise opaque
+	Delta                int64                  `protobuf:"zigzag64,7,opt,name=delta,proto3" json:"delta,omitempty"`
+	Tool                 string                 `protobuf:"bytes,8,opt,name=tool,proto3" json:"tool,omitempty"`         // opaque only, with
+	Commutes             []string               `protobuf:"bytes,9,rep,name=commutes,proto3" json:"commutes,omitempty"` // the tools that may share its resources
+	Result               *Result                `protobuf:"bytes,10,opt,name=result,proto3" json:"result,omitempty"`    // once known
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Posting) Reset() {
@@ -1664,6 +1699,13 @@ func (*Posting) Descriptor() ([]byte, []int) {
 func (x *Posting) GetName() uint64 {
 	if x != nil {
 		return x.Name
+	}
+	return 0
+}
+
+func (x *Posting) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
 	}
 	return 0
 }
@@ -1778,18 +1820,19 @@ func (x *Undo) GetEffects() []uint64 {
 
 // Seal is a run's whole footprint.
 type Seal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // rises with each seal of a hop
-	Records       []*Access              `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
-	Looks         []*Look                `protobuf:"bytes,3,rep,name=looks,proto3" json:"looks,omitempty"`
-	Postings      []uint64               `protobuf:"varint,4,rep,packed,name=postings,proto3" json:"postings,omitempty"` // the ones it keeps, by effect
-	Held          []*Held                `protobuf:"bytes,5,rep,name=held,proto3" json:"held,omitempty"`
-	Result        []byte                 `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
-	BudgetMs      uint32                 `protobuf:"varint,7,opt,name=budget_ms,json=budgetMs,proto3" json:"budget_ms,omitempty"` // how long a repair may need
-	Refusals      []uint64               `protobuf:"varint,8,rep,packed,name=refusals,proto3" json:"refusals,omitempty"`          // opaque postings whose refusal it acted on
-	Ask           *Ask                   `protobuf:"bytes,9,opt,name=ask,proto3" json:"ask,omitempty"`                            // set if it may commit only after a person's yes
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Number               uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`                                                           // rises with each seal of a hop
+	ConfigurationVersion uint64                 `protobuf:"varint,100,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // it commits only while this is the present one
+	Records              []*Access              `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	Looks                []*Look                `protobuf:"bytes,3,rep,name=looks,proto3" json:"looks,omitempty"`
+	Postings             []uint64               `protobuf:"varint,4,rep,packed,name=postings,proto3" json:"postings,omitempty"` // the ones it keeps, by effect
+	Held                 []*Held                `protobuf:"bytes,5,rep,name=held,proto3" json:"held,omitempty"`
+	Result               []byte                 `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
+	BudgetMs             uint32                 `protobuf:"varint,7,opt,name=budget_ms,json=budgetMs,proto3" json:"budget_ms,omitempty"` // how long a repair may need
+	Refusals             []uint64               `protobuf:"varint,8,rep,packed,name=refusals,proto3" json:"refusals,omitempty"`          // opaque postings whose refusal it acted on
+	Ask                  *Ask                   `protobuf:"bytes,9,opt,name=ask,proto3" json:"ask,omitempty"`                            // set if it may commit only after a person's yes
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Seal) Reset() {
@@ -1825,6 +1868,13 @@ func (*Seal) Descriptor() ([]byte, []int) {
 func (x *Seal) GetNumber() uint32 {
 	if x != nil {
 		return x.Number
+	}
+	return 0
+}
+
+func (x *Seal) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
 	}
 	return 0
 }
@@ -2653,11 +2703,12 @@ func (x *Row) GetValue() []byte {
 	return nil
 }
 
-// Join replaces the cluster's settings, and replies with its identity.
+// Join replies with the cluster's identity and configuration. Its fields are used only if the cluster has none yet.
 type Join struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Settings      *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
-	Identity      *Identity              `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"` // used if the cluster has none yet
+	Identity      *Identity              `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	Text          string                 `protobuf:"bytes,100,opt,name=text,proto3" json:"text,omitempty"` // from which the settings follow
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2706,6 +2757,143 @@ func (x *Join) GetIdentity() *Identity {
 	return nil
 }
 
+func (x *Join) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+// Configure replaces the configuration, and replies with the new one.
+type Configure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       *api.ConfigureRequest  `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Settings      *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"` // those of the request's text
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Configure) Reset() {
+	*x = Configure{}
+	mi := &file_internal_wire_log_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Configure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Configure) ProtoMessage() {}
+
+func (x *Configure) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Configure.ProtoReflect.Descriptor instead.
+func (*Configure) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Configure) GetRequest() *api.ConfigureRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Configure) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+// Configuration is the present version of the cluster's sluice.toml. It is also a row of the state.
+type Configuration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Text          string                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`         // with every ${NAME} as it was written, so without secrets
+	Duties        []*Duty                `protobuf:"bytes,3,rep,name=duties,proto3" json:"duties,omitempty"`     // those of the settings, each with its since
+	History       []*api.Revision        `protobuf:"bytes,4,rep,name=history,proto3" json:"history,omitempty"`   // the latest, oldest first
+	Refused       uint64                 `protobuf:"fixed64,5,opt,name=refused,proto3" json:"refused,omitempty"` // the gateway plus the id of the last Configure that was refused
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Configuration) Reset() {
+	*x = Configuration{}
+	mi := &file_internal_wire_log_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Configuration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Configuration) ProtoMessage() {}
+
+func (x *Configuration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
+func (*Configuration) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Configuration) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Configuration) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *Configuration) GetDuties() []*Duty {
+	if x != nil {
+		return x.Duties
+	}
+	return nil
+}
+
+func (x *Configuration) GetHistory() []*api.Revision {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *Configuration) GetRefused() uint64 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
+}
+
 // Leave asks that its gateway be pushed no more jobs, and replies with how many it has left.
 type Leave struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2715,7 +2903,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_wire_log_proto_msgTypes[27]
+	mi := &file_internal_wire_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2915,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[27]
+	mi := &file_internal_wire_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2928,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{29}
 }
 
 type Identity struct {
@@ -2753,7 +2941,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_wire_log_proto_msgTypes[28]
+	mi := &file_internal_wire_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2765,7 +2953,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[28]
+	mi := &file_internal_wire_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2778,7 +2966,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Identity) GetCluster() string {
@@ -2814,7 +3002,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_wire_log_proto_msgTypes[29]
+	mi := &file_internal_wire_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +3014,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[29]
+	mi := &file_internal_wire_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +3027,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -2922,16 +3110,17 @@ func (x *Settings) GetMaxApprovals() uint32 {
 // Duty is a kind of effect that a configuration can deliver: a tool's, or the writes to a collection.
 type Duty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tool          string                 `protobuf:"bytes,1,opt,name=tool,proto3" json:"tool,omitempty"`
-	Records       string                 `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
-	Terms         string                 `protobuf:"bytes,3,opt,name=terms,proto3" json:"terms,omitempty"` // what must stay the same for a resend or an undo to be safe
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // its table in the file, such as "tools.mail" or "records.users"
+	Service       string                 `protobuf:"bytes,100,opt,name=service,proto3" json:"service,omitempty"`
+	Terms         uint64                 `protobuf:"fixed64,101,opt,name=terms,proto3" json:"terms,omitempty"` // a digest of all that decides what is sent for it, in which order, and how it is resent
+	Since         uint64                 `protobuf:"varint,102,opt,name=since,proto3" json:"since,omitempty"`  // the version that gave it these terms
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Duty) Reset() {
 	*x = Duty{}
-	mi := &file_internal_wire_log_proto_msgTypes[30]
+	mi := &file_internal_wire_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3132,7 @@ func (x *Duty) String() string {
 func (*Duty) ProtoMessage() {}
 
 func (x *Duty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[30]
+	mi := &file_internal_wire_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,28 +3145,35 @@ func (x *Duty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duty.ProtoReflect.Descriptor instead.
 func (*Duty) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{32}
 }
 
-func (x *Duty) GetTool() string {
+func (x *Duty) GetName() string {
 	if x != nil {
-		return x.Tool
+		return x.Name
 	}
 	return ""
 }
 
-func (x *Duty) GetRecords() string {
+func (x *Duty) GetService() string {
 	if x != nil {
-		return x.Records
+		return x.Service
 	}
 	return ""
 }
 
-func (x *Duty) GetTerms() string {
+func (x *Duty) GetTerms() uint64 {
 	if x != nil {
 		return x.Terms
 	}
-	return ""
+	return 0
+}
+
+func (x *Duty) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
 }
 
 type ServiceLimits struct {
@@ -2992,7 +3188,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_wire_log_proto_msgTypes[31]
+	mi := &file_internal_wire_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3200,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[31]
+	mi := &file_internal_wire_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3213,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -3061,7 +3257,7 @@ type Pulse struct {
 
 func (x *Pulse) Reset() {
 	*x = Pulse{}
-	mi := &file_internal_wire_log_proto_msgTypes[32]
+	mi := &file_internal_wire_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3269,7 @@ func (x *Pulse) String() string {
 func (*Pulse) ProtoMessage() {}
 
 func (x *Pulse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[32]
+	mi := &file_internal_wire_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3282,7 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
 func (*Pulse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Pulse) GetLeases() []uint64 {
@@ -3121,7 +3317,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_wire_log_proto_msgTypes[33]
+	mi := &file_internal_wire_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3329,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[33]
+	mi := &file_internal_wire_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3342,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Grant) GetWorker() string {
@@ -3175,7 +3371,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_wire_log_proto_msgTypes[34]
+	mi := &file_internal_wire_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3187,7 +3383,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[34]
+	mi := &file_internal_wire_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3200,7 +3396,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Payload) GetTool() string {
@@ -3226,28 +3422,30 @@ func (x *Payload) GetHold() []byte {
 
 // Effect is one thing owed to a service.
 type Effect struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Workflow       string                 `protobuf:"bytes,2,opt,name=workflow,proto3" json:"workflow,omitempty"`
-	Service        string                 `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
-	Payload        []byte                 `protobuf:"bytes,4,opt,name=payload,proto3" json:"payload,omitempty"` // empty if it has writes
-	Writes         []*Write               `protobuf:"bytes,5,rep,name=writes,proto3" json:"writes,omitempty"`
-	Undo           bool                   `protobuf:"varint,6,opt,name=undo,proto3" json:"undo,omitempty"` // compensate the call in payload; quotes[0] is that call's result
-	Quotes         []*Quote               `protobuf:"bytes,7,rep,name=quotes,proto3" json:"quotes,omitempty"`
-	Generation     uint32                 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`                                  // how often an operator retried it; part of its key
-	FirstWallMs    int64                  `protobuf:"varint,9,opt,name=first_wall_ms,json=firstWallMs,proto3" json:"first_wall_ms,omitempty"`           // when this generation was first given to a courier
-	Attempts       uint32                 `protobuf:"varint,10,opt,name=attempts,proto3" json:"attempts,omitempty"`                                     // logged for this generation
-	DeadlineWallNs int64                  `protobuf:"varint,11,opt,name=deadline_wall_ns,json=deadlineWallNs,proto3" json:"deadline_wall_ns,omitempty"` // of the last logged attempt
-	Parked         *Result                `protobuf:"bytes,12,opt,name=parked,proto3" json:"parked,omitempty"`
-	Grants         uint32                 `protobuf:"varint,13,opt,name=grants,proto3" json:"grants,omitempty"` // how often this generation was given out; above 1, it may have been sent
-	Links          *Links                 `protobuf:"bytes,14,opt,name=links,proto3" json:"links,omitempty"`    // not sent to couriers
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Id                   uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Leadership           uint64                 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"`                                                // of the entry that made it; part of its key
+	ConfigurationVersion uint64                 `protobuf:"varint,101,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // it is sent only on the terms that this version gave it
+	Workflow             string                 `protobuf:"bytes,2,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Service              string                 `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
+	Payload              []byte                 `protobuf:"bytes,4,opt,name=payload,proto3" json:"payload,omitempty"` // empty if it has writes
+	Writes               []*Write               `protobuf:"bytes,5,rep,name=writes,proto3" json:"writes,omitempty"`
+	Undo                 bool                   `protobuf:"varint,6,opt,name=undo,proto3" json:"undo,omitempty"` // compensate the call in payload; quotes[0] is that call's result
+	Quotes               []*Quote               `protobuf:"bytes,7,rep,name=quotes,proto3" json:"quotes,omitempty"`
+	Generation           uint32                 `protobuf:"varint,8,opt,name=generation,proto3" json:"generation,omitempty"`                                  // how often an operator retried it; part of its key
+	FirstWallMs          int64                  `protobuf:"varint,9,opt,name=first_wall_ms,json=firstWallMs,proto3" json:"first_wall_ms,omitempty"`           // when this generation was first given to a courier
+	Attempts             uint32                 `protobuf:"varint,10,opt,name=attempts,proto3" json:"attempts,omitempty"`                                     // logged for this generation
+	DeadlineWallNs       int64                  `protobuf:"varint,11,opt,name=deadline_wall_ns,json=deadlineWallNs,proto3" json:"deadline_wall_ns,omitempty"` // of the last logged attempt
+	Parked               *Result                `protobuf:"bytes,12,opt,name=parked,proto3" json:"parked,omitempty"`
+	Grants               uint32                 `protobuf:"varint,13,opt,name=grants,proto3" json:"grants,omitempty"` // how often this generation was given out; above 1, it may have been sent
+	Links                *Links                 `protobuf:"bytes,14,opt,name=links,proto3" json:"links,omitempty"`    // not sent to couriers
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_wire_log_proto_msgTypes[35]
+	mi := &file_internal_wire_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3457,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[35]
+	mi := &file_internal_wire_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,12 +3470,26 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Effect) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *Effect) GetLeadership() uint64 {
+	if x != nil {
+		return x.Leadership
+	}
+	return 0
+}
+
+func (x *Effect) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
 	}
 	return 0
 }
@@ -3398,7 +3610,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_wire_log_proto_msgTypes[36]
+	mi := &file_internal_wire_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3410,7 +3622,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[36]
+	mi := &file_internal_wire_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3423,7 +3635,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Links) GetLanes() []string {
@@ -3551,7 +3763,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_wire_log_proto_msgTypes[37]
+	mi := &file_internal_wire_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3563,7 +3775,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[37]
+	mi := &file_internal_wire_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3576,7 +3788,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Write) GetResource() string {
@@ -3619,7 +3831,7 @@ type Quote struct {
 
 func (x *Quote) Reset() {
 	*x = Quote{}
-	mi := &file_internal_wire_log_proto_msgTypes[38]
+	mi := &file_internal_wire_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3631,7 +3843,7 @@ func (x *Quote) String() string {
 func (*Quote) ProtoMessage() {}
 
 func (x *Quote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[38]
+	mi := &file_internal_wire_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +3856,7 @@ func (x *Quote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quote.ProtoReflect.Descriptor instead.
 func (*Quote) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Quote) GetIndex() uint32 {
@@ -3688,7 +3900,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_wire_log_proto_msgTypes[39]
+	mi := &file_internal_wire_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3700,7 +3912,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[39]
+	mi := &file_internal_wire_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3713,7 +3925,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{39}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -3748,7 +3960,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_wire_log_proto_msgTypes[40]
+	mi := &file_internal_wire_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3760,7 +3972,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[40]
+	mi := &file_internal_wire_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3773,7 +3985,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{40}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -3804,7 +4016,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_wire_log_proto_msgTypes[41]
+	mi := &file_internal_wire_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3816,7 +4028,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[41]
+	mi := &file_internal_wire_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3829,7 +4041,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{41}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Attempt) GetEffect() uint64 {
@@ -3873,7 +4085,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_wire_log_proto_msgTypes[42]
+	mi := &file_internal_wire_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3885,7 +4097,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[42]
+	mi := &file_internal_wire_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3898,7 +4110,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{42}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -3943,7 +4155,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_wire_log_proto_msgTypes[43]
+	mi := &file_internal_wire_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3955,7 +4167,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[43]
+	mi := &file_internal_wire_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3968,7 +4180,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{43}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -4026,7 +4238,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_wire_log_proto_msgTypes[44]
+	mi := &file_internal_wire_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4038,7 +4250,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[44]
+	mi := &file_internal_wire_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4051,7 +4263,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{44}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -4086,15 +4298,18 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\"m\n" +
+	"\x17internal/wire/log.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\"\x8d\x01\n" +
 	"\x05Entry\x12\x1d\n" +
 	"\n" +
 	"elapsed_us\x18\x01 \x01(\x03R\telapsedUs\x12\x17\n" +
 	"\awall_ms\x18\x02 \x01(\x03R\x06wallMs\x12,\n" +
-	"\abatches\x18\x03 \x03(\v2\x12.sluice.wire.BatchR\abatches\"S\n" +
+	"\abatches\x18\x03 \x03(\v2\x12.sluice.wire.BatchR\abatches\x12\x1e\n" +
+	"\n" +
+	"leadership\x18d \x01(\x06R\n" +
+	"leadership\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xb7\x06\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xef\x06\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x03try\x18\x02 \x01(\v2\x10.sluice.wire.TryR\x03try\x12*\n" +
@@ -4107,7 +4322,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05touch\x18\t \x01(\v2\x12.sluice.wire.TouchH\x00R\x05touch\x12*\n" +
 	"\x05abort\x18\n" +
 	" \x01(\v2\x12.sluice.wire.AbortH\x00R\x05abort\x12'\n" +
-	"\x04join\x18\v \x01(\v2\x11.sluice.wire.JoinH\x00R\x04join\x12*\n" +
+	"\x04join\x18\v \x01(\v2\x11.sluice.wire.JoinH\x00R\x04join\x126\n" +
+	"\tconfigure\x18d \x01(\v2\x16.sluice.wire.ConfigureH\x00R\tconfigure\x12*\n" +
 	"\x05pulse\x18\f \x01(\v2\x12.sluice.wire.PulseH\x00R\x05pulse\x12*\n" +
 	"\x05grant\x18\r \x01(\v2\x12.sluice.wire.GrantH\x00R\x05grant\x120\n" +
 	"\aattempt\x18\x0e \x01(\v2\x14.sluice.wire.AttemptH\x00R\aattempt\x12-\n" +
@@ -4116,7 +4332,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05query\x18\x11 \x01(\v2\x12.sluice.wire.QueryH\x00R\x05query\x12*\n" +
 	"\x05leave\x18\x12 \x01(\v2\x12.sluice.wire.LeaveH\x00R\x05leave\x12.\n" +
 	"\averdict\x18\x1e \x01(\v2\x12.sluice.v1.VerdictH\x00R\averdictB\x06\n" +
-	"\x04body\"\x99\x06\n" +
+	"\x04body\"\xb0\x06\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04peek\x18\x02 \x01(\v2\x10.sluice.wire.TryH\x00R\x04peek\x12*\n" +
@@ -4132,10 +4348,10 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\tworkflows\x18\t \x01(\v2\x1f.sluice.v1.ListWorkflowsRequestH\x00R\tworkflows\x126\n" +
 	"\x06parked\x18\n" +
 	" \x01(\v2\x1c.sluice.v1.ListParkedRequestH\x00R\x06parked\x12E\n" +
-	"\vresolutions\x18\v \x01(\v2!.sluice.v1.ListResolutionsRequestH\x00R\vresolutions\x123\n" +
-	"\bstranded\x18\f \x01(\v2\x15.sluice.wire.SettingsH\x00R\bstranded\x12?\n" +
+	"\vresolutions\x18\v \x01(\v2!.sluice.v1.ListResolutionsRequestH\x00R\vresolutions\x12J\n" +
+	"\rconfiguration\x18d \x01(\v2\".sluice.v1.GetConfigurationRequestH\x00R\rconfiguration\x12?\n" +
 	"\tapprovals\x18\x1e \x01(\v2\x1f.sluice.v1.ListApprovalsRequestH\x00R\tapprovalsB\x06\n" +
-	"\x04body\"\xc9\a\n" +
+	"\x04body\"\x91\b\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.sluice.v1.ErrorR\x05error\x12,\n" +
@@ -4152,7 +4368,9 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"lostLeases\x12\x1c\n" +
 	"\tstrangers\x18\x1e \x03(\rR\tstrangers\x12\x14\n" +
 	"\x05lease\x18\v \x01(\x04R\x05lease\x121\n" +
-	"\bidentity\x18\f \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12)\n" +
+	"\bidentity\x18\f \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12@\n" +
+	"\rconfiguration\x18d \x01(\v2\x1a.sluice.wire.ConfigurationR\rconfiguration\x123\n" +
+	"\x15configuration_version\x18e \x01(\x04R\x14configurationVersion\x12)\n" +
 	"\x06status\x18\r \x01(\v2\x11.sluice.v1.StatusR\x06status\x125\n" +
 	"\n" +
 	"waited_for\x18\x14 \x03(\v2\x16.sluice.v1.HotResourceR\twaitedFor\x125\n" +
@@ -4160,8 +4378,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\tworkflows\x18\x0f \x01(\v2 .sluice.v1.ListWorkflowsResponseR\tworkflows\x12+\n" +
 	"\x06parked\x18\x10 \x03(\v2\x13.sluice.wire.EffectR\x06parked\x12D\n" +
 	"\vresolutions\x18\x11 \x01(\v2\".sluice.v1.ListResolutionsResponseR\vresolutions\x12\x1b\n" +
-	"\tjobs_left\x18\x12 \x01(\rR\bjobsLeft\x12-\n" +
-	"\bstranded\x18\x13 \x03(\v2\x11.sluice.wire.DutyR\bstranded\x12>\n" +
+	"\tjobs_left\x18\x12 \x01(\rR\bjobsLeft\x12>\n" +
 	"\tapprovals\x18\x17 \x01(\v2 .sluice.v1.ListApprovalsResponseR\tapprovals\"\x94\x01\n" +
 	"\x03Try\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x10\n" +
@@ -4193,9 +4410,10 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\"\n" +
 	"\x03try\x18\x03 \x01(\v2\x10.sluice.wire.TryR\x03try\"6\n" +
 	"\x04Post\x12.\n" +
-	"\aposting\x18\x01 \x01(\v2\x14.sluice.wire.PostingR\aposting\"\x94\x02\n" +
+	"\aposting\x18\x01 \x01(\v2\x14.sluice.wire.PostingR\aposting\"\xc9\x02\n" +
 	"\aPosting\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\x06R\x04name\x12\x16\n" +
+	"\x04name\x18\x01 \x01(\x06R\x04name\x123\n" +
+	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12\x16\n" +
 	"\x06effect\x18\x02 \x01(\x04R\x06effect\x12\x18\n" +
 	"\aservice\x18\x03 \x01(\tR\aservice\x12\x18\n" +
 	"\apayload\x18\x04 \x01(\fR\apayload\x12\x1c\n" +
@@ -4207,9 +4425,10 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x06result\x18\n" +
 	" \x01(\v2\x13.sluice.wire.ResultR\x06result\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xae\x02\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xe3\x02\n" +
 	"\x04Seal\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\rR\x06number\x12-\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
+	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
 	"\arecords\x18\x02 \x03(\v2\x13.sluice.wire.AccessR\arecords\x12'\n" +
 	"\x05looks\x18\x03 \x03(\v2\x11.sluice.wire.LookR\x05looks\x12\x1a\n" +
 	"\bpostings\x18\x04 \x03(\x04R\bpostings\x12%\n" +
@@ -4290,10 +4509,20 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\aREVOKED\x10\x05\"7\n" +
 	"\x03Row\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"l\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x80\x01\n" +
 	"\x04Join\x121\n" +
 	"\bsettings\x18\x01 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\x121\n" +
-	"\bidentity\x18\x02 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\"\a\n" +
+	"\bidentity\x18\x02 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12\x12\n" +
+	"\x04text\x18d \x01(\tR\x04text\"u\n" +
+	"\tConfigure\x125\n" +
+	"\arequest\x18\x01 \x01(\v2\x1b.sluice.v1.ConfigureRequestR\arequest\x121\n" +
+	"\bsettings\x18\x02 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\"\xb1\x01\n" +
+	"\rConfiguration\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12)\n" +
+	"\x06duties\x18\x03 \x03(\v2\x11.sluice.wire.DutyR\x06duties\x12-\n" +
+	"\ahistory\x18\x04 \x03(\v2\x13.sluice.v1.RevisionR\ahistory\x12\x18\n" +
+	"\arefused\x18\x05 \x01(\x06R\arefused\"\a\n" +
 	"\x05Leave\"<\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
@@ -4310,11 +4539,12 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\bservices\x18\t \x03(\v2\x1a.sluice.wire.ServiceLimitsR\bservices\x12)\n" +
 	"\x06duties\x18\n" +
 	" \x03(\v2\x11.sluice.wire.DutyR\x06duties\x12#\n" +
-	"\rmax_approvals\x18\v \x01(\rR\fmaxApprovals\"J\n" +
+	"\rmax_approvals\x18\v \x01(\rR\fmaxApprovals\"`\n" +
 	"\x04Duty\x12\x12\n" +
-	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x18\n" +
-	"\arecords\x18\x02 \x01(\tR\arecords\x12\x14\n" +
-	"\x05terms\x18\x03 \x01(\tR\x05terms\"\x85\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aservice\x18d \x01(\tR\aservice\x12\x14\n" +
+	"\x05terms\x18e \x01(\x06R\x05terms\x12\x14\n" +
+	"\x05since\x18f \x01(\x04R\x05since\"\x85\x01\n" +
 	"\rServiceLimits\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\x12\x1f\n" +
@@ -4332,9 +4562,13 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1c\n" +
 	"\targuments\x18\x02 \x01(\fR\targuments\x12\x12\n" +
-	"\x04hold\x18\x03 \x01(\fR\x04hold\"\xcd\x03\n" +
+	"\x04hold\x18\x03 \x01(\fR\x04hold\"\xa2\x04\n" +
 	"\x06Effect\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
+	"\n" +
+	"leadership\x18d \x01(\x06R\n" +
+	"leadership\x123\n" +
+	"\x15configuration_version\x18e \x01(\x04R\x14configurationVersion\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aservice\x18\x03 \x01(\tR\aservice\x12\x18\n" +
 	"\apayload\x18\x04 \x01(\fR\apayload\x12*\n" +
@@ -4431,7 +4665,7 @@ func file_internal_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_internal_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
@@ -4464,43 +4698,48 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*Verdict)(nil),                     // 28: sluice.wire.Verdict
 	(*Row)(nil),                         // 29: sluice.wire.Row
 	(*Join)(nil),                        // 30: sluice.wire.Join
-	(*Leave)(nil),                       // 31: sluice.wire.Leave
-	(*Identity)(nil),                    // 32: sluice.wire.Identity
-	(*Settings)(nil),                    // 33: sluice.wire.Settings
-	(*Duty)(nil),                        // 34: sluice.wire.Duty
-	(*ServiceLimits)(nil),               // 35: sluice.wire.ServiceLimits
-	(*Pulse)(nil),                       // 36: sluice.wire.Pulse
-	(*Grant)(nil),                       // 37: sluice.wire.Grant
-	(*Payload)(nil),                     // 38: sluice.wire.Payload
-	(*Effect)(nil),                      // 39: sluice.wire.Effect
-	(*Links)(nil),                       // 40: sluice.wire.Links
-	(*Write)(nil),                       // 41: sluice.wire.Write
-	(*Quote)(nil),                       // 42: sluice.wire.Quote
-	(*Job)(nil),                         // 43: sluice.wire.Job
-	(*Assigned)(nil),                    // 44: sluice.wire.Assigned
-	(*Attempt)(nil),                     // 45: sluice.wire.Attempt
-	(*Report)(nil),                      // 46: sluice.wire.Report
-	(*Result)(nil),                      // 47: sluice.wire.Result
-	(*Receipt)(nil),                     // 48: sluice.wire.Receipt
-	(*api.ResolveRequest)(nil),          // 49: sluice.v1.ResolveRequest
-	(*api.Verdict)(nil),                 // 50: sluice.v1.Verdict
-	(*api.GetOutcomeRequest)(nil),       // 51: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 52: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 53: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 54: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 55: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 56: sluice.v1.ListParkedRequest
-	(*api.ListResolutionsRequest)(nil),  // 57: sluice.v1.ListResolutionsRequest
-	(*api.ListApprovalsRequest)(nil),    // 58: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 59: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 60: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 61: sluice.v1.Status
-	(*api.HotResource)(nil),             // 62: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 63: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 64: sluice.v1.ListWorkflowsResponse
-	(*api.ListResolutionsResponse)(nil), // 65: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 66: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 67: sluice.v1.Preview
+	(*Configure)(nil),                   // 31: sluice.wire.Configure
+	(*Configuration)(nil),               // 32: sluice.wire.Configuration
+	(*Leave)(nil),                       // 33: sluice.wire.Leave
+	(*Identity)(nil),                    // 34: sluice.wire.Identity
+	(*Settings)(nil),                    // 35: sluice.wire.Settings
+	(*Duty)(nil),                        // 36: sluice.wire.Duty
+	(*ServiceLimits)(nil),               // 37: sluice.wire.ServiceLimits
+	(*Pulse)(nil),                       // 38: sluice.wire.Pulse
+	(*Grant)(nil),                       // 39: sluice.wire.Grant
+	(*Payload)(nil),                     // 40: sluice.wire.Payload
+	(*Effect)(nil),                      // 41: sluice.wire.Effect
+	(*Links)(nil),                       // 42: sluice.wire.Links
+	(*Write)(nil),                       // 43: sluice.wire.Write
+	(*Quote)(nil),                       // 44: sluice.wire.Quote
+	(*Job)(nil),                         // 45: sluice.wire.Job
+	(*Assigned)(nil),                    // 46: sluice.wire.Assigned
+	(*Attempt)(nil),                     // 47: sluice.wire.Attempt
+	(*Report)(nil),                      // 48: sluice.wire.Report
+	(*Result)(nil),                      // 49: sluice.wire.Result
+	(*Receipt)(nil),                     // 50: sluice.wire.Receipt
+	(*api.ResolveRequest)(nil),          // 51: sluice.v1.ResolveRequest
+	(*api.Verdict)(nil),                 // 52: sluice.v1.Verdict
+	(*api.GetOutcomeRequest)(nil),       // 53: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 54: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 55: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 56: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 57: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 58: sluice.v1.ListParkedRequest
+	(*api.ListResolutionsRequest)(nil),  // 59: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 60: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 61: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 62: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 63: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 64: sluice.v1.Status
+	(*api.HotResource)(nil),             // 65: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 66: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 67: sluice.v1.ListWorkflowsResponse
+	(*api.ListResolutionsResponse)(nil), // 68: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 69: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 70: sluice.v1.Preview
+	(*api.ConfigureRequest)(nil),        // 71: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 72: sluice.v1.Revision
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	5,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
@@ -4515,82 +4754,87 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	24, // 9: sluice.wire.Command.touch:type_name -> sluice.wire.Touch
 	25, // 10: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
 	30, // 11: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	36, // 12: sluice.wire.Command.pulse:type_name -> sluice.wire.Pulse
-	37, // 13: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	45, // 14: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
-	46, // 15: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	49, // 16: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	7,  // 17: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	31, // 18: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	50, // 19: sluice.wire.Command.verdict:type_name -> sluice.v1.Verdict
-	9,  // 20: sluice.wire.Query.peek:type_name -> sluice.wire.Try
-	12, // 21: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	14, // 22: sluice.wire.Query.quiet:type_name -> sluice.wire.Look
-	44, // 23: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	51, // 24: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	52, // 25: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	53, // 26: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	54, // 27: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	55, // 28: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	56, // 29: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	57, // 30: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	33, // 31: sluice.wire.Query.stranded:type_name -> sluice.wire.Settings
-	58, // 32: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	59, // 33: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	60, // 34: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	11, // 35: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	16, // 36: sluice.wire.Reply.postings:type_name -> sluice.wire.Posting
-	43, // 37: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	23, // 38: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	32, // 39: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	61, // 40: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	62, // 41: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	63, // 42: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	64, // 43: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	39, // 44: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	65, // 45: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	34, // 46: sluice.wire.Reply.stranded:type_name -> sluice.wire.Duty
-	66, // 47: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	0,  // 48: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	11, // 49: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	11, // 50: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	21, // 51: sluice.wire.Read.debit:type_name -> sluice.wire.Op
-	9,  // 52: sluice.wire.Look.try:type_name -> sluice.wire.Try
-	16, // 53: sluice.wire.Post.posting:type_name -> sluice.wire.Posting
-	47, // 54: sluice.wire.Posting.result:type_name -> sluice.wire.Result
-	20, // 55: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	14, // 56: sluice.wire.Seal.looks:type_name -> sluice.wire.Look
-	22, // 57: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	19, // 58: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	67, // 59: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	11, // 60: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	21, // 61: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,  // 62: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	59, // 63: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	27, // 64: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	21, // 65: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	47, // 66: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	2,  // 67: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	29, // 68: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	33, // 69: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	32, // 70: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	35, // 71: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	34, // 72: sluice.wire.Settings.duties:type_name -> sluice.wire.Duty
-	41, // 73: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	42, // 74: sluice.wire.Effect.quotes:type_name -> sluice.wire.Quote
-	47, // 75: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	40, // 76: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	39, // 77: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	47, // 78: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	3,  // 79: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	11, // 80: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	14, // 81: sluice.wire.Receipt.look:type_name -> sluice.wire.Look
-	47, // 82: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	31, // 12: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	38, // 13: sluice.wire.Command.pulse:type_name -> sluice.wire.Pulse
+	39, // 14: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	47, // 15: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
+	48, // 16: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	51, // 17: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	7,  // 18: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	33, // 19: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	52, // 20: sluice.wire.Command.verdict:type_name -> sluice.v1.Verdict
+	9,  // 21: sluice.wire.Query.peek:type_name -> sluice.wire.Try
+	12, // 22: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	14, // 23: sluice.wire.Query.quiet:type_name -> sluice.wire.Look
+	46, // 24: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	53, // 25: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	54, // 26: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	55, // 27: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	56, // 28: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	57, // 29: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	58, // 30: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	59, // 31: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	60, // 32: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	61, // 33: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	62, // 34: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	63, // 35: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	11, // 36: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	16, // 37: sluice.wire.Reply.postings:type_name -> sluice.wire.Posting
+	45, // 38: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	23, // 39: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	34, // 40: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	32, // 41: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	64, // 42: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	65, // 43: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	66, // 44: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	67, // 45: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	41, // 46: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	68, // 47: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	69, // 48: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	0,  // 49: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	11, // 50: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	11, // 51: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	21, // 52: sluice.wire.Read.debit:type_name -> sluice.wire.Op
+	9,  // 53: sluice.wire.Look.try:type_name -> sluice.wire.Try
+	16, // 54: sluice.wire.Post.posting:type_name -> sluice.wire.Posting
+	49, // 55: sluice.wire.Posting.result:type_name -> sluice.wire.Result
+	20, // 56: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	14, // 57: sluice.wire.Seal.looks:type_name -> sluice.wire.Look
+	22, // 58: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	19, // 59: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	70, // 60: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	11, // 61: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	21, // 62: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	1,  // 63: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	62, // 64: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	27, // 65: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	21, // 66: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	49, // 67: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	2,  // 68: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	29, // 69: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	35, // 70: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	34, // 71: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	71, // 72: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	35, // 73: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	36, // 74: sluice.wire.Configuration.duties:type_name -> sluice.wire.Duty
+	72, // 75: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	37, // 76: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	36, // 77: sluice.wire.Settings.duties:type_name -> sluice.wire.Duty
+	43, // 78: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	44, // 79: sluice.wire.Effect.quotes:type_name -> sluice.wire.Quote
+	49, // 80: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	42, // 81: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	41, // 82: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	49, // 83: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	3,  // 84: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	11, // 85: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	14, // 86: sluice.wire.Receipt.look:type_name -> sluice.wire.Look
+	49, // 87: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	88, // [88:88] is the sub-list for method output_type
+	88, // [88:88] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -4608,6 +4852,7 @@ func file_internal_wire_log_proto_init() {
 		(*Command_Touch)(nil),
 		(*Command_Abort)(nil),
 		(*Command_Join)(nil),
+		(*Command_Configure)(nil),
 		(*Command_Pulse)(nil),
 		(*Command_Grant)(nil),
 		(*Command_Attempt)(nil),
@@ -4630,18 +4875,18 @@ func file_internal_wire_log_proto_init() {
 		(*Query_Workflows)(nil),
 		(*Query_Parked)(nil),
 		(*Query_Resolutions)(nil),
-		(*Query_Stranded)(nil),
+		(*Query_Configuration)(nil),
 		(*Query_Approvals)(nil),
 	}
 	file_internal_wire_log_proto_msgTypes[17].OneofWrappers = []any{}
-	file_internal_wire_log_proto_msgTypes[43].OneofWrappers = []any{}
+	file_internal_wire_log_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_log_proto_rawDesc), len(file_internal_wire_log_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,7 +29,8 @@ type ClusterRow struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Identity        *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	Settings        *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	Position        uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"` // epochs, tickets, leases and effects are all drawn from it
+	Leadership      uint64                 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"` // of the last entry that had one
+	Position        uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`        // epochs, tickets, leases and effects are all drawn from it
 	ClockUs         int64                  `protobuf:"varint,4,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
 	SweptUs         int64                  `protobuf:"varint,5,opt,name=swept_us,json=sweptUs,proto3" json:"swept_us,omitempty"`
 	Horizon         uint64                 `protobuf:"varint,6,opt,name=horizon,proto3" json:"horizon,omitempty"` // the last change to any resource that has been forgotten
@@ -87,6 +88,13 @@ func (x *ClusterRow) GetSettings() *Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *ClusterRow) GetLeadership() uint64 {
+	if x != nil {
+		return x.Leadership
+	}
+	return 0
 }
 
 func (x *ClusterRow) GetPosition() uint64 {
@@ -1423,11 +1431,14 @@ var File_internal_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a\x17internal/wire/log.proto\"\xfa\x03\n" +
+	"\x19internal/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a\x17internal/wire/log.proto\"\x9a\x04\n" +
 	"\n" +
 	"ClusterRow\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x121\n" +
-	"\bsettings\x18\x02 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\x12\x1a\n" +
+	"\bsettings\x18\x02 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\x12\x1e\n" +
+	"\n" +
+	"leadership\x18d \x01(\x06R\n" +
+	"leadership\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x19\n" +
 	"\bclock_us\x18\x04 \x01(\x03R\aclockUs\x12\x19\n" +
 	"\bswept_us\x18\x05 \x01(\x03R\asweptUs\x12\x18\n" +

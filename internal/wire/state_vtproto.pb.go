@@ -51,6 +51,14 @@ func (m *ClusterRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Leadership != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Leadership))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa1
+	}
 	if len(m.VerdictCommands) > 0 {
 		for iNdEx := len(m.VerdictCommands) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1402,6 +1410,9 @@ func (m *ClusterRow) SizeVT() (n int) {
 	if len(m.VerdictCommands) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.VerdictCommands)*8)) + len(m.VerdictCommands)*8
 	}
+	if m.Leadership != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2297,6 +2308,16 @@ func (m *ClusterRow) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field VerdictCommands", wireType)
 			}
+		case 100:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leadership", wireType)
+			}
+			m.Leadership = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Leadership = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,25 +38,6 @@ func Open(service *catalog.Service) (Driver, error) {
 	return httpdriver.New(service), nil
 }
 
-// OpenAll opens a driver for each of a catalog's services, by name.
-func OpenAll(c *catalog.Catalog) (open map[string]driver.Driver, closeAll func(), err error) {
-	open = map[string]driver.Driver{}
-	closeAll = func() {
-		for _, d := range open {
-			d.(Driver).Close()
-		}
-	}
-	for name, service := range c.Services {
-		d, err := Open(service)
-		if err != nil {
-			closeAll()
-			return nil, nil, err
-		}
-		open[name] = d
-	}
-	return open, closeAll, nil
-}
-
 // Check checks a configuration against each of its services.
 func Check(ctx context.Context, c *catalog.Catalog) (mistakes []string) {
 	for _, name := range slices.Sorted(maps.Keys(c.Services)) {

@@ -146,7 +146,7 @@ func (c *Cluster) add(name string, role Role, addr string, args ...string) (*Pro
 	if c.certs != "" {
 		args = append(args, "--certs", c.certs)
 	}
-	p := c.group.Add(name, role, append([]string{"serve", "--replicas", replicas, "--debug-listen", debugAddr}, args...)...)
+	p := c.group.Add(name, role, append([]string{"serve", "--cluster", "lab", "--replicas", replicas, "--debug-listen", debugAddr}, args...)...)
 	p.Addr, p.DebugAddr, p.secure = addr, debugAddr, c.Secure
 	return p, nil
 }

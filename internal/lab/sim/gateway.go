@@ -160,7 +160,7 @@ func respond(r response, err error) response {
 }
 
 func (d *desk) begin(r *api.BeginRequest) response {
-	t, outcome, err := d.gateway.Begin(d.ctx, r, d.gateway.Catalog.Tools)
+	t, outcome, err := d.gateway.Begin(d.ctx, r, nil)
 	if t != nil {
 		d.tries[r.Try] = t
 		d.tend(r.Try, t)

@@ -17,6 +17,7 @@ type Batch struct {
 // Field numbers of wire.Entry and wire.Batch.
 const (
 	fieldElapsed, fieldWall, fieldBatches = 1, 2, 3
+	fieldLeadership                       = 100
 	fieldGateway, fieldCommands           = 1, 2
 )
 
@@ -32,9 +33,9 @@ func EncodeCommand(c *wire.Command) ([]byte, error) {
 	return b, err
 }
 
-func encodeEntry(elapsed time.Duration, wallMs int64, batches []Batch) []byte {
+func encodeEntry(elapsed time.Duration, wallMs int64, leadership uint64, batches []Batch) []byte {
 	const room = 24 // for the tags and numbers of an entry or a batch
-	size := room
+	size := 2 * room
 	for _, batch := range batches {
 		size += room + len(batch.Commands)
 	}
@@ -43,6 +44,10 @@ func encodeEntry(elapsed time.Duration, wallMs int64, batches []Batch) []byte {
 	b = protowire.AppendVarint(b, uint64(elapsed.Microseconds()))
 	b = protowire.AppendTag(b, fieldWall, protowire.VarintType)
 	b = protowire.AppendVarint(b, uint64(wallMs))
+	if leadership != 0 {
+		b = protowire.AppendTag(b, fieldLeadership, protowire.Fixed64Type)
+		b = protowire.AppendFixed64(b, leadership)
+	}
 	for _, batch := range batches {
 		b = protowire.AppendTag(b, fieldBatches, protowire.BytesType)
 		b = protowire.AppendVarint(b, uint64(1+protowire.SizeFixed64()+len(batch.Commands)))

@@ -20,8 +20,8 @@ func TestSplicedEntryDecodesWithoutItsBadBatch(t *testing.T) {
 		}
 		good = append(good, encoded...)
 	}
-	got := decodeEntry(encodeEntry(time.Millisecond, 99, []Batch{{1, good}, {2, good[:5]}, {3, good}}))
-	want := &wire.Entry{ElapsedUs: 1000, WallMs: 99, Batches: []*wire.Batch{
+	got := decodeEntry(encodeEntry(time.Millisecond, 99, 7, []Batch{{1, good}, {2, good[:5]}, {3, good}}))
+	want := &wire.Entry{ElapsedUs: 1000, WallMs: 99, Leadership: 7, Batches: []*wire.Batch{
 		{Gateway: 1, Commands: commands}, {Gateway: 3, Commands: commands},
 	}}
 	if !proto.Equal(got, want) {
@@ -30,7 +30,7 @@ func TestSplicedEntryDecodesWithoutItsBadBatch(t *testing.T) {
 }
 
 func TestDecodingAheadChangesNothing(t *testing.T) {
-	task := &Task{Entries: []*pb.Entry{{Data: encodeEntry(0, 1, nil)}, {}, {Data: encodeEntry(0, 2, nil)}}}
+	task := &Task{Entries: []*pb.Entry{{Data: encodeEntry(0, 1, 7, nil)}, {}, {Data: encodeEntry(0, 2, 7, nil)}}}
 	go task.Decoder()()
 	for _, i := range []int{0, 2} {
 		if got, want := task.decode(task.Entries[i].Data), decodeEntry(task.Entries[i].Data); !proto.Equal(got, want) {
@@ -41,7 +41,7 @@ func TestDecodingAheadChangesNothing(t *testing.T) {
 
 func FuzzDecoders(f *testing.F) {
 	f.Add(Message{Hello: &Hello{Term: 3}}.Append(nil))
-	f.Add(encodeEntry(1, 2, []Batch{{1, []byte{0x12, 2, 8, 1}}}))
+	f.Add(encodeEntry(1, 2, 7, []Batch{{1, []byte{0x12, 2, 8, 1}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decodeEntry(data)
 		_ = Chunk(data).Each(func(_, _ []byte) error { return nil })

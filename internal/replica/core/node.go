@@ -427,10 +427,13 @@ func (n *Node) Propose(now Time, batches []Batch) error {
 		return ErrNotLeading
 	}
 	var elapsed time.Duration
+	var leadership uint64
 	if n.proposed.term == n.log.promise.Term {
 		elapsed = min(now.Mono.Truncate(time.Microsecond)-n.proposed.at, maxElapsed)
+	} else {
+		leadership = n.boot + n.log.promise.Term // a copy of this disk can win the same term, but has another boot
 	}
-	if err := n.raft.Propose(encodeEntry(elapsed, now.WallMs, batches)); err != nil {
+	if err := n.raft.Propose(encodeEntry(elapsed, now.WallMs, leadership, batches)); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotLeading, err)
 	}
 	n.proposed.term, n.proposed.at = n.log.promise.Term, now.Mono.Truncate(time.Microsecond)

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -13,7 +14,7 @@ import (
 )
 
 const (
-	version     = 3
+	version     = 4
 	maxGreeting = 4 << 10
 )
 
@@ -36,11 +37,12 @@ const UrgentID = 1
 
 // Greeting opens a connection. The replica answers with its status, or refuses.
 type Greeting struct {
-	Version int
-	Role    Role
-	From    uint64 // a replica or a gateway
-	To      uint64 // the replica that is expected, or 0 for any
-	Name    string `json:",omitempty"` // a gateway's, for operators
+	Version    int
+	Role       Role
+	Membership        // left out only by an operator's commands, whose From is 0
+	From       uint64 // a replica or a gateway
+	To         uint64 // the replica that is expected, or 0 for any
+	Name       string `json:",omitempty"` // a gateway's, for operators
 }
 
 // JSON fills a frame with a Greeting or a core.Status.
@@ -91,6 +93,8 @@ func (c *Conn) ReadStatus() (status core.Status, err error) {
 	switch {
 	case err != nil:
 		return status, err
+	case kind != Status && bytes.HasPrefix(payload, []byte(ErrForeign.Error())):
+		return status, fmt.Errorf("%w%s", ErrForeign, payload[len(ErrForeign.Error()):])
 	case kind != Status:
 		return status, fmt.Errorf("refused: %s", payload)
 	}
@@ -99,7 +103,7 @@ func (c *Conn) ReadStatus() (status core.Status, err error) {
 
 // Accept reads the greeting of a new connection to replica id. The caller must
 // send a Status first. The connection is closed when ctx ends.
-func Accept(ctx context.Context, tcp net.Conn, secure *tls.Config, id uint64) (*Conn, Greeting, error) {
+func Accept(ctx context.Context, tcp net.Conn, secure *tls.Config, id uint64, own Membership) (*Conn, Greeting, error) {
 	spool := socket.NewSpool(tcp)
 	var stream net.Conn = spool
 	if secure != nil {
@@ -116,6 +120,8 @@ func Accept(ctx context.Context, tcp net.Conn, secure *tls.Config, id uint64) (*
 	case err != nil:
 	case g.Version != version:
 		err = fmt.Errorf("this replica speaks version %d, not %d", version, g.Version)
+	case g.From != 0 && !g.Membership.Equal(own):
+		err = fmt.Errorf("%w: the replica is of %v, and the caller of %v", ErrForeign, own, g.Membership)
 	case g.To != 0 && g.To != id:
 		err = fmt.Errorf("this is replica %d, not %d", id, g.To)
 	default:

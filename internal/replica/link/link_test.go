@@ -23,11 +23,13 @@ func TestAnyFlippedBitIsNoticed(t *testing.T) {
 
 func TestGreetingIsChecked(t *testing.T) {
 	for want, g := range map[string]Greeting{
-		"speaks version 3, not 1":  {Version: 1},
-		"this is replica 1, not 3": {Version: version, To: 3},
+		"speaks version 4, not 1":                               {Version: 1},
+		"this is replica 1, not 3":                              {Version: version, To: 3},
+		`the caller of cluster "staging" with replicas [1 2 3]`: {Version: version, From: 2, Membership: NewMembership("staging", 1, 2, 3)},
+		`the caller of cluster "prod" with replicas [1]`:        {Version: version, From: 2, Membership: NewMembership("prod", 1)},
 	} {
 		near, far := net.Pipe()
-		go func() { _, _, _ = Accept(t.Context(), far, nil, 1) }()
+		go func() { _, _, _ = Accept(t.Context(), far, nil, 1, NewMembership("prod", 1, 2, 3)) }()
 		c := newConn(t.Context(), socket.NewSpool(near), near)
 		_ = c.Write(greeting, JSON(g))
 		if _, err := c.ReadStatus(); err == nil || !strings.Contains(err.Error(), want) {

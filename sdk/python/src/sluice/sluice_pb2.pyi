@@ -462,10 +462,12 @@ class Replica(_message.Message):
         BEHIND: _ClassVar[Replica.State]
         FOLLOWER: _ClassVar[Replica.State]
         LEADER: _ClassVar[Replica.State]
+        FOREIGN: _ClassVar[Replica.State]
     UNREACHABLE: Replica.State
     BEHIND: Replica.State
     FOLLOWER: Replica.State
     LEADER: Replica.State
+    FOREIGN: Replica.State
     ID_FIELD_NUMBER: _ClassVar[int]
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
@@ -717,6 +719,44 @@ class ResolveRequest(_message.Message):
 class ResolveResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
+
+class GetConfigurationRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class Configuration(_message.Message):
+    __slots__ = ("version", "text", "history")
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    TEXT_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
+    version: int
+    text: str
+    history: _containers.RepeatedCompositeFieldContainer[Revision]
+    def __init__(self, version: _Optional[int] = ..., text: _Optional[str] = ..., history: _Optional[_Iterable[_Union[Revision, _Mapping]]] = ...) -> None: ...
+
+class Revision(_message.Message):
+    __slots__ = ("version", "sha256", "by", "wall_ms")
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    SHA256_FIELD_NUMBER: _ClassVar[int]
+    BY_FIELD_NUMBER: _ClassVar[int]
+    WALL_MS_FIELD_NUMBER: _ClassVar[int]
+    version: int
+    sha256: str
+    by: str
+    wall_ms: int
+    def __init__(self, version: _Optional[int] = ..., sha256: _Optional[str] = ..., by: _Optional[str] = ..., wall_ms: _Optional[int] = ...) -> None: ...
+
+class ConfigureRequest(_message.Message):
+    __slots__ = ("text", "replaces", "strand", "by")
+    TEXT_FIELD_NUMBER: _ClassVar[int]
+    REPLACES_FIELD_NUMBER: _ClassVar[int]
+    STRAND_FIELD_NUMBER: _ClassVar[int]
+    BY_FIELD_NUMBER: _ClassVar[int]
+    text: str
+    replaces: int
+    strand: bool
+    by: str
+    def __init__(self, text: _Optional[str] = ..., replaces: _Optional[int] = ..., strand: bool = ..., by: _Optional[str] = ...) -> None: ...
 
 class ListResolutionsRequest(_message.Message):
     __slots__ = ("limit",)

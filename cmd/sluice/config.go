@@ -1,0 +1,40 @@
+package main
+
+import (
+	"context"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"sluice/api"
+	"sluice/internal/operator"
+)
+
+func configCommand() *cobra.Command {
+	cmd := adminCommand("config", "Print the cluster's sluice.toml; or apply a new one", 0,
+		func(ctx context.Context, o *operator.Operator, _ []string) error { return o.Configuration(ctx) })
+	history := adminCommand("history", "List who applied which version", 0,
+		func(ctx context.Context, o *operator.Operator, _ []string) error { return o.ConfigurationHistory(ctx) })
+	cmd.AddCommand(applyCommand(), history)
+	return cmd
+}
+
+func applyCommand() *cobra.Command {
+	request := &api.ConfigureRequest{}
+	cmd := adminCommand("apply FILE", "Give the running cluster new tools and settings", 1,
+		func(ctx context.Context, o *operator.Operator, args []string) error {
+			text, err := os.ReadFile(args[0])
+			if err != nil {
+				return err
+			}
+			request.Text = string(text)
+			return o.Configure(ctx, request)
+		})
+	cmd.Long = `Give the running cluster new tools and settings. No gateway restarts.
+
+Each gateway takes every ${NAME} from its own environment, and stops serving if it lacks one.
+A file that drops or changes a tool is refused while an effect or an undo is owed through that tool.`
+	cmd.Flags().BoolVar(&request.Strand, "strand", false, "apply it even so, and park those effects")
+	byFlag(cmd, &request.By)
+	return cmd
+}

@@ -1,0 +1,95 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"sluice/api"
+	"sluice/internal/wire"
+)
+
+// The terms of a tool or a collection are all that decides what is sent for it, in which order,
+// and how that is resent or undone. An effect is only ever sent on the terms that it was committed under.
+//
+// Every key of a tool's table is among its terms unless it is listed here, so a key that is added
+// later is guarded by default. These decide only whether a call is accepted.
+var admissionKeys = []string{"description", "retired", "approval", "schema"}
+
+// dedupeKeys are a service's part in the terms. Its other keys say where it is and how it
+// behaves, which must be able to change while effects are owed to it.
+var dedupeKeys = []string{"driver", "key_header", "reference_header", "deadline_header", "lookup"}
+
+// digestTerms is called on a file that has no mistakes.
+func (c *Catalog) digestTerms(file *table) {
+	file.each("services", func(name string, t *table) {
+		dedupe := maps.Clone(t.values)
+		maps.DeleteFunc(dedupe, func(key string, _ any) bool { return !slices.Contains(dedupeKeys, key) })
+		c.Services[name].Definition, c.Services[name].terms = digest(t.values), digest(name, dedupe)
+	})
+	file.each("records", func(name string, t *table) {
+		c.Records[name].terms = digest(t.values, c.Records[name].Service.terms)
+	})
+	own := map[*Tool]uint64{}
+	file.each("tools", func(name string, t *table) {
+		tool, terms := c.Tools[name], maps.Clone(t.values)
+		maps.DeleteFunc(terms, func(key string, _ any) bool { return slices.Contains(admissionKeys, key) })
+		own[tool] = digest(name, terms, tool.Dedupe, tool.Ordered, tool.Service.terms)
+	})
+	for tool, terms := range own {
+		tool.Terms = digest(terms, own[tool.Hold])
+		if tool.Records != nil {
+			tool.Terms = digest(terms, tool.Records.terms)
+		}
+	}
+}
+
+// digest is the same for the same values, whatever the order and the spacing of their keys in the file.
+func digest(values ...any) uint64 { return xxhash.Sum64(fmt.Appendf(nil, "%#v", values)) }
+
+// duties lists what this configuration can deliver, and on what terms.
+func (c *Catalog) duties() (duties []*wire.Duty) {
+	for _, tool := range inOrder(c.Tools) {
+		if tool.Request != nil && tool.Tier != Read {
+			duties = append(duties, &wire.Duty{Name: wire.ToolDuty(tool.Name), Service: tool.Service.Name, Terms: tool.Terms})
+		}
+	}
+	for _, records := range inOrder(c.Records) {
+		if !records.Account {
+			duties = append(duties, &wire.Duty{Name: wire.RecordsDuty(records.Name), Service: records.Service.Name, Terms: records.terms})
+		}
+	}
+	return duties
+}
+
+// At returns the catalog as a version of a cluster's configuration, whose text it must have.
+func (c *Catalog) At(configuration *wire.Configuration) *Catalog {
+	versioned := *c
+	versioned.Version, versioned.termsSince = configuration.Version, map[string]uint64{}
+	for _, duty := range configuration.Duties {
+		versioned.termsSince[duty.Name] = duty.Since
+	}
+	return &versioned
+}
+
+// Honors reports whether a duty still has the terms that it had at an earlier version.
+func (c *Catalog) Honors(duty string, version uint64) bool {
+	since, found := c.termsSince[duty]
+	return found && since <= version
+}
+
+// Offer returns a tool if workflows may call it and it is permitted, and otherwise nil. A nil permits allows all.
+func (c *Catalog) Offer(name string, permits func(tool string) bool) *Tool {
+	tool := c.Tools[name]
+	if tool == nil || tool.Retired || permits != nil && !permits(name) {
+		return nil
+	}
+	return tool
+}
+
+// ListFor describes the tools that Offer returns, by name.
+func (c *Catalog) ListFor(permits func(tool string) bool) []*api.Tool {
+	return slices.DeleteFunc(c.List(), func(tool *api.Tool) bool { return c.Offer(tool.Name, permits) == nil })
+}

@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"sluice/api"
+	"sluice/internal/catalog"
+	"sluice/internal/courier"
+	"sluice/internal/driver"
+	"sluice/internal/wire"
+)
+
+// ErrConfiguration marks a gateway that must not serve, because it cannot use the cluster's configuration.
+var ErrConfiguration = errors.New("the cluster's configuration cannot be used")
+
+// configureEvery is how often a gateway looks whether it has heard of a new version.
+const configureEvery = 20 * time.Millisecond
+
+// configured is what a gateway knows of the cluster's configuration.
+type configured struct {
+	inUse atomic.Pointer[catalog.Catalog]
+	heard atomic.Uint64 // the version in the last pulse
+}
+
+// Catalog returns the latest version of the configuration that this gateway has loaded.
+func (g *Gateway) Catalog() *catalog.Catalog {
+	if c := g.configured.inUse.Load(); c != nil {
+		return c
+	}
+	return g.Config.Catalog
+}
+
+// startWith loads the configuration that the cluster had when the gateway joined.
+//
+// A file that the cluster never had is another cluster's, or has edits that
+// its author believes to be in force. An older one is only out of date.
+func (g *Gateway) startWith(c *wire.Configuration) error {
+	if c == nil {
+		return fmt.Errorf("%w: it has none yet, so start its first gateway with --config", ErrConfiguration)
+	}
+	if own := g.Config.Catalog; own != nil {
+		digest := wire.TextDigest(own.Text)
+		if !slices.ContainsFunc(c.History, func(r *api.Revision) bool { return r.Sha256 == digest }) {
+			return fmt.Errorf("%w: --config names a file that this cluster has never had; to change the tools, run "+
+				"`sluice config apply FILE`, or to use them as they are, give --gateway in place of --config", ErrConfiguration)
+		}
+	}
+	tools, drivers, err := g.load(c)
+	if err != nil {
+		return err
+	}
+	g.Courier = courier.New(courier.Config{Catalog: tools, Drivers: drivers, Log: g.Uplink, Clock: g.Clock, Cluster: g.Identity.Cluster})
+	g.configured.inUse.Store(tools)
+	return nil
+}
+
+func (g *Gateway) load(c *wire.Configuration) (tools *catalog.Catalog, drivers map[string]driver.Driver, err error) {
+	tools, drivers = g.Config.Catalog, g.Drivers
+	if tools == nil || tools.Text != c.Text {
+		tools, err = catalog.Parse(fmt.Sprint("version ", c.Version), []byte(c.Text))
+	}
+	if err == nil && g.Open != nil {
+		drivers, err = g.Open(tools)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w on this gateway: %w", ErrConfiguration, err)
+	}
+	return tools.At(c), drivers, nil
+}
+
+// FollowConfiguration loads each new version, and tells changed. It returns when ctx
+// ends, or with ErrConfiguration, and then the gateway must stop.
+func (g *Gateway) FollowConfiguration(ctx context.Context, changed func(*catalog.Catalog)) error {
+	for g.Courier.Sleep(ctx, configureEvery) == nil {
+		if g.configured.heard.Load() <= g.Catalog().Version {
+			continue
+		}
+		c, err := g.Configuration(ctx)
+		if err != nil {
+			return err
+		}
+		tools, drivers, err := g.load(c)
+		if err != nil {
+			return err
+		}
+		g.Courier.Reconfigure(tools, drivers) // first, so that no call is bound to a service that has no driver
+		g.configured.inUse.Store(tools)
+		changed(tools)
+	}
+	return ctx.Err()
+}
+
+// Configuration returns the cluster's present configuration.
+func (g *Gateway) Configuration(ctx context.Context) (*wire.Configuration, error) {
+	reply, err := g.Confirm(ctx, &wire.Query{Body: &wire.Query_Configuration{Configuration: &api.GetConfigurationRequest{}}})
+	return reply.GetConfiguration(), err
+}
+
+// rebind binds a run's calls to the catalog that is in use, and returns its version. A call whose
+// tool has other terms now gets another name, so its read or its reversible call is made again.
+func (t *Try) rebind() (version uint64) {
+	tools := t.gateway.Catalog()
+	for i, c := range t.calls {
+		if c.version != tools.Version {
+			rebound := *c // whoever answered c may still be reading it
+			t.bind(&rebound, tools)
+			t.calls[i] = &rebound
+		}
+	}
+	return tools.Version
+}
+
+func (t *Try) awaitConfiguration(ctx context.Context, version uint64) (err error) {
+	for t.gateway.Catalog().Version < version && err == nil {
+		t.unlocked(func() { err = t.gateway.Courier.Sleep(ctx, configureEvery) })
+	}
+	if err != nil {
+		return unavailable(err)
+	}
+	return nil
+}

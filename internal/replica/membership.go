@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"sluice/internal/replica/link"
+	"sluice/internal/replica/wal"
+)
+
+func (cfg Config) membership() link.Membership {
+	return link.NewMembership(cfg.Cluster, append(slices.Collect(maps.Keys(cfg.Peers)), cfg.ID)...)
+}
+
+// bindMembership refuses to run a disk with another name or other members than it was founded
+// with. A follower that listed only itself would be its own majority, beside the real leader.
+//
+// A disk that has joined no cluster takes whatever it is given, and so does a restored one at its first start.
+func bindMembership(cfg Config, d disk) error {
+	given := cfg.membership().String()
+	stored, err := readFile(cfg, "data", "MEMBERS")
+	switch {
+	case errors.Is(err, fs.ErrNotExist) || d.recovered.Promise.Cluster == 0:
+		return writeFile(cfg, given+"\n", "MEMBERS")
+	case err == nil && stored != given+"\n":
+		return fmt.Errorf("%s belongs to %.*s, and this is started as %s: correct --cluster, --replicas or --data",
+			cfg.Dir, max(0, len(stored)-1), stored, given)
+	}
+	return err
+}
+
+func readFile(cfg Config, names ...string) (string, error) {
+	file, err := cfg.FS.Open(cfg.path(names...))
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(file)
+	return string(text), err
+}
+
+// writeFile replaces a file in data/, durably and whole or not at all.
+func writeFile(cfg Config, text, name string) error {
+	partial := cfg.path("data", name+".partial")
+	file, err := cfg.FS.Create(partial, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = io.WriteString(file, text)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(cfg.FS.Rename(partial, cfg.path("data", name)), wal.SyncDir(cfg.FS, cfg.path("data")))
+}

@@ -1,0 +1,135 @@
+package txn
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"sluice/api"
+	"sluice/internal/wire"
+)
+
+// The configuration changes at one position of the log, and gateways hear of that later. Three
+// rules make the delay harmless:
+//
+//   - A seal commits only if it names the present version (validate).
+//   - A reversible call is logged only if its tool's terms are as they were in the version that it names.
+//   - A change of terms is refused while anything is owed under the old ones. If an operator
+//     insists, couriers park those effects, each of which names its version.
+
+const (
+	// keptRevisions is how many of the latest versions are remembered, by their digests.
+	keptRevisions = maxPage
+	// maxScanned bounds the effects that one command reads while every other waits.
+	maxScanned = 200_000
+)
+
+// configuration returns nil until a gateway has brought one.
+func (m *Machine) configuration() *wire.Configuration { return m.configurations.Get(0) }
+
+func (m *Machine) configurationVersion() uint64 { return m.configuration().GetVersion() }
+
+// configure takes an operator's new configuration. command tells a resend from a new request.
+func (m *Machine) configure(command uint64, c *wire.Configure) *wire.Reply {
+	row, r := m.configurations.Edit(0), c.Request
+	switch {
+	case row == nil || r == nil || c.Settings == nil:
+		return failure(api.Error_INVALID, "there is no configuration to replace, or none to replace it with")
+	case row.Text == r.Text:
+		return &wire.Reply{Configuration: row}
+	case row.Version != r.Replaces:
+		return failure(api.Error_INVALID, "the configuration is at version %d, not %d: somebody has changed it, so look at it anew",
+			row.Version, r.Replaces)
+	case row.Refused == command: // the operator may have been told so, and then it must not take effect
+		return failure(api.Error_INVALID, "this change has just been refused: try it again to see why")
+	}
+	if err := m.checkNothingOwed(m.changedDuties(c.Settings), r.Strand); err != nil {
+		row.Refused = command
+		return &wire.Reply{Error: err}
+	}
+	row.Version++
+	m.install(row, r.Text, c.Settings, r.By)
+	return &wire.Reply{Configuration: row}
+}
+
+func (m *Machine) install(row *wire.Configuration, text string, settings *wire.Settings, by string) {
+	before := m.duties()
+	row.Text, row.Duties = text, settings.Duties
+	for _, duty := range row.Duties {
+		duty.Since = row.Version
+		if old := before[duty.Name]; old != nil && old.Terms == duty.Terms {
+			duty.Since = old.Since
+		}
+	}
+	revision := &api.Revision{Version: row.Version, Sha256: wire.TextDigest(text), By: by, WallMs: m.wallMs}
+	row.History = keepLast(row.History, revision, keptRevisions)
+	m.cluster.Settings = settings
+	m.outbox.Stir()
+}
+
+// duties returns the present ones, by name.
+func (m *Machine) duties() map[string]*wire.Duty {
+	duties := map[string]*wire.Duty{}
+	for _, duty := range m.configuration().GetDuties() {
+		duties[duty.Name] = duty
+	}
+	return duties
+}
+
+// changedDuties returns, by name, the present duties that next drops or gives other terms.
+func (m *Machine) changedDuties(next *wire.Settings) map[string]*wire.Duty {
+	changed := m.duties()
+	for _, duty := range next.Duties {
+		if changed[duty.Name].GetTerms() == duty.Terms {
+			delete(changed, duty.Name)
+		}
+	}
+	return changed
+}
+
+// checkNothingOwed refuses to change duties that an effect or an undo may still need.
+// A seal that waits needs none, since it will be sent back.
+func (m *Machine) checkNothingOwed(changed map[string]*wire.Duty, strand bool) *api.Error {
+	if strand || len(changed) == 0 {
+		return nil
+	}
+	var owedByThem, owedByAll uint64
+	for _, duty := range changed {
+		owedByThem += m.outbox.Owed(duty.Service)
+	}
+	for _, service := range m.outbox.Services() {
+		owedByAll += m.outbox.Owed(service)
+	}
+	if owedByThem > 0 && owedByAll > maxScanned {
+		return api.Errorf(api.Error_OVERLOADED, "%d effects are owed, which is too many to check for %s: wait until the backlog has drained",
+			owedByAll, strings.Join(slices.Sorted(maps.Keys(changed)), ", "))
+	}
+	needed := map[string]bool{}
+	if owedByThem > 0 {
+		m.outbox.Each(func(e *wire.Effect) { needed[e.Duty()] = true })
+	}
+	for t := range m.tries.All() {
+		for _, p := range t.Postings {
+			needed[wire.PayloadDuty(p.Payload)] = true
+		}
+	}
+	maps.DeleteFunc(needed, func(name string, _ bool) bool { return changed[name] == nil })
+	if len(needed) == 0 {
+		return nil
+	}
+	return api.Errorf(api.Error_INVALID, "effects or undos are still owed through %s, which this configuration drops or changes; "+
+		"keep it until they are delivered, with retired = true on a tool to stop new calls",
+		strings.Join(slices.Sorted(maps.Keys(needed)), " and "))
+}
+
+// outdatedPosting refuses a reversible call that could not be resent or undone on the terms that it was made under.
+func (m *Machine) outdatedPosting(p *wire.Posting) *api.Error {
+	if p.ConfigurationVersion == m.configurationVersion() {
+		return nil
+	}
+	name := wire.PayloadDuty(p.Payload)
+	if duty := m.duties()[name]; duty != nil && duty.Since <= p.ConfigurationVersion {
+		return nil
+	}
+	return api.Errorf(api.Error_SERVICE_FAILED, "%s has just been changed in the configuration, so this call was not made", name)
+}
