@@ -6,15 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"sluice/api"
 	"sluice/internal/wire"
 )
 
 // Timeline returns what the ring still has of a workflow, in the order that it ended.
 func (r *Recorder) Timeline(workflow string) *api.Timeline {
-	hash := xxhash.Sum64String(workflow)
+	hash := hashWorkflow(workflow)
 	events := r.ring[hash%shards].since(0, nil)
 	now := r.Now()
 	timeline := &api.Timeline{KeptMs: (now - r.ring.horizon()).Milliseconds()}

@@ -5,11 +5,10 @@
 package activity
 
 import (
+	"hash/maphash"
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"sluice/api"
 )
@@ -72,7 +71,7 @@ func (r *ring) horizon() (latest time.Duration) {
 }
 
 func newEvent(kind api.Event_Kind, workflow string, try uint32, at time.Duration) event {
-	return event{kind: uint8(kind), workflow: xxhash.Sum64String(workflow), try: try, at: at}
+	return event{kind: uint8(kind), workflow: hashWorkflow(workflow), try: try, at: at}
 }
 
 // put keeps both ends of a text that is too long, since names differ at either.
@@ -87,3 +86,8 @@ func put(field []byte, text string) {
 func get(field []byte) string {
 	return strings.ToValidUTF8(strings.TrimRight(string(field), "\x00"), "")
 }
+
+// workflowSeed is random, so that no worker can choose an id whose events show in another's timeline.
+var workflowSeed = maphash.MakeSeed()
+
+func hashWorkflow(id string) uint64 { return maphash.String(workflowSeed, id) }

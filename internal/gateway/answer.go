@@ -1,10 +1,7 @@
 package gateway
 
 import (
-	"encoding/binary"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"sluice/api"
 	"sluice/internal/catalog"
@@ -13,7 +10,7 @@ import (
 	"sluice/internal/wire"
 )
 
-// tag stands for an answer: a hash of its value above two bits that give its kind.
+// tag stands for an answer: a keyed hash of its value above two bits that give its kind.
 // Every success of a blind tool is 0.
 type tag uint64
 
@@ -97,7 +94,7 @@ func (t *Try) evaluateRecord(c *Call) (*api.Answer, need) {
 	}
 	// An add shows no value, which is why it commutes.
 	answer := ok(nil)
-	answer.Steady = c.reversible != nil
+	answer.Steady = c.reversible != nil && !slices.ContainsFunc(t.calls[:c.index], c.overlaps)
 	return answer, needNothing
 }
 
@@ -166,36 +163,6 @@ func (t *Try) evaluateHeld(c *Call) (*api.Answer, need) {
 	return answer, needNothing
 }
 
-// name identifies an opaque read or a posting from one run to the next. A service's
-// answer may depend on the run's earlier reversible calls, so those that stand are part of it.
-func (t *Try) name(c *Call) uint64 {
-	name := c.digest
-	for _, earlier := range t.calls[:c.index] {
-		if earlier.digest == c.digest {
-			name = mix(name, 0)
-		}
-		if earlier.reversible != nil && earlier.stands() && c.Op == nil && c.overlaps(earlier) {
-			name = mix(name, earlier.digest)
-		}
-	}
-	return name
-}
-
-func (t *Try) posting(c *Call) *wire.Posting {
-	name := t.name(c)
-	if i := slices.IndexFunc(t.postings, func(p *wire.Posting) bool { return p.Name == name }); i >= 0 {
-		return t.postings[i]
-	}
-	return nil
-}
-
-func mix(a, b uint64) uint64 {
-	var both [16]byte
-	binary.LittleEndian.PutUint64(both[:], a)
-	binary.LittleEndian.PutUint64(both[8:], b)
-	return xxhash.Sum64(both[:])
-}
-
 func resultAnswer(call *catalog.Call, result *wire.Result) *api.Answer {
 	answer := ok(result.Value)
 	if result.Kind != wire.Result_DONE {
@@ -222,6 +189,6 @@ func tagged(kind api.Answer_Kind, bits tag, value []byte) *api.Answer {
 	if len(value) > 0 {
 		answer.ValueJson = string(value)
 	}
-	answer.Tag = xxhash.Sum64String(answer.ValueJson)<<2 | uint64(bits)
+	answer.Tag = uint64(bits)
 	return answer
 }

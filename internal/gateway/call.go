@@ -2,10 +2,10 @@ package gateway
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"sluice/api"
 	"sluice/internal/catalog"
@@ -21,7 +21,9 @@ type Call struct {
 	index         int
 	version       uint64 // of the catalog that it is bound to
 	asked         struct{ tool, arguments string }
-	digest        uint64 // of its arguments and its tool's name and terms
+	digest        [sha256.Size]byte // of its arguments and its tool's name and terms, if it is an opaque read or is reversible
+	name          callName          // valid while named: see Try.name
+	named         bool
 
 	told  tag           // what the workflow was told, once it has been
 	done  chan struct{} // nil from then on
@@ -52,7 +54,7 @@ func (t *Try) accept(r *api.CallRequest) (*Call, *api.Error) {
 	if r.Run == 0 {
 		index = uint32(len(t.calls))
 	}
-	c, err := t.place(index, r.Tool, r.ArgumentsJson)
+	c, err := t.place(index, r.Tool, r.ArgumentsJson, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -107,16 +109,14 @@ func (t *Try) enterRun(run uint32, made []*api.MadeCall) *api.Error {
 		t.run, t.previous, t.calls, t.repair = run, t.calls, nil, nil
 	}
 	for _, m := range made {
-		c, err := t.place(m.Index, m.Tool, m.ArgumentsJson)
-		if err != nil {
+		if _, err := t.place(m.Index, m.Tool, m.ArgumentsJson, tag(m.Tag)); err != nil {
 			return err
 		}
-		c.told = tag(m.Tag)
 	}
 	return nil
 }
 
-func (t *Try) place(index uint32, tool, arguments string) (*Call, *api.Error) {
+func (t *Try) place(index uint32, tool, arguments string, told tag) (*Call, *api.Error) {
 	if limit := t.gateway.Catalog().Runtime.MaxCalls; index >= uint32(limit) {
 		return nil, api.Errorf(api.Error_TOO_LARGE, "a run may make %d calls at most", limit)
 	}
@@ -129,10 +129,14 @@ func (t *Try) place(index uint32, tool, arguments string) (*Call, *api.Error) {
 	if old := t.calls[index]; old != nil && old.done != nil {
 		return nil, api.Errorf(api.Error_INVALID, "call %d is in flight already", index)
 	}
-	c := &Call{index: int(index)}
+	c := &Call{index: int(index), told: told}
 	c.asked.tool, c.asked.arguments = tool, arguments
 	t.bind(c, t.gateway.Catalog())
+	if t.underminesLaterCall(c) {
+		return nil, api.Errorf(api.Error_INVALID, "call %d cannot be replaced while a later call is in flight", index)
+	}
 	t.calls[index] = c
+	t.forgetNamesAfter(c.index)
 	return c, nil
 }
 
@@ -151,12 +155,14 @@ func (c *Call) bind(tool *catalog.Tool, name, arguments string) (err *api.Error)
 	if c.Call, err = tool.Bind(arguments); err != nil {
 		return err
 	}
-	c.digest = mix(tool.Terms, xxhash.Sum64(c.Arguments))
 	switch {
 	case tool.Hold != nil:
 		c.reversible, err = tool.Hold.Bind(arguments)
 	case tool.Tier == catalog.Reversible:
 		c.reversible = c.Call
+	}
+	if c.reversible != nil || tool.Tier == catalog.Read && c.Op == nil {
+		c.digest = sha256.Sum256(fmt.Appendf(nil, "%s %x %s", name, tool.Terms, c.Arguments))
 	}
 	return err
 }
@@ -204,16 +210,18 @@ func (t *Try) Answer(ctx context.Context, c *Call) (*api.CallResponse, error) {
 	if errors.As(err, &failure) {
 		answer = failed(failure)
 	}
-	c.told = failedTag
 	close(c.done)
 	c.done = nil
 	switch {
 	case t.outcome != nil:
+		t.tell(c, failedTag)
 		return &api.CallResponse{Outcome: t.outcome}, nil
 	case failure.GetCode() == api.Error_UNAVAILABLE:
+		t.tell(c, failedTag)
 		return nil, failure
 	}
-	c.told, answer.Receipt, answer.Waits = tag(answer.Tag), t.receipt(c), c.waits
+	t.tell(c, tag(answer.Tag))
+	answer.Receipt, answer.Waits = t.receipt(c), c.waits
 	return &api.CallResponse{Answer: answer}, nil
 }
 

@@ -88,8 +88,8 @@ func (t *Try) decide(ctx context.Context, r *api.CommitRequest) (err error) {
 			return err
 		}
 		seal, looks := t.footprint()
-		if unwanted := underfoot(seal); slices.ContainsFunc(t.postings, unwanted) {
-			if err := t.withdraw(ctx, unwanted); err != nil {
+		if unwanted := inTheWay(seal); slices.ContainsFunc(t.postings.list, unwanted) {
+			if err := t.withdraw(ctx, t.wanted(len(t.calls)), unwanted); err != nil {
 				return err
 			}
 			continue
@@ -116,19 +116,10 @@ func (t *Try) decide(ctx context.Context, r *api.CommitRequest) (err error) {
 			delete(t.looks, looks[i])
 		}
 		if reply.Stale.Undone {
-			if err := t.withdraw(ctx, func(*wire.Posting) bool { return true }); err != nil {
+			if err := t.withdraw(ctx, nil, func(*wire.Posting) bool { return true }); err != nil {
 				return err
 			}
 		}
-	}
-}
-
-// underfoot picks the postings that are left from an earlier run, on a resource of
-// a held effect. The commit would send that effect and their undo side by side.
-func underfoot(seal *wire.Seal) func(*wire.Posting) bool {
-	return func(p *wire.Posting) bool {
-		return !slices.Contains(seal.Postings, p.Effect) && !slices.Contains(seal.Refusals, p.Effect) &&
-			slices.ContainsFunc(seal.Held, func(held *wire.Held) bool { return overlap(held.Resources, p.Resources) })
 	}
 }
 
@@ -190,7 +181,8 @@ func (t *Try) answerAgain(ctx context.Context, told []tag) (*api.Repair, error) 
 			unknown, repair.Answers[i] = append(unknown, c), &api.Answer{}
 			continue
 		}
-		c.told, repair.Answers[i] = tag(answer.Tag), answer
+		t.tell(c, tag(answer.Tag))
+		repair.Answers[i] = answer
 	}
 	return repair, nil
 }
@@ -215,7 +207,7 @@ func (c *Call) change(answer *api.Answer) *api.Change {
 }
 
 // footprint returns the seal of a run that has just passed its review, and the names of the seal's looks.
-func (t *Try) footprint() (seal *wire.Seal, looks []uint64) {
+func (t *Try) footprint() (seal *wire.Seal, looks []callName) {
 	seal = &wire.Seal{Ask: t.approval()}
 	for _, c := range t.calls {
 		if c.invalid != nil || c.told.kind() == failedTag {

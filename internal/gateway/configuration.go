@@ -109,7 +109,9 @@ func (t *Try) rebind() (version uint64) {
 		if c.version != tools.Version {
 			rebound := *c // whoever answered c may still be reading it
 			t.bind(&rebound, tools)
+			rebound.named = false
 			t.calls[i] = &rebound
+			t.forgetNamesAfter(i)
 		}
 	}
 	return tools.Version

@@ -1,9 +1,8 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
-	"maps"
-	"slices"
 
 	"sluice/api"
 	"sluice/internal/wire"
@@ -19,7 +18,7 @@ func (t *Try) resolve(ctx context.Context, c *Call, mayPost bool) (*api.Answer, 
 		var err error
 		switch answer, need := t.evaluate(c); need {
 		case needNothing:
-			return answer, nil
+			return t.tagValue(answer), nil
 		case needBase:
 			err = t.load(ctx, c)
 		case needFirmBase:
@@ -156,9 +155,9 @@ func (t *Try) look(ctx context.Context, c *Call) (err error) {
 	return nil
 }
 
-func (t *Try) keepLook(name uint64, l *look) {
+func (t *Try) keepLook(name callName, l *look) {
 	if t.looks == nil {
-		t.looks = map[uint64]*look{}
+		t.looks = map[callName]*look{}
 	}
 	t.looks[name] = l
 }
@@ -192,56 +191,6 @@ func (t *Try) confirmLook(ctx context.Context, c *Call) error {
 	return nil
 }
 
-// clearWay compensates the postings, left from an earlier run, that c would see or replace.
-//
-// A call that the last run made too replaces nothing. If it did, two calls of one
-// tool could take turns at undoing each other, one repair after another.
-func (t *Try) clearWay(ctx context.Context, c *Call) error {
-	replaces := c.reversible != nil && !slices.ContainsFunc(t.previous, func(old *Call) bool { return old != nil && old.digest == c.digest })
-	return t.withdraw(ctx, func(p *wire.Posting) bool {
-		owner := t.owner(p)
-		sameTool := replaces && p.Tool == c.reversible.Tool.Name
-		return owner < 0 && sameTool || (owner < 0 || owner > c.index) && overlap(p.Resources, c.touches())
-	})
-}
-
-// withdraw compensates the chosen postings, and the later ones that were made on
-// top of them: an undo can only take back the newest effect on its resources.
-func (t *Try) withdraw(ctx context.Context, chosen func(*wire.Posting) bool) error {
-	var effects []uint64
-	var touched []string
-	for _, p := range t.postings {
-		if !chosen(p) && (p.Account || !overlap(p.Resources, touched)) {
-			continue
-		}
-		if effects = append(effects, p.Effect); p.Result.GetKind() != wire.Result_REFUSED {
-			touched = append(touched, p.Resources...)
-		}
-	}
-	if len(effects) == 0 {
-		return nil
-	}
-	t.postings = slices.DeleteFunc(t.postings, func(p *wire.Posting) bool { return slices.Contains(effects, p.Effect) })
-	// The undo makes these stale. Were that left to the next seal, repeating one would undo
-	// what the run has posted again by then, which makes another stale, and so on for ever.
-	maps.DeleteFunc(t.looks, func(_ uint64, l *look) bool { return overlap(l.Resources, touched) })
-	_, err := t.log(ctx, &wire.Command{Body: &wire.Command_Undo{Undo: &wire.Undo{Effects: effects}}})
-	return err
-}
-
-// owner returns the index of the call whose posting p is, or -1.
-func (t *Try) owner(p *wire.Posting) int {
-	return slices.IndexFunc(t.calls, func(c *Call) bool { return t.wants(c, p) })
-}
-
-// wants reports whether p is c's posting. An entry that the workflow was told is refused is nobody's.
-func (t *Try) wants(c *Call, p *wire.Posting) bool {
-	if c == nil || c.reversible == nil || c.told.kind() == failedTag || p.Account && !c.stands() {
-		return false
-	}
-	return t.complete(c.index) == nil && t.name(c) == p.Name
-}
-
 // post logs a reversible call, and then makes it.
 func (t *Try) post(ctx context.Context, c *Call) error {
 	if err := t.clearWay(ctx, c); err != nil {
@@ -272,11 +221,11 @@ func (t *Try) post(ctx context.Context, c *Call) error {
 		}
 		made.Result = t.deliver(c, reply.Jobs[0])
 	}
-	t.postings = slices.DeleteFunc(t.postings, func(old *wire.Posting) bool { return old.Name == p.Name })
+	t.postings.remove(func(old *wire.Posting) bool { return bytes.Equal(old.Name, p.Name) })
 	if p.Account && made.Result != nil && made.Result.Kind == wire.Result_REFUSED {
 		return t.doubtRefusal(ctx, c, made.Result)
 	}
-	t.postings = append(t.postings, made)
+	t.postings.add(made)
 	return nil
 }
 
@@ -307,8 +256,8 @@ func (t *Try) doubtRefusal(ctx context.Context, c *Call, result *wire.Result) er
 }
 
 func (t *Try) newPosting(c *Call) *wire.Posting {
-	call := c.reversible
-	p := &wire.Posting{Name: t.name(c), Service: call.Tool.Service.Name, Resources: call.Resources}
+	call, name := c.reversible, t.name(c)
+	p := &wire.Posting{Name: name[:], Service: call.Tool.Service.Name, Resources: call.Resources}
 	p.ConfigurationVersion = c.version
 	p.Payload = encode(&wire.Payload{Tool: call.Tool.Name, Arguments: call.Arguments})
 	if call.Op != nil {

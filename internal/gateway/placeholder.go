@@ -15,7 +15,8 @@ const nonceBytes = 6
 // It is the same in every try and on every gateway, so a recorded step that holds one stays valid.
 func (g *Gateway) PlaceholderPrefix(workflow string) string {
 	// Try 0 does not exist, so no receipt has this signature.
-	return hex.EncodeToString(g.sign(workflow, 0, nil)[:nonceBytes]) + ":"
+	nonce := g.sign(forPlaceholder, workflow, 0, nil)
+	return hex.EncodeToString(nonce[:nonceBytes]) + ":"
 }
 
 // placeholderPrefix is called with t.mu held.

@@ -84,7 +84,7 @@ func (t *Try) touchBody() *wire.Command_Touch {
 }
 
 func (t *Try) refreshLooks(ctx context.Context) {
-	for _, name := range slices.Sorted(maps.Keys(t.looks)) {
+	for _, name := range slices.SortedFunc(maps.Keys(t.looks), func(a, b callName) int { return bytes.Compare(a[:], b[:]) }) {
 		if l := t.looks[name]; l != nil && len(l.Resources) > 0 {
 			if reply, err := t.ask(ctx, t.quietQuery(l.Look)); err == nil && reply.Position != 0 {
 				l.Look = &wire.Look{Resources: l.Resources, Since: reply.Position}

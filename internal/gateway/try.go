@@ -3,8 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"strings"
@@ -38,9 +36,9 @@ type Try struct {
 	calls    []*Call // by index
 	previous []*Call // those of the run before
 	bases    map[string]*base
-	looks    map[uint64]*look
-	postings []*wire.Posting // oldest first
-	fetches  int             // rises whenever a call has waited for a fact
+	looks    map[callName]*look
+	postings postings
+	fetches  int // rises whenever a call has waited for a fact
 	seals    uint32
 	sealed   bool
 	repair   *api.Repair // set from the end of a stale run to the start of the next
@@ -82,7 +80,7 @@ func (g *Gateway) Begin(ctx context.Context, r *api.BeginRequest, permits func(t
 	case err != nil:
 		return nil, nil, err
 	}
-	t.postings = reply.Postings
+	t.postings.add(reply.Postings...)
 	return t, nil, nil
 }
 
@@ -100,7 +98,7 @@ func (g *Gateway) newTry(r *api.BeginRequest) (t *Try, scope []string, err error
 	}
 	t = &Try{gateway: g, patient: r.TimeoutMs == 0, bases: map[string]*base{}, id: &wire.Try{
 		Workflow: r.Workflow, Try: r.Try, Hop: r.Hop, Lease: r.Lease,
-		DeadlineUs: g.clockUs.Load() + timeout.Microseconds(), Digest: digestOf(r.InputJson),
+		DeadlineUs: g.clockUs.Load() + timeout.Microseconds(), Digest: g.inputDigest(r.Workflow, r.InputJson),
 	}}
 	for _, receipt := range r.Receipts {
 		if err := t.redeem(receipt); err != nil {
@@ -144,8 +142,8 @@ func (g *Gateway) checkJSON(field, text string) *api.Error {
 	return nil
 }
 
-// digestOf ignores the spacing of valid JSON and the order of its members. It is never 0.
-func digestOf(input string) uint64 {
+// canonical spells valid JSON in one way, whatever its spacing and the order of its members.
+func canonical(input string) []byte {
 	var value any
 	if input != "" {
 		d := inputDecoders.Get().(*inputDecoder)
@@ -154,9 +152,8 @@ func digestOf(input string) uint64 {
 			inputDecoders.Put(d)
 		}
 	}
-	canonical, _ := json.Marshal(value)
-	sum := sha256.Sum256(canonical)
-	return binary.BigEndian.Uint64(sum[:]) | 1
+	text, _ := json.Marshal(value)
+	return text
 }
 
 // inputDecoder reads one input after another, as a json.Decoder's buffer is costly to grow.

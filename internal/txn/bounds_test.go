@@ -47,7 +47,7 @@ func TestTheReplyToAResumedBeginIsBoundedInBytes(t *testing.T) {
 	w, long := newWorld(t), make([]byte, wire.PageBytes/2)
 	for i := range uint64(8) {
 		var job *wire.Job
-		p := &wire.Posting{Name: i, Service: "doc", Payload: long}
+		p := &wire.Posting{Name: []byte{byte(i), byte(i >> 8)}, Service: "doc", Payload: long}
 		w.log(1, &wire.Command{Try: w.flow("a").id, Body: &wire.Command_Post{Post: &wire.Post{Posting: p}}}, func(r *wire.Reply) { job = r.Jobs[0] })
 		report := &wire.Report{Effect: job.Effects[0].Id, Grant: job.Grant, Result: &wire.Result{Value: long}}
 		w.log(1, &wire.Command{Body: &wire.Command_Report{Report: report}}, nil)

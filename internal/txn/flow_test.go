@@ -291,9 +291,7 @@ func (f *flow) balance(a arguments) {
 
 func (f *flow) post(p *wire.Posting, call string, made func()) {
 	p.Service, p.Payload = root(p.Resources[0]), []byte(call)
-	for _, b := range p.Payload {
-		p.Name = p.Name*131 + uint64(b)
-	}
+	p.Name = p.Payload
 	command := &wire.Command{Body: &wire.Command_Post{Post: &wire.Post{Posting: p}}}
 	f.do(command, func(r *wire.Reply) {
 		id := r.Postings[0].Effect

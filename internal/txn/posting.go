@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"slices"
 
 	"sluice/api"
@@ -37,7 +38,7 @@ func (m *Machine) post(t *try, gateway, command uint64, p *wire.Posting, waited 
 	if p == nil || p.Account && len(p.Resources) != 1 {
 		return failure(api.Error_INVALID, "workflow %q sent a malformed posting", t.Id.Workflow), nil
 	}
-	if i := slices.IndexFunc(t.Postings, func(old *wire.Posting) bool { return old.Name == p.Name }); i >= 0 {
+	if i := slices.IndexFunc(t.Postings, func(old *wire.Posting) bool { return bytes.Equal(old.Name, p.Name) }); i >= 0 {
 		return m.handOver(t.Postings[i], gateway, command), nil
 	}
 	if gateway == t.RefusedGateway && command <= t.RefusedCommand {

@@ -213,7 +213,7 @@ func (e *errand) ship(order string) {
 			op.Delta, op.Min = -7, new(int64)
 		}
 		e.seal.Records = append(e.seal.Records, &wire.Access{Base: &wire.Base{Resource: account}, Ops: []*wire.Op{op}, Account: true})
-		e.entries = append(e.entries, &wire.Posting{Name: uint64(i), Service: "ledger", Payload: e.payload(), Resources: []string{account}, Account: true, Delta: op.Delta})
+		e.entries = append(e.entries, &wire.Posting{Name: fmt.Appendf(nil, "%16d", i), Service: "ledger", Payload: e.payload(), Resources: []string{account}, Account: true, Delta: op.Delta})
 	}
 	e.seal.Held = append(e.seal.Held, &wire.Held{Service: "carrier", Payload: e.payload(), Resources: []string{"booking/" + order}, Chained: true, Quoted: true, Index: 7})
 }

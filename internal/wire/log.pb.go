@@ -1651,7 +1651,7 @@ func (x *Post) GetPosting() *Posting {
 // Posting is a reversible call that has been logged and is not yet settled.
 type Posting struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
-	Name                 uint64                 `protobuf:"fixed64,1,opt,name=name,proto3" json:"name,omitempty"`                                                              // the same for the same call in any run of its try
+	Name                 []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`                                                                // the same for the same call in any run of its try, and for no other call
 	ConfigurationVersion uint64                 `protobuf:"varint,100,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // under which the call was made
 	Effect               uint64                 `protobuf:"varint,2,opt,name=effect,proto3" json:"effect,omitempty"`
 	Service              string                 `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
@@ -1696,11 +1696,11 @@ func (*Posting) Descriptor() ([]byte, []int) {
 	return file_internal_wire_log_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *Posting) GetName() uint64 {
+func (x *Posting) GetName() []byte {
 	if x != nil {
 		return x.Name
 	}
-	return 0
+	return nil
 }
 
 func (x *Posting) GetConfigurationVersion() uint64 {
@@ -4229,7 +4229,7 @@ func (x *Result) GetResource() string {
 type Receipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Base          *Base                  `protobuf:"bytes,1,opt,name=base,proto3" json:"base,omitempty"` // or an opaque read's
-	Name          uint64                 `protobuf:"fixed64,2,opt,name=name,proto3" json:"name,omitempty"`
+	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Look          *Look                  `protobuf:"bytes,3,opt,name=look,proto3" json:"look,omitempty"`
 	Result        *Result                `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4273,11 +4273,11 @@ func (x *Receipt) GetBase() *Base {
 	return nil
 }
 
-func (x *Receipt) GetName() uint64 {
+func (x *Receipt) GetName() []byte {
 	if x != nil {
 		return x.Name
 	}
-	return 0
+	return nil
 }
 
 func (x *Receipt) GetLook() *Look {
@@ -4412,7 +4412,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x04Post\x12.\n" +
 	"\aposting\x18\x01 \x01(\v2\x14.sluice.wire.PostingR\aposting\"\xc9\x02\n" +
 	"\aPosting\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\x06R\x04name\x123\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12\x16\n" +
 	"\x06effect\x18\x02 \x01(\x04R\x06effect\x12\x18\n" +
 	"\aservice\x18\x03 \x01(\tR\aservice\x12\x18\n" +
@@ -4648,7 +4648,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\b_balance\"\x98\x01\n" +
 	"\aReceipt\x12%\n" +
 	"\x04base\x18\x01 \x01(\v2\x11.sluice.wire.BaseR\x04base\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\x06R\x04name\x12%\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12%\n" +
 	"\x04look\x18\x03 \x01(\v2\x11.sluice.wire.LookR\x04look\x12+\n" +
 	"\x06result\x18\x04 \x01(\v2\x13.sluice.wire.ResultR\x06resultB\x16Z\x14sluice/internal/wireb\x06proto3"
 

@@ -1,0 +1,120 @@
+package gateway
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"slices"
+
+	"sluice/api"
+)
+
+// Four things are compared by a short stand-in: receipts, calls, answers and a workflow's input.
+// Every stand-in is keyed with the cluster's secret, because a worker chooses arguments, and a customer
+// may choose inputs and the values of records. With a hash that they could compute:
+//
+//   - A worker charges 90 in run 1, and in run 2 sends a charge of 10 with the same name. The gateway
+//     takes it for the call that it has made already. An operator approves 10, and the service keeps 90.
+//   - A workflow reads a record, and a customer overwrites it with a value that has the same tag.
+//     The review finds no change, so the workflow commits on the old value.
+
+// purpose keeps a stand-in of one kind from being used as one of another kind.
+type purpose byte
+
+const (
+	forReceipt purpose = iota
+	forName
+	forTag
+	forInput
+	forPlaceholder
+)
+
+const signatureBytes = 16
+
+type signature [signatureBytes]byte
+
+// callName identifies an opaque read or a reversible call from one run of a try to the next.
+type callName = signature
+
+func (g *Gateway) sign(p purpose, workflow string, try uint32, body []byte) signature {
+	mac, reused := g.macs.Get().(hash.Hash)
+	if !reused {
+		mac = hmac.New(sha256.New, g.Identity.Secret)
+	}
+	defer g.macs.Put(mac)
+	mac.Reset()
+	buffer := append(make([]byte, 0, max(len(workflow)+6, sha256.Size)), workflow...)
+	mac.Write(binary.BigEndian.AppendUint32(append(buffer, 0, byte(p)), try)) // a workflow id has no NUL
+	mac.Write(body)
+	return signature(mac.Sum(buffer[:0]))
+}
+
+func (t *Try) sign(p purpose, body []byte) signature {
+	return t.gateway.sign(p, t.id.Workflow, t.id.Try, body)
+}
+
+// name returns the name of an opaque read or a reversible call. A service's answer may depend on the
+// run's earlier reversible calls on the same resources, so those that stand are part of the name.
+func (t *Try) name(c *Call) callName {
+	if c.named {
+		return c.name
+	}
+	var repeats uint32
+	body := c.digest[:]
+	for _, earlier := range t.calls[:c.index] {
+		if earlier.digest == c.digest {
+			repeats++
+		}
+		if earlier.reversible != nil && earlier.stands() && c.overlaps(earlier) {
+			body = append(body, earlier.digest[:]...)
+		}
+	}
+	c.name, c.named = t.sign(forName, binary.BigEndian.AppendUint32(body, repeats)), true
+	return c.name
+}
+
+// tell records what the workflow is told of a call.
+func (t *Try) tell(c *Call, told tag) {
+	stood := c.stands()
+	c.told = told
+	if c.reversible != nil && c.stands() != stood {
+		t.forgetNamesAfter(c.index)
+	}
+}
+
+// forgetNamesAfter must follow any change to a call on which the names of later calls depend.
+func (t *Try) forgetNamesAfter(index int) {
+	for _, later := range t.calls[min(index+1, len(t.calls)):] {
+		if later != nil {
+			later.named = false
+		}
+	}
+}
+
+// underminesLaterCall reports whether putting c in place of the call at its index could change the name of a
+// call that is in flight. That call could then be made on top of a posting that its name leaves out, and
+// a commit would keep the call while it undid the posting beneath.
+func (t *Try) underminesLaterCall(c *Call) bool {
+	old := t.calls[c.index]
+	counts := func(c *Call) bool { return c != nil && c.reversible != nil && c.stands() }
+	if counts(old) == counts(c) && (!counts(c) || old.digest == c.digest) {
+		return false
+	}
+	return slices.ContainsFunc(t.calls[c.index+1:], func(later *Call) bool { return later != nil && later.done != nil })
+}
+
+// tagValue adds an answer's value to its tag, which so far has only its kind.
+func (t *Try) tagValue(answer *api.Answer) *api.Answer {
+	if answer.Tag != 0 && (answer.Kind == api.Answer_OK || answer.Kind == api.Answer_REFUSED) {
+		value := t.sign(forTag, []byte(answer.ValueJson))
+		answer.Tag |= binary.BigEndian.Uint64(value[:]) << 2
+	}
+	return answer
+}
+
+// inputDigest stands for the input of a workflow id. It is never 0.
+func (g *Gateway) inputDigest(workflow, input string) uint64 {
+	sum := g.sign(forInput, workflow, 0, canonical(input))
+	return binary.BigEndian.Uint64(sum[:]) | 1
+}

@@ -1,0 +1,421 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"sluice/api"
+	"sluice/internal/catalog"
+	"sluice/internal/driver"
+	"sluice/internal/table"
+	"sluice/internal/txn"
+	"sluice/internal/wire"
+)
+
+const firmConfig = `
+[runtime]
+max_calls = 1024
+[services.firm]
+url = "http://firm.invalid"
+dedupe = "key"
+remembers_refusals = true
+[records]
+funds = { service = "firm", account = true, load = { path = "/{@record}" } }
+item = { service = "firm", load = { path = "/{@record}" }, store = { path = "/" }, gather = "0s" }
+[tools]
+get = { records = "item", key = "{key}", op = "get" }
+put = { records = "item", key = "{key}", op = "put", value = "n" }
+balance = { records = "funds", key = "{key}", op = "get" }
+covers = { records = "funds", key = "{key}", op = "check", min = "n" }
+charge = { records = "funds", key = "{key}", op = "add", amount = "n", negate = true, min = 0, request = { path = "/" }, undo = { path = "/" } }
+credit = { records = "funds", key = "{key}", op = "add", amount = "n", request = { path = "/" }, undo = { path = "/" } }
+profile = { service = "firm", tier = "read", resources = ["customer/{key}"], request = { path = "/" } }
+open_order = { service = "firm", tier = "reversible", resources = ["customer/{key}/orders"], request = { path = "/" }, undo = { path = "/" } }
+add_line = { service = "firm", tier = "reversible", resources = ["order/{key}"], request = { path = "/" }, undo = { path = "/" } }
+ship = { service = "firm", approval = "24h", request = { path = "/" } }
+`
+
+// rig is a real gateway, courier and state machine around a firm's services, on a fake clock.
+type rig struct {
+	*testing.T
+	*firm
+	config  *catalog.Catalog
+	gateway *Gateway
+
+	mu       sync.Mutex
+	machine  *txn.Machine
+	commands uint64
+	waiting  map[uint64]chan *wire.Reply
+	seals    []*wire.Seal
+}
+
+// onRig runs a story. tools are added to those of firmConfig.
+func onRig(t *testing.T, tools string, story func(*rig)) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &rig{T: t, firm: newFirm(), machine: txn.Load(table.Memory{}), waiting: map[uint64]chan *wire.Reply{}}
+		var err error
+		r.config, err = catalog.Parse("sluice.toml", []byte(firmConfig+tools))
+		r.must(err)
+		r.gateway, err = Join(t.Context(), Config{
+			ID: 1, Catalog: r.config, Drivers: map[string]driver.Driver{"firm": r.firm},
+			Uplink: rigUplink{rig: r}, Identity: &wire.Identity{Cluster: "rig", Secret: []byte("secret")},
+		})
+		r.must(err)
+		story(r)
+	})
+}
+
+func (r *rig) must(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *rig) want(what string, got, want any) {
+	r.Helper()
+	if fmt.Sprint(got) != fmt.Sprint(want) {
+		r.Fatalf("%s: got %v, want %v", what, got, want)
+	}
+}
+
+// apply logs a command, and returns where its reply will come.
+func (r *rig) apply(c *wire.Command, elapsed time.Duration) chan *wire.Reply {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.commands++
+	c = proto.CloneOf(c)
+	c.Id = r.commands
+	replies := make(chan *wire.Reply, 1)
+	r.waiting[c.Id] = replies
+	if seal := c.GetSeal(); seal != nil {
+		r.seals = append(r.seals, seal)
+	}
+	batch := &wire.Batch{Gateway: 1, Commands: []*wire.Command{c}}
+	entry := &wire.Entry{ElapsedUs: elapsed.Microseconds(), WallMs: time.Now().UnixMilli(), Batches: []*wire.Batch{batch}}
+	r.machine.Apply(entry, func(_ uint64, reply *wire.Reply) {
+		reply = proto.CloneOf(reply)
+		if reply.Id == 0 {
+			go func() { _, _, _ = r.gateway.Courier.Deliver(r.Context(), reply.Jobs[0]) }()
+		} else if waiter := r.waiting[reply.Id]; waiter != nil {
+			delete(r.waiting, reply.Id)
+			waiter <- reply
+		}
+	})
+	return replies
+}
+
+// pass lets everything run that can, while the log's time goes by.
+func (r *rig) pass(d time.Duration) {
+	for left := d; left > 0; left -= time.Second {
+		synctest.Wait()
+		reply := <-r.apply(&wire.Command{Body: &wire.Command_Pulse{Pulse: &wire.Pulse{}}}, min(left, time.Second))
+		r.gateway.clockUs.Store(reply.ClockUs)
+	}
+	synctest.Wait()
+}
+
+func (r *rig) query(q *wire.Query) *wire.Reply {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return proto.CloneOf(r.machine.Query(q))
+}
+
+func (r *rig) parked() []*wire.Effect {
+	synctest.Wait()
+	return r.query(&wire.Query{Body: &wire.Query_Parked{Parked: &api.ListParkedRequest{}}}).Parked
+}
+
+func (r *rig) questions() []*api.Approval {
+	synctest.Wait()
+	return r.query(&wire.Query{Body: &wire.Query_Approvals{Approvals: &api.ListApprovalsRequest{}}}).Approvals.Pending
+}
+
+func (r *rig) approve() {
+	r.Helper()
+	questions := r.questions()
+	r.want("questions", len(questions), 1)
+	yes := &api.Verdict{Workflow: questions[0].Workflow, Digest: questions[0].Digest, Kind: api.Verdict_APPROVE}
+	r.apply(&wire.Command{Body: &wire.Command_Verdict{Verdict: yes}}, 0)
+}
+
+type rigUplink struct {
+	Uplink
+	*rig
+}
+
+func (u rigUplink) Backlog() int         { return 0 }
+func (u rigUplink) Send(c *wire.Command) { u.apply(c, 0) }
+
+func (u rigUplink) Ask(_ context.Context, q *wire.Query) (*wire.Reply, error) { return u.query(q), nil }
+
+func (u rigUplink) Do(ctx context.Context, c *wire.Command) (*wire.Reply, error) {
+	select {
+	case reply := <-u.apply(c, 0):
+		return reply, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// agent is one try, driven by hand. It asks the gateway for every answer.
+type agent struct {
+	*rig
+	try      *Try
+	request  *api.BeginRequest
+	run      uint32
+	calls    []*api.MadeCall
+	reported int // how many of calls the try's gateway has seen
+}
+
+func (r *rig) begin(workflow string) *agent {
+	a := &agent{rig: r, request: &api.BeginRequest{Workflow: workflow, Try: 1}, run: 1}
+	a.open()
+	return a
+}
+
+func (a *agent) open() {
+	var err error
+	a.try, _, err = a.gateway.Begin(a.Context(), a.request, nil)
+	a.must(err)
+}
+
+// resume begins the try again, as on a gateway that has just started.
+func (a *agent) resume() {
+	a.request.Hop++
+	a.reported = 0
+	a.open()
+}
+
+func arguments(key any, n int) string { return fmt.Sprintf(`{"key":"%v","n":%d}`, key, n) }
+
+// startCall makes a call, whose answer may take a while.
+func (a *agent) startCall(tool string, key any, n int) pending[string] {
+	made := &api.MadeCall{Index: uint32(len(a.calls)), Tool: tool, ArgumentsJson: arguments(key, n)}
+	c, err := a.try.Accept(&api.CallRequest{
+		Run: a.run, Index: made.Index, Tool: tool, ArgumentsJson: made.ArgumentsJson, Made: a.calls[a.reported:],
+	})
+	a.must(err)
+	a.calls = append(a.calls, made)
+	a.reported = len(a.calls)
+	return start(a.rig, func() string {
+		response, err := a.try.Answer(a.Context(), c)
+		answer := response.GetAnswer()
+		if answer == nil {
+			return describe(response.GetOutcome(), err)
+		}
+		made.Tag = answer.Tag
+		if len(answer.Receipt) > 0 {
+			a.request.Receipts = append(a.request.Receipts, answer.Receipt)
+		}
+		switch answer.Kind {
+		case api.Answer_OK:
+			return answer.ValueJson
+		case api.Answer_FAILED:
+			return "FAILED " + answer.Error.Code.String()
+		}
+		return answer.Kind.String()
+	})
+}
+
+func (a *agent) call(tool string, key any, n int) string {
+	a.Helper()
+	return a.startCall(tool, key, n).result()
+}
+
+// startCommit ends the run. Its result is "REPAIR", after which the next run begins, or an outcome.
+func (a *agent) startCommit() pending[string] { return a.startEnd(&api.CommitRequest{}) }
+
+func (a *agent) startEnd(request *api.CommitRequest) pending[string] {
+	try := a.try
+	request.Run, request.Calls, request.Made = a.run, uint32(len(a.calls)), a.calls[a.reported:]
+	return start(a.rig, func() string {
+		response, err := try.Commit(a.Context(), request)
+		if response.GetRepair() == nil {
+			return describe(response.GetOutcome(), err)
+		}
+		a.rerun()
+		return "REPAIR"
+	})
+}
+
+func (a *agent) rerun() { a.run, a.calls, a.reported = a.run+1, nil, 0 }
+
+func (a *agent) commit() string {
+	a.Helper()
+	return a.startCommit().result()
+}
+
+func (a *agent) abort() {
+	_, err := a.try.Abort(a.Context(), &api.AbortRequest{})
+	a.must(err)
+	synctest.Wait()
+}
+
+func describe(outcome *api.Outcome, err error) string {
+	switch {
+	case err != nil:
+		return err.Error()
+	case outcome.Error != nil:
+		return "ABORTED " + outcome.Error.Code.String()
+	}
+	return outcome.State.String()
+}
+
+// pending is the result of something that runs beside the story.
+type pending[T any] struct {
+	*rig
+	done chan T
+}
+
+func start[T any](r *rig, do func() T) pending[T] {
+	p := pending[T]{r, make(chan T, 1)}
+	go func() { p.done <- do() }()
+	synctest.Wait()
+	return p
+}
+
+func (p pending[T]) waits() bool {
+	synctest.Wait()
+	return len(p.done) == 0
+}
+
+func (p pending[T]) result() T {
+	p.Helper()
+	if p.waits() {
+		p.Fatal("it is still waiting")
+	}
+	return <-p.done
+}
+
+// firm is a ledger, a record store and an order book. The ledger has the habits that a story gives it.
+type firm struct {
+	driver.Unsupported
+	lock     sync.Mutex
+	balances map[string]int64
+	versions map[string]uint64
+	items    map[string][]byte
+	lines    map[string]int // by order
+	orders   int
+	requests []string // that changed something, or were refused
+
+	fee            int64 // on each debit
+	dailyLimit     int64 // on the debits that stand, if not 0
+	spent          int64
+	bareRefusals   bool // they have no balance
+	noOverdrafts   bool // even by an undo
+	frozenVersions bool // as with a coarse timestamp
+	refuseRefunds  bool
+	slow           map[string]chan struct{} // by request: it takes effect at once, and is answered when this closes
+}
+
+func newFirm() *firm {
+	return &firm{
+		balances: map[string]int64{}, versions: map[string]uint64{}, items: map[string][]byte{},
+		lines: map[string]int{}, slow: map[string]chan struct{}{},
+	}
+}
+
+// move changes a balance, as an entry or another program does.
+func (f *firm) move(account string, amount int64) {
+	f.balances[account] += amount
+	if !f.frozenVersions {
+		f.versions[account]++
+	}
+}
+
+func (f *firm) count(request string) int {
+	synctest.Wait()
+	return len(slices.DeleteFunc(slices.Clone(f.requests), func(other string) bool { return other != request }))
+}
+
+func (f *firm) Load(_ context.Context, _ time.Time, records *catalog.Records, key string) driver.Answer {
+	f.lock.Lock()
+	defer f.lock.Unlock()
+	if records.Account {
+		return driver.Answer{Kind: driver.Done, Balance: new(f.balances[key]), Version: f.versions[key]}
+	}
+	return driver.Answer{Kind: driver.Done, Value: f.items[key], Version: f.versions[key]}
+}
+
+func (f *firm) Store(_ context.Context, _ time.Time, _ *catalog.Records, writes []driver.Write) driver.Answer {
+	f.lock.Lock()
+	defer f.lock.Unlock()
+	for _, w := range writes {
+		f.items[w.Key], f.versions[w.Key] = w.Value, w.Version+1
+	}
+	return driver.Answer{Kind: driver.Done}
+}
+
+func (f *firm) Send(_ context.Context, _ time.Time, c *driver.Call) driver.Answer {
+	var given struct {
+		Key string
+		N   int
+	}
+	_ = json.Unmarshal(c.Arguments, &given)
+	request := fmt.Sprint(c.Tool.Name, " ", given.Key, " ", given.N)
+	if c.Undo {
+		request = "undo " + request
+	}
+	f.lock.Lock()
+	answer := f.serve(c, given.Key)
+	if c.Tool.Tier != catalog.Read {
+		f.requests = append(f.requests, request)
+	}
+	slow := f.slow[request]
+	f.lock.Unlock()
+	if slow != nil {
+		<-slow
+	}
+	return answer
+}
+
+func (f *firm) serve(c *driver.Call, key string) driver.Answer {
+	switch name := c.Tool.Name; {
+	case c.Account != "":
+		return f.enter(c)
+	case name == "open_order" && !c.Undo:
+		f.orders++
+		return driver.Answer{Kind: driver.Done, Value: strconv.AppendInt(nil, int64(f.orders), 10)}
+	case name == "open_order" && f.lines[string(c.Result)] > 0:
+		return driver.Answer{Kind: driver.Refused, Reason: "the order has lines"}
+	case c.Undo:
+		f.lines[key]--
+	case name == "pin" && f.lines[key] >= 2:
+		return driver.Answer{Kind: driver.Refused, Reason: "the board is full"}
+	case c.Tool.Tier == catalog.Reversible:
+		f.lines[key]++
+	}
+	return driver.Answer{Kind: driver.Done, Value: []byte("null")}
+}
+
+func (f *firm) enter(c *driver.Call) driver.Answer {
+	amount, debited := c.Amount, max(0, -c.Amount)
+	if c.Undo {
+		amount, debited = -amount, -debited
+	}
+	overdraws := amount < 0 && f.balances[c.Account]+amount < 0 && (!c.Undo || f.noOverdrafts)
+	overLimit := debited > 0 && f.dailyLimit > 0 && f.spent+debited > f.dailyLimit
+	answer := driver.Answer{Kind: driver.Refused, Reason: "the ledger says no"}
+	if !overdraws && !overLimit && !(f.refuseRefunds && debited < 0) {
+		if debited > 0 {
+			amount -= f.fee
+		}
+		f.spent += debited
+		f.move(c.Account, amount)
+		answer = driver.Answer{Kind: driver.Done, Value: []byte("null")}
+	}
+	if answer.Kind == driver.Done || !f.bareRefusals {
+		answer.Balance, answer.Version = new(f.balances[c.Account]), f.versions[c.Account]
+	}
+	return answer
+}
