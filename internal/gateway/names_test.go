@@ -8,6 +8,7 @@ import (
 	"hash"
 	"math/bits"
 	"testing"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -134,5 +135,17 @@ func TestEachReversibleCallIsNamedOnce(t *testing.T) {
 		if sums < calls || sums > 3*calls+1 { // a name, a tag, and the tag again in the review
 			t.Errorf("%d calls took %d hashes", calls, sums)
 		}
+	})
+}
+
+func TestACallHasTheSameNameOnTheNextGateway(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		a := r.begin("a")
+		a.call("add_line", "o", 1)
+		r.pass(time.Second)
+		a.resume()
+		a.call("add_line", "o", 2)
+		a.abort()
+		r.want("requests for the first call", r.count("add_line o 1"), 1)
 	})
 }
