@@ -17,6 +17,9 @@ func (e *errand) apply(ctx context.Context, job *wire.Job) (*wire.Result, error)
 	if service == nil || !service.Atomic {
 		return unsendable(job, fmt.Errorf("the configuration has no atomic service %q", job.Effects[0].Service)), nil
 	}
+	if mayRepeatLostHistory(job) {
+		return ended(wire.Result_IN_DOUBT, "replicas that were lost may have committed and applied it under another number"), nil
+	}
 	e.aim(service)
 	request := &driver.Job{Lane: history(e.config.Cluster, job.Effects[0]) + "/" + e.service.Name, Grant: job.Grant}
 	for _, effect := range job.Effects {

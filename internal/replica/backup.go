@@ -31,7 +31,8 @@ func Backup(ctx context.Context, addr string, secure *tls.Config, to io.Writer) 
 	}
 	defer conn.Close()
 	if !status.CaughtUp {
-		return fmt.Errorf("replica %d has no leader or has not caught up, so its data may be old", status.ID)
+		return fmt.Errorf("replica %d has no leader or has not caught up, so its data may be old; "+
+			"if the others are lost for good, see `sluice recover`", status.ID)
 	}
 	if err := BeginBackup(to); err != nil {
 		return err
@@ -89,10 +90,19 @@ func Restore(cfg Config, from io.Reader, amend func(rows Store, taken time.Time)
 	if _, err := cfg.FS.Stat(cfg.path("data")); !errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(fmt.Errorf("%s has data already: move it away first", cfg.Dir), err)
 	}
-	// It is built aside, so that a restore that fails leaves nothing that could be started.
+	defer cfg.FS.RemoveAll(cfg.path(restoring))
+	if err := restoreAside(cfg, from, amend); err != nil {
+		return err
+	}
+	return rename(cfg, cfg.FS.PathJoin(restoring, "data"), "data")
+}
+
+// restoring is where new data is built, so that a restore that fails leaves nothing that could be started.
+const restoring = "restoring"
+
+func restoreAside(cfg Config, from io.Reader, amend func(Store, time.Time) Machine) error {
 	aside := cfg
-	aside.Dir = cfg.path("restoring")
-	defer cfg.FS.RemoveAll(aside.Dir)
+	aside.Dir = cfg.path(restoring)
 	if err := errors.Join(cfg.FS.RemoveAll(aside.Dir), cfg.FS.MkdirAll(aside.Dir, 0o700)); err != nil {
 		return err
 	}
@@ -100,10 +110,7 @@ func Restore(cfg Config, from io.Reader, amend func(rows Store, taken time.Time)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(d.restore(bufio.NewReader(from), amend), d.close()); err != nil {
-		return err
-	}
-	return rename(cfg, cfg.FS.PathJoin("restoring", "data"), "data")
+	return errors.Join(d.restore(bufio.NewReader(from), amend), d.close())
 }
 
 func (d disk) restore(from *bufio.Reader, amend func(Store, time.Time) Machine) error {

@@ -21,6 +21,7 @@ import (
 //	data/log/         package wal
 //	data/checkpoint/  package store
 //	damaged/          the last data/ that was set aside
+//	unrecovered/      the data/ from before the last Recover
 const (
 	diskVersion = 2
 	formatText  = "sluice format %d, replica %d\n"

@@ -63,6 +63,10 @@ func serve(ctx context.Context, cfg Config, sockets <-chan net.Conn) error {
 	if err := bindMembership(cfg, d); err != nil {
 		return errors.Join(err, d.close())
 	}
+	if cfg.Found {
+		cfg.Logger.Warn("--found is set. Take it out once the cluster runs: with it, replicas that have all lost their disks " +
+			"found a new cluster, in which every workflow id is new and would repeat its effects")
+	}
 	s, err := newServer(cfg, d)
 	if err != nil {
 		return errors.Join(err, d.close())

@@ -27,7 +27,12 @@ func (m *Machine) listResolutions(limit uint32) *api.ListResolutionsResponse {
 
 // Restore makes the state of a backup safe to run, though the services have seen
 // a future that it has lost. Nothing of that future happened before takenMs.
-func (m *Machine) Restore(takenMs, nowMs int64) {
+func (m *Machine) Restore(takenMs, nowMs int64) { m.Recover(m.cluster.Position, takenMs, nowMs) }
+
+// Recover is Restore for the state of a lone survivor, whose log is known to have been on a majority
+// only up to a position. The lost replicas may have replaced the rest, committed the same workflows
+// again, and delivered their effects under other keys. So what the rest still owes is parked in doubt.
+func (m *Machine) Recover(certain uint64, takenMs, nowMs int64) {
 	m.clusters.Edit(0)
 	m.wallMs = nowMs
 	// An effect's key is its position. Were one used again, a service would drop a new
@@ -40,8 +45,8 @@ func (m *Machine) Restore(takenMs, nowMs int64) {
 	// Those tries may have committed, or been undone under other keys. An undo that
 	// seems older than any key's lifetime is parked in doubt rather than sent.
 	m.outbox.Doubt(restored, func(e *wire.Effect) (sinceMs int64) {
-		if e.Id > restored {
-			return 1
+		if e.Id > certain {
+			return wire.BeforeAnyKey
 		}
 		return takenMs
 	})

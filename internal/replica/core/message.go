@@ -33,6 +33,8 @@ type Hello struct {
 	Stuck           bool     // its disk or its machine is
 	Lags            bool     // its machine is far behind its log
 	Found           bool     // the sender may found a cluster
+	Blank           bool     // it started with an empty disk, and has not caught up
+	Hears           uint64   // the replicas that it has heard lately, a bit for each in the order of their ids
 	Borrow          bool     // the sender asks for what follows Last, or else
 	Cursor, Commit  Position // one of these
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -75,6 +76,10 @@ func NewNode(cfg Config) (*Node, error) {
 	if cfg.Checkpoint.Index < cfg.Log.Base.Index || cfg.Checkpoint.Index > 0 && cfg.Log.Promise.Cluster == 0 {
 		return nil, fmt.Errorf("%w: the log does not go with the checkpoint at %v", ErrDamaged, cfg.Checkpoint)
 	}
+	if cfg.TrustDisk && cfg.Log.Promise.Cluster == 0 {
+		return nil, errors.New("--trust-disk is for a disk that has data, and this one is empty: " +
+			"wait for the other replicas, or if they are lost for good, see `sluice recover`")
+	}
 	n := &Node{cfg: cfg, saved: cfg.Log.Promise, commit: cfg.Checkpoint.Index, applied: cfg.Checkpoint}
 	n.log = raftLog{reader: cfg.Reader, voters: cfg.Voters, checkpoint: cfg.Checkpoint}
 	n.log.load(cfg.Log)
@@ -82,7 +87,7 @@ func NewNode(cfg Config) (*Node, error) {
 	if !n.log.has(cfg.Checkpoint) {
 		n.log.restart(cfg.Checkpoint)
 	}
-	n.boot = n.nonce()
+	n.boot, n.blank = n.nonce(), cfg.Log.Promise.Cluster == 0
 	for _, id := range cfg.Voters {
 		if id != cfg.ID {
 			n.peers = append(n.peers, &peer{id: id, challenge: n.nonce()})

@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -19,6 +20,7 @@ import (
 //
 // journal/returning-replicas.md has the argument.
 type recovery struct {
+	blank   bool   // it started with an empty disk, and step 3 is not done
 	joined  bool   // step 2 is decided; Raft starts once that is durable
 	voter   bool   // step 3 is done
 	missed  uint64 // the last index at that moment
@@ -71,8 +73,13 @@ func (n *Node) envelope(to uint64) Envelope {
 func (n *Node) hello(p *peer) *Hello {
 	h := &Hello{
 		Challenge: p.challenge, Echo: p.echo,
-		Term: n.log.promise.Term, Leader: n.state.Lead, Last: n.log.last(), Found: n.cfg.Found,
+		Term: n.log.promise.Term, Leader: n.state.Lead, Last: n.log.last(), Found: n.cfg.Found, Blank: n.blank,
 		Applied: n.applied.Index, Stuck: n.stuck(), Lags: n.lags(),
+	}
+	for _, other := range n.peers {
+		if n.isAlive(other) {
+			h.Hears |= n.bit(other)
+		}
 	}
 	if n.mayBorrow() && p == n.lender() {
 		h.Borrow, h.Cursor, h.Commit = true, n.cursor, n.log.at(n.commit)
@@ -160,7 +167,7 @@ func (n *Node) recover() {
 	}
 	was := n.waiting
 	if n.waiting = n.advance(); n.waiting == "" {
-		n.voter, n.missed = true, n.log.last().Index
+		n.voter, n.blank, n.missed = true, false, n.log.last().Index
 	} else if n.waiting != was {
 		n.cfg.Logger.Debug("may not vote yet", "waiting", n.waiting)
 	}
@@ -168,6 +175,9 @@ func (n *Node) recover() {
 
 // advance returns what the replica is waiting for.
 func (n *Node) advance() string {
+	if n.blank && n.majorityLostData() {
+		return "for `sluice recover`: most replicas have lost their data, so commits may have been lost too"
+	}
 	if !n.joined {
 		if waiting := n.join(); waiting != "" {
 			return waiting
@@ -191,10 +201,29 @@ func (n *Node) advance() string {
 	return ""
 }
 
-// counts is false for a silent peer that the operator has said not to wait for.
-func (n *Node) counts(p *peer) bool {
-	return !n.cfg.TrustDisk || n.clock < silentAfter || n.isAlive(p)
+// majorityLostData reports whether this blank replica and the other blank ones are a majority of a
+// cluster that has a history. A commit may have been on those alone, and the survivor cannot tell.
+// A cluster that was just founded or restored has one entry at most.
+func (n *Node) majorityLostData() bool {
+	blanks, hasHistory := 1, false
+	for _, p := range n.peers {
+		if p.hello.Blank {
+			blanks++
+		}
+		hasHistory = hasHistory || p.hello.Last.Index > 1
+	}
+	return hasHistory && blanks > len(n.cfg.Voters)/2
 }
+
+// counts is false for a silent peer that the operator has said not to wait for, unless another
+// peer still hears it. Then it is not dead, and may be making a majority with the original of this disk.
+func (n *Node) counts(p *peer) bool {
+	hears := func(witness *peer) bool { return n.isAlive(witness) && witness.hello.Hears&n.bit(p) != 0 }
+	return !n.cfg.TrustDisk || n.clock < silentAfter || n.isAlive(p) || slices.ContainsFunc(n.peers, hears)
+}
+
+// bit stands for a peer in Hello.Hears.
+func (n *Node) bit(p *peer) uint64 { return 1 << slices.Index(n.cfg.Voters, p.id) }
 
 func (n *Node) join() (waiting string) {
 	promise, heard := n.log.promise, 1

@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"sluice/internal/replica/core"
+	"sluice/internal/replica/link"
+	"sluice/internal/wire"
+)
+
+// Survivor is the data of a stopped replica whose cluster has lost its majority.
+type Survivor struct {
+	cfg  Config
+	lock io.Closer
+	disk disk
+}
+
+// OpenSurvivor locks the data of replica cfg.ID. It fails while another replica of its
+// cluster answers, since that may have more of the log, or even a majority.
+func OpenSurvivor(ctx context.Context, cfg Config) (*Survivor, error) {
+	s := &Survivor{cfg: cfg.withDefaults()}
+	if _, err := s.cfg.FS.Stat(s.cfg.path("data")); err != nil {
+		return nil, fmt.Errorf("%s has no data to recover: %w", cfg.Dir, err)
+	}
+	var err error
+	s.lock, err = lockDir(s.cfg)
+	if err != nil {
+		return nil, err
+	}
+	s.disk, err = openDisk(s.cfg)
+	if err != nil {
+		return nil, errors.Join(err, s.lock.Close())
+	}
+	if err := s.checkAlone(ctx); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+func (s *Survivor) checkAlone(ctx context.Context) error {
+	cluster := s.disk.recovered.Promise.Cluster
+	if cluster == 0 {
+		return fmt.Errorf("%s has no data to recover", s.cfg.Dir)
+	}
+	for id := range s.cfg.Peers {
+		if status, err := Ask(ctx, s.cfg.Locate(id), s.cfg.TLS); err == nil && status.Cluster == cluster {
+			return fmt.Errorf("replica %d is running with this cluster's data. If a majority have theirs, start them and do not recover. "+
+				"Otherwise stop it, and recover the one whose log ends latest", id)
+		}
+	}
+	return ctx.Err()
+}
+
+// Close releases the data.
+func (s *Survivor) Close() (err error) {
+	if s.disk.log != nil {
+		err = s.disk.close()
+	}
+	return errors.Join(err, s.lock.Close())
+}
+
+// Checkpoint returns the rows of its last checkpoint, all of which were on a majority.
+func (s *Survivor) Checkpoint() Store { return s.disk.store }
+
+// Replay applies the entries that follow the checkpoint to a machine that was loaded from it. It returns
+// where the log ends, and the time of the last entry, which is zero if there is none after the checkpoint.
+func (s *Survivor) Replay(machine Machine) (end core.Position, written time.Time, err error) {
+	log, at := s.disk.recovered, s.disk.checkpoint
+	last := log.Base.Index + uint64(len(log.Entries))
+	switch {
+	case at.Index < log.Base.Index:
+		return at, written, fmt.Errorf("%w: the log does not go with the checkpoint at %v", core.ErrDamaged, at)
+	case at.Index >= last || at.Index > log.Base.Index && log.Entries[at.Index-log.Base.Index-1].Term != at.Term:
+		return at, written, nil // a snapshot has replaced this log
+	}
+	timed := &timedMachine{Machine: machine}
+	applier := core.NewApplier(timed, at, s.cfg.Limits)
+	for at.Index < last {
+		entries, err := s.disk.log.Read(at.Index + 1)
+		if err != nil {
+			return at, written, err
+		}
+		at = applier.Apply(&core.Task{Entries: entries}, nil)
+	}
+	return at, timed.last, nil
+}
+
+// Recover replaces the data with that of a new cluster, as Restore makes it, and keeps the old as unrecovered/.
+// amend is given a copy of the checkpoint, and returns a machine whose changes are saved with it.
+func (s *Survivor) Recover(amend func(rows Store) (Machine, error)) error {
+	rows, export := io.Pipe()
+	exported := make(chan struct{})
+	go func() {
+		defer close(exported)
+		export.CloseWithError(s.export(export))
+	}()
+	defer s.cfg.FS.RemoveAll(s.cfg.path(restoring))
+	var failure error
+	err := restoreAside(s.cfg, rows, func(rows Store, _ time.Time) (machine Machine) {
+		machine, failure = amend(rows)
+		return machine
+	})
+	rows.Close()
+	<-exported
+	closing := s.disk.close()
+	s.disk = disk{}
+	if err := errors.Join(err, failure, closing); err != nil {
+		return err
+	}
+	if err := s.cfg.FS.RemoveAll(s.cfg.path("unrecovered")); err != nil {
+		return err
+	}
+	if err := rename(s.cfg, "data", "unrecovered"); err != nil {
+		return err
+	}
+	return rename(s.cfg, s.cfg.FS.PathJoin(restoring, "data"), "data")
+}
+
+// export writes the checkpoint as a backup.
+func (s *Survivor) export(to io.Writer) error {
+	if err := BeginBackup(to); err != nil {
+		return err
+	}
+	send := func(chunk core.Chunk) bool { return link.WriteFrame(to, link.Chunk, chunk) == nil }
+	if err := s.disk.store.Export(func(core.Position) bool { return true }, send); err != nil {
+		return err
+	}
+	return link.WriteFrame(to, link.End, nil)
+}
+
+// timedMachine notes the leader's time of day in the last entry.
+type timedMachine struct {
+	Machine
+	last time.Time
+}
+
+func (m *timedMachine) Apply(e *wire.Entry, reply func(uint64, *wire.Reply)) {
+	m.last = time.UnixMilli(e.WallMs)
+	m.Machine.Apply(e, reply)
+}
