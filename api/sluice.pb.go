@@ -1380,6 +1380,7 @@ type BeginResponse struct {
 	// The placeholder of call N is "{{sluice:" + placeholder_prefix + N + "}}". The prefix is a nonce
 	// that is the same in every try of a workflow id. Any other "{{sluice:" in a call's arguments fails the call.
 	PlaceholderPrefix string `protobuf:"bytes,90,opt,name=placeholder_prefix,json=placeholderPrefix,proto3" json:"placeholder_prefix,omitempty"`
+	InputDigest       uint64 `protobuf:"fixed64,70,opt,name=input_digest,json=inputDigest,proto3" json:"input_digest,omitempty"` // of an OPEN try's input: see Outcome.input_digest
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1433,6 +1434,13 @@ func (x *BeginResponse) GetPlaceholderPrefix() string {
 		return x.PlaceholderPrefix
 	}
 	return ""
+}
+
+func (x *BeginResponse) GetInputDigest() uint64 {
+	if x != nil {
+		return x.InputDigest
+	}
+	return 0
 }
 
 // A run is one pass of the workflow's function, and its calls are numbered from
@@ -1681,7 +1689,8 @@ type CallResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Answer *Answer                `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
 	// Set instead of answer when the try has been decided. A unary call asks the leader first. On a
-	// stream, word of an operator's abort comes with the next reversible call or commit at the latest.
+	// stream, word of an operator's abort comes with the next call that needs the leader, such as
+	// the first read of a resource or a reversible call, or else with the commit.
 	Outcome       *Outcome `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2038,7 +2047,8 @@ func (x *CommitResponse) GetRepair() *Repair {
 //  2. it is the n-th with its tool and arguments, and the n-th such call of the
 //     last run has a steady answer: use that, with its own index in a placeholder; or
 //  3. its tool is blind: the answer is HELD with a placeholder if Tool.held, and
-//     otherwise OK with the value null; the tag is 0.
+//     otherwise OK with the value null; the tag is 0. Once such a guess is among the
+//     changes, make no more in that try, or a call that is new in each run may never be told of its failure.
 //
 // An answer of KIND_UNSPECIFIED is not known yet, and that call must be sent.
 type Repair struct {
@@ -2274,13 +2284,17 @@ func (x *GetOutcomeRequest) GetWorkflow() string {
 }
 
 type Outcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         Outcome_State          `protobuf:"varint,1,opt,name=state,proto3,enum=sluice.v1.Outcome_State" json:"state,omitempty"`
-	Try           uint32                 `protobuf:"varint,2,opt,name=try,proto3" json:"try,omitempty"`     // the try that was decided, which for COMMITTED may be another branch
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"` // epoch order is the serial order
-	ResultJson    string                 `protobuf:"bytes,4,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"`
-	Error         *Error                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`                             // why it aborted
-	ApprovedBy    string                 `protobuf:"bytes,6,opt,name=approved_by,json=approvedBy,proto3" json:"approved_by,omitempty"` // if it committed with a tool that needs approval
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	State      Outcome_State          `protobuf:"varint,1,opt,name=state,proto3,enum=sluice.v1.Outcome_State" json:"state,omitempty"`
+	Try        uint32                 `protobuf:"varint,2,opt,name=try,proto3" json:"try,omitempty"`     // the try that was decided, which for COMMITTED may be another branch
+	Epoch      uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"` // epoch order is the serial order
+	ResultJson string                 `protobuf:"bytes,4,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"`
+	Error      *Error                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`                             // why it aborted
+	ApprovedBy string                 `protobuf:"bytes,6,opt,name=approved_by,json=approvedBy,proto3" json:"approved_by,omitempty"` // if it committed with a tool that needs approval
+	// Set in a COMMITTED answer to a Call, Commit or Abort if the gateway no longer has the try,
+	// and so could not compare inputs. If it is not the one that Begin gave, the id has
+	// committed with other input: treat that as ID_REUSED, and not as a success.
+	InputDigest   *uint64 `protobuf:"fixed64,70,opt,name=input_digest,json=inputDigest,proto3,oneof" json:"input_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2355,6 +2369,13 @@ func (x *Outcome) GetApprovedBy() string {
 		return x.ApprovedBy
 	}
 	return ""
+}
+
+func (x *Outcome) GetInputDigest() uint64 {
+	if x != nil && x.InputDigest != nil {
+		return *x.InputDigest
+	}
+	return 0
 }
 
 // Error is also attached to a gRPC status as a detail, and is the body of an HTTP error.
@@ -5056,11 +5077,12 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05lease\x18\x06 \x01(\x04R\x05lease\x12\x10\n" +
 	"\x03hop\x18\a \x01(\rR\x03hop\x12\x1a\n" +
 	"\breceipts\x18\b \x03(\fR\breceipts\x12 \n" +
-	"\vtraceparent\x18\t \x01(\tR\vtraceparent\"~\n" +
+	"\vtraceparent\x18\t \x01(\tR\vtraceparent\"\xa1\x01\n" +
 	"\rBeginResponse\x12\x10\n" +
 	"\x03try\x18\x01 \x01(\rR\x03try\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12-\n" +
-	"\x12placeholder_prefix\x18Z \x01(\tR\x11placeholderPrefix\"\xc7\x01\n" +
+	"\x12placeholder_prefix\x18Z \x01(\tR\x11placeholderPrefix\x12!\n" +
+	"\finput_digest\x18F \x01(\x06R\vinputDigest\"\xc7\x01\n" +
 	"\vCallRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\rR\x03try\x12\x12\n" +
@@ -5130,7 +5152,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x03try\x18\x02 \x01(\rR\x03try\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\"/\n" +
 	"\x11GetOutcomeRequest\x12\x1a\n" +
-	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\x87\x02\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\xc0\x02\n" +
 	"\aOutcome\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.sluice.v1.Outcome.StateR\x05state\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\rR\x03try\x12\x14\n" +
@@ -5139,12 +5161,14 @@ const file_api_sluice_proto_rawDesc = "" +
 	"resultJson\x12&\n" +
 	"\x05error\x18\x05 \x01(\v2\x10.sluice.v1.ErrorR\x05error\x12\x1f\n" +
 	"\vapproved_by\x18\x06 \x01(\tR\n" +
-	"approvedBy\":\n" +
+	"approvedBy\x12&\n" +
+	"\finput_digest\x18F \x01(\x06H\x00R\vinputDigest\x88\x01\x01\":\n" +
 	"\x05State\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\r\n" +
 	"\tCOMMITTED\x10\x02\x12\v\n" +
-	"\aABORTED\x10\x03\"\xbb\x03\n" +
+	"\aABORTED\x10\x03B\x0f\n" +
+	"\r_input_digest\"\xbb\x03\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.sluice.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
@@ -5631,6 +5655,7 @@ func file_api_sluice_proto_init() {
 		(*Response_Error)(nil),
 		(*Response_Outcome)(nil),
 	}
+	file_api_sluice_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

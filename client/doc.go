@@ -19,5 +19,5 @@
 // [AbortedError]; ignoring that commits nothing.
 //
 // Any error from Run means that its tries did not commit and never will, except an
-// [UnknownOutcomeError]. Running the same id again is always safe.
+// [UnknownOutcomeError] or a [CommittedError]. Running the same id again is always safe.
 package client

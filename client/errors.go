@@ -57,6 +57,19 @@ func (e *UnknownOutcomeError) Error() string {
 }
 func (e *UnknownOutcomeError) Unwrap() error { return e.Cause }
 
+// CommittedError says that the id had committed already, and that its stored result does not
+// fit the type that Run returns. The work is done: Run's Result has all but the Value.
+type CommittedError struct {
+	Workflow   string
+	ResultJSON string
+	Cause      error
+}
+
+func (e *CommittedError) Error() string {
+	return fmt.Sprintf("workflow %q has committed, but its stored result cannot be decoded: %v", e.Workflow, e.Cause)
+}
+func (e *CommittedError) Unwrap() error { return e.Cause }
+
 // PanicError is a panic in a workflow's function, which aborted the try.
 type PanicError struct {
 	Value any

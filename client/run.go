@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"runtime/debug"
@@ -98,7 +97,7 @@ func (t *try) runUntilDecided(ctx context.Context) (value any, err error) {
 			break
 		}
 		t.mu.Lock()
-		t.tx = &Tx{try: t, run: t.tx.run + 1, transcript: newTranscript(t.tx.calls, repair), changes: repair.Changes}
+		t.tx = &Tx{try: t, run: t.tx.run + 1, transcript: newTranscript(t.tx, repair), changes: repair.Changes}
 		t.mu.Unlock()
 	}
 	return value, nil
@@ -113,7 +112,7 @@ func (t *try) runOnce() (value any, result []byte, err error) {
 	if value, err = t.workflow.fn(t.ctx, t.tx); err != nil {
 		return nil, nil, err
 	}
-	if result, err = json.Marshal(value); err != nil {
+	if result, err = encode(value); err != nil {
 		return nil, nil, fmt.Errorf("the workflow's result: %w", err)
 	}
 	return value, result, nil

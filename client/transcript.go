@@ -1,6 +1,8 @@
 package client
 
 import (
+	"slices"
+
 	"sluice/api"
 	"sluice/internal/placeholder"
 )
@@ -14,12 +16,18 @@ type transcript struct {
 	prefix   string        // of its placeholders
 	diverged bool          // some call so far differs from the last run's at its index
 	matched  []bool        // which of calls have been made again
+	// misguessed is set once a guess of this try has been wrong, and ends guessing. An invalid put
+	// that holds a timestamp is a new call in every run, and would be guessed to succeed for ever.
+	misguessed bool
 }
 
 var blindOK = &api.Answer{Kind: api.Answer_OK, ValueJson: "null"}
 
-func newTranscript(calls []*call, repair *api.Repair) *transcript {
-	return &transcript{calls: calls, answers: repair.Answers, prefix: repair.PlaceholderPrefix, matched: make([]bool, len(calls))}
+func newTranscript(last *Tx, repair *api.Repair) *transcript {
+	t := &transcript{calls: last.calls, answers: repair.Answers, prefix: repair.PlaceholderPrefix, matched: make([]bool, len(last.calls))}
+	wasGuessed := func(c *api.Change) bool { return int(c.Index) < len(last.calls) && last.calls[c.Index].guessed }
+	t.misguessed = last.transcript != nil && last.transcript.misguessed || slices.ContainsFunc(repair.Changes, wasGuessed)
+	return t
 }
 
 // answer is given each call of the new run in turn, and returns nil if it must be sent.
@@ -41,8 +49,9 @@ func (t *transcript) answer(c *call, tool *api.Tool) *api.Answer {
 			return nil // guessing that a blind call succeeds would earn the same repair again
 		}
 	}
+	c.guessed = tool.GetBlind() && !t.misguessed
 	switch {
-	case !tool.GetBlind():
+	case !c.guessed:
 		return nil
 	case tool.Held:
 		return held(t.prefix, c.index, 0)

@@ -34,6 +34,7 @@ type try struct {
 	lease    uint64 // fixed by the first Begin
 	hops     uint32
 	prefix   string      // of its placeholders, once a Begin is acknowledged
+	digest   uint64      // of the input, as Begin was told
 	stream   *stream     // where the last Begin or Abort went
 	phase    phase       // on that stream
 	unwatch  func() bool // stops ctx's end from calling advance
@@ -144,6 +145,10 @@ func (t *try) reject(err *api.Error) {
 // end records the outcome, which is nil if none will be learned.
 func (t *try) end(outcome *api.Outcome) {
 	t.unwatch()
+	if digest := outcome.GetInputDigest(); digest != 0 && digest != t.digest {
+		reused := api.Errorf(api.Error_ID_REUSED, "its id has committed with other input")
+		outcome = &api.Outcome{State: api.Outcome_ABORTED, Try: t.info.ID, Error: reused}
+	}
 	switch {
 	case outcome.GetState() == api.Outcome_COMMITTED:
 		t.cancel(errCommitted)
@@ -186,7 +191,7 @@ func (t *try) handleBegin(resp *api.Response) {
 	case decided(outcome):
 		t.end(outcome)
 	case resp.GetBegin() != nil:
-		t.phase, t.prefix = open, resp.GetBegin().PlaceholderPrefix
+		t.phase, t.prefix, t.digest = open, resp.GetBegin().PlaceholderPrefix, resp.GetBegin().InputDigest
 		if !closed(t.begun) {
 			if t.ahead && t.ctx.Err() == nil { // so Run has not returned
 				t.observeBegun()

@@ -5,18 +5,21 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"sluice/api"
 )
 
 // Tx is one run of a workflow's function. It may be used from several goroutines,
-// until the function returns.
+// but the function must wait for them: if it returns while a call or a step is in
+// progress, the try aborts.
 type Tx struct {
 	try        *try
 	run        uint32
 	transcript *transcript // nil in the first run
 	changes    []*api.Change
+	inProgress atomic.Int32 // calls and steps that have not returned to the function
 
 	// Guarded by try.mu.
 	calls      []*call
@@ -30,6 +33,7 @@ type call struct {
 	answer   *api.Answer
 	answered chan struct{} // nil if the SDK answered
 	recalled bool          // from the transcript
+	guessed  bool          // by rule 3 of api.Repair
 	stream   *stream       // the last on which it was sent or reported
 }
 
@@ -80,9 +84,13 @@ func (p Placeholder) Ref(path string) string {
 // Call calls a tool with arguments that marshal to a JSON object, and unmarshals
 // its answer. For a held tool T is [Placeholder]; use any to ignore an answer.
 // Its errors are those of [Tx.Call].
+//
+// Arguments that JSON would lose, such as an unexported field, are an error, and no call is made.
+// No number in the answer is rounded: if a float64 cannot hold one, an `any` gets a [json.Number].
+// An answer that does not fit T aborts the try, because the call has been made.
 func Call[T any](ctx context.Context, tx *Tx, tool string, arguments any) (T, error) {
 	var value T
-	raw, err := json.Marshal(arguments)
+	raw, err := encode(arguments)
 	if err != nil {
 		return value, fmt.Errorf("the arguments of %s: %w", tool, err)
 	}
@@ -90,13 +98,14 @@ func Call[T any](ctx context.Context, tx *Tx, tool string, arguments any) (T, er
 	if err != nil || len(answer.Value) == 0 {
 		return value, err
 	}
-	if err := json.Unmarshal(answer.Value, &value); err != nil {
-		if answer.Kind == api.Answer_HELD {
-			return value, fmt.Errorf("%s is held until the commit, so its answer is a client.Placeholder: %w", tool, err)
-		}
-		return value, fmt.Errorf("the answer of %s: %w", tool, err)
+	if err = decode(answer.Value, &value); err == nil {
+		return value, nil
 	}
-	return value, nil
+	if answer.Kind == api.Answer_HELD {
+		err = fmt.Errorf("the tool is held until the commit, so its answer is a client.Placeholder: %w", err)
+	}
+	tx.try.cancel(api.Errorf(api.Error_INVALID, "the answer of %s does not fit a %T: %v", tool, value, err))
+	return value, tx.try.aborted()
 }
 
 // Args is a convenient type for the arguments of [Call].
@@ -111,6 +120,8 @@ func (tx *Tx) Call(ctx context.Context, tool string, arguments json.RawMessage) 
 	if len(arguments) == 0 || string(arguments) == "null" {
 		arguments = json.RawMessage("{}")
 	}
+	tx.inProgress.Add(1)
+	defer tx.inProgress.Add(-1)
 	c, err := tx.start(ctx, signature{tool, string(arguments)})
 	if err != nil {
 		return Answer{}, err
@@ -179,24 +190,28 @@ func (tx *Tx) unseenBy(s *stream) []*api.MadeCall {
 	return made
 }
 
-// seal refuses further calls, and waits for those in flight or for the try's end.
+// seal refuses further calls. It aborts the try if the function has left work behind, of which
+// only a part would commit, or has changed the input that its next run would start from.
 func (tx *Tx) seal() {
-	tx.try.mu.Lock()
+	t := tx.try
+	t.mu.Lock()
 	tx.sealed = true
-	settled := tx.unanswered == 0
-	tx.try.mu.Unlock()
-	if settled {
-		return
-	}
-	for _, c := range tx.calls {
-		if c.answered != nil {
-			select {
-			case <-c.answered:
-			case <-tx.try.ctx.Done():
-			}
-		}
+	unfinished := tx.inProgress.Load() > 0
+	t.mu.Unlock()
+	switch {
+	case unfinished:
+		t.cancel(errUnfinished)
+	case t.workflow.inputChanged():
+		t.cancel(errInputChanged)
 	}
 }
+
+var (
+	errUnfinished = api.Errorf(api.Error_INVALID,
+		"the function returned while a call or a step was in progress: wait for its goroutines, or return an error")
+	errInputChanged = api.Errorf(api.Error_INVALID,
+		"Workflow.Input was changed, and a repair would start from that: change a copy")
+)
 
 func (c *call) result() (Answer, error) {
 	a := Answer{Kind: c.answer.Kind, Value: json.RawMessage(c.answer.ValueJson), Index: int(c.index), FromTranscript: c.recalled}
@@ -213,48 +228,53 @@ func (c *call) result() (Answer, error) {
 	}
 }
 
+type stepKey struct{ name, input, inputTypes string }
+
 // A step is one occurrence of a name and an input in a run.
 type step struct {
-	name, input string
-	run         uint32 // the last that came to it
-	result      []byte // nil until it has succeeded
+	stepKey
+	run    uint32 // the last that came to it
+	result []byte // nil until it has succeeded
 }
 
-// Step runs something slow or costly that has no effects, usually a model call,
+// Step runs something slow or costly, usually a model call,
 // and remembers its result for the rest of the try. In a repair, the n-th step with
 // the same name and input returns that result without calling fn. So input must
-// hold everything that fn depends on. Both input and result must marshal to JSON.
-// An error is not remembered.
+// hold everything that fn depends on. Both input and result must marshal to JSON
+// without loss. An error is not remembered. Nor is a step during which the run starts
+// a call: fn may have made that call, and a repair must make it too.
 func Step[T any](ctx context.Context, tx *Tx, name string, input any, fn func(context.Context) (T, error)) (T, error) {
 	var value T
-	inputJSON, err := json.Marshal(input)
+	tx.inProgress.Add(1)
+	defer tx.inProgress.Add(-1)
+	inputJSON, inputTypes, err := encodeIdentity(input)
 	if err != nil {
 		return value, fmt.Errorf("the input of step %s: %w", name, err)
 	}
-	index, result, err := tx.recall(ctx, name, string(inputJSON))
+	index, result, err := tx.recall(ctx, stepKey{name, inputJSON, inputTypes})
 	if err != nil {
 		return value, err
 	}
 	if result == nil {
-		start := time.Now()
+		start, callsBefore := time.Now(), tx.callCount()
 		fresh, err := fn(ctx)
 		if err != nil {
 			return value, err
 		}
-		if result, err = json.Marshal(fresh); err != nil {
+		if result, err = encode(fresh); err != nil {
 			return value, fmt.Errorf("the result of step %s: %w", name, err)
 		}
-		tx.remember(index, result, time.Since(start))
+		tx.remember(index, result, time.Since(start), callsBefore)
 	}
 	// Every run decodes a copy of its own, so all of them see the same value.
-	if err := json.Unmarshal(result, &value); err != nil {
+	if err := decode(result, &value); err != nil {
 		return value, fmt.Errorf("the result of step %s: %w", name, err)
 	}
 	return value, nil
 }
 
 // recall finds this occurrence of a step among the try's, and returns its result if that is known.
-func (tx *Tx) recall(ctx context.Context, name, input string) (index int, result []byte, err error) {
+func (tx *Tx) recall(ctx context.Context, key stepKey) (index int, result []byte, err error) {
 	t := tx.try
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -263,20 +283,28 @@ func (tx *Tx) recall(ctx context.Context, name, input string) (index int, result
 	}
 	if tx.run > 1 {
 		for i := range t.steps {
-			if s := &t.steps[i]; s.run != tx.run && s.name == name && s.input == input {
+			if s := &t.steps[i]; s.run != tx.run && s.stepKey == key {
 				s.run = tx.run
 				return i, s.result, nil
 			}
 		}
 	}
-	t.steps = append(t.steps, step{name: name, input: input, run: tx.run})
+	t.steps = append(t.steps, step{stepKey: key, run: tx.run})
 	return len(t.steps) - 1, nil, nil
 }
 
-func (tx *Tx) remember(index int, result []byte, took time.Duration) {
+func (tx *Tx) callCount() int {
+	tx.try.mu.Lock()
+	defer tx.try.mu.Unlock()
+	return len(tx.calls)
+}
+
+func (tx *Tx) remember(index int, result []byte, took time.Duration, callsBefore int) {
 	t := tx.try
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.steps[index].result = result
+	if len(tx.calls) == callsBefore {
+		t.steps[index].result = result
+	}
 	t.slowestStep = max(t.slowestStep, took)
 }

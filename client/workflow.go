@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -26,8 +25,8 @@ type Workflow struct {
 	// ID is the caller's own name for the work, and is required. An id commits at
 	// most once: running it again returns the stored result.
 	ID string
-	// Input is what the workflow is asked to do, as anything that marshals to JSON.
-	// The same ID with other input is an error.
+	// Input is what the workflow is asked to do, as anything that marshals to JSON without
+	// loss. The same ID with other input is an error. So is a function that changes Input.
 	Input any
 	// Scope lists resources or prefixes on which this workflow takes effect before
 	// any that begins later. Most workflows need none.
@@ -89,8 +88,8 @@ type Result[T any] struct {
 // that fn returns is stored with the outcome, and must marshal to JSON.
 //
 // If fn returns an error or panics, the try aborts, and Run returns that error once
-// the abort is acknowledged or ctx ends. Other errors are an [AbortedError] or an
-// [UnknownOutcomeError]; when all of several branches fail, theirs are joined.
+// the abort is acknowledged or ctx ends. Other errors are an [AbortedError], an
+// [UnknownOutcomeError] or a [CommittedError]; when all of several branches fail, theirs are joined.
 // Run never returns while fn is running.
 func Run[T any](ctx context.Context, c *Client, w Workflow, fn func(context.Context, *Tx) (T, error)) (Result[T], error) {
 	prepared, err := prepare(c, w, func(ctx context.Context, tx *Tx) (any, error) { return fn(ctx, tx) })
@@ -105,9 +104,8 @@ func Run[T any](ctx context.Context, c *Client, w Workflow, fn func(context.Cont
 	result.Epoch, result.Try, result.Repeat = end.outcome.Epoch, end.outcome.Try, !end.won()
 	if end.won() {
 		result.Value, _ = end.value.(T) // not a T only if it is a nil interface
-	} else if err := json.Unmarshal([]byte(cmp.Or(end.outcome.ResultJson, "null")), &result.Value); err != nil {
-		reused := api.Errorf(api.Error_ID_REUSED, "its id has committed with a result of another type: %v", err)
-		return result, &AbortedError{Workflow: w.ID, Cause: reused}
+	} else if err := decode([]byte(cmp.Or(end.outcome.ResultJson, "null")), &result.Value); err != nil {
+		return result, &CommittedError{Workflow: w.ID, ResultJSON: end.outcome.ResultJson, Cause: err}
 	}
 	return result, nil
 }
@@ -147,13 +145,21 @@ func prepare(c *Client, w Workflow, fn func(context.Context, *Tx) (any, error)) 
 	}
 	prepared := &workflow{Workflow: w, client: c, fn: fn}
 	if w.Input != nil {
-		input, err := json.Marshal(w.Input)
+		input, _, err := encodeIdentity(w.Input)
 		if err != nil {
 			return nil, fmt.Errorf("Workflow.Input: %w", err)
 		}
-		prepared.inputJSON = string(input)
+		prepared.inputJSON = input
 	}
 	return prepared, nil
+}
+
+func (w *workflow) inputChanged() bool {
+	if w.Input == nil {
+		return false
+	}
+	input, _, err := encodeIdentity(w.Input)
+	return err != nil || input != w.inputJSON
 }
 
 // superseded is the cause with which branches are cancelled once their id has committed.

@@ -162,7 +162,7 @@ func TestATimeoutCancelsTheFunction(t *testing.T) {
 	})
 }
 
-func TestTheCommitWaitsForCallsInFlight(t *testing.T) {
+func TestReturningWithACallInFlightAborts(t *testing.T) {
 	play(t, func(s *script) {
 		leaked := make(chan *client.Tx, 1)
 		r := s.start(func(ctx context.Context, tx *client.Tx) (int, error) {
@@ -171,15 +171,13 @@ func TestTheCommitWaitsForCallsInFlight(t *testing.T) {
 			leaked <- tx
 			return 1, nil
 		})
-		call := s.expect(firstGet)
-		time.Sleep(time.Second)
-		r.wantStillRunning()
+		s.expect(firstGet)
+		abort := s.expect(`abort{}`)
 		if _, err := get(s.Context(), <-leaked); !is[*api.Error](err) {
 			s.Errorf("a call after the seal got %v", err)
 		}
-		call.reply(`call{answer{kind:OK}}`)
-		s.expect(`commit{run:1 calls:1 result_json:"1"}`).commits()
-		r.wantValue(1)
+		abort.aborts()
+		r.wantAborted(api.Error_INVALID)
 	})
 }
 

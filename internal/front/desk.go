@@ -98,15 +98,17 @@ func (d *desk) begin(r *api.BeginRequest, asked time.Duration) (*api.BeginRespon
 	if err != nil {
 		return nil, err
 	}
-	if t != nil {
-		outcome = &api.Outcome{State: api.Outcome_OPEN, Try: r.Try}
-		open := &openTry{Try: t, hop: r.Hop}
-		open.seen.Begin(d.Recorder, r, asked)
-		if err := d.add(tryKey{r.Workflow, r.Try}, open); err != nil {
-			return nil, err
-		}
+	if t == nil {
+		return &api.BeginResponse{Try: r.Try, Outcome: outcome}, nil
 	}
-	return &api.BeginResponse{Try: r.Try, Outcome: outcome, PlaceholderPrefix: d.gateway.PlaceholderPrefix(r.Workflow)}, nil
+	open := &openTry{Try: t, hop: r.Hop}
+	open.seen.Begin(d.Recorder, r, asked)
+	if err := d.add(tryKey{r.Workflow, r.Try}, open); err != nil {
+		return nil, err
+	}
+	outcome = &api.Outcome{State: api.Outcome_OPEN, Try: r.Try}
+	prefix := d.gateway.PlaceholderPrefix(r.Workflow)
+	return &api.BeginResponse{Try: r.Try, Outcome: outcome, PlaceholderPrefix: prefix, InputDigest: t.InputDigest()}, nil
 }
 
 // add keeps the try that it has when a Begin is merely repeated, or was overtaken by one with a later hop.

@@ -47,7 +47,7 @@ func (t *Try) load(ctx context.Context, c *Call) error {
 	if position := t.gateway.guesses.unknown(c.Resources[0]); position != 0 && !t.sealed && !c.Tool.Records.Account {
 		return t.loadAtOnce(ctx, c, position)
 	}
-	reply, err := t.ask(ctx, probeOf(c))
+	reply, err := t.ask(ctx, t.unlessDecided(probeOf(c)))
 	if err != nil {
 		return err
 	}
@@ -67,7 +67,7 @@ func probeOf(c *Call) *wire.Query {
 func (t *Try) loadAtOnce(ctx context.Context, c *Call, position uint64) error {
 	reading, drop := context.WithCancel(ctx)
 	defer drop()
-	wait := t.gateway.Uplink.AskAside(ctx, probeOf(c), func(reply *wire.Reply) {
+	wait := t.gateway.Uplink.AskAside(ctx, t.unlessDecided(probeOf(c)), func(reply *wire.Reply) {
 		if len(reply.Bases) > 0 && reply.Bases[0].State == wire.Base_KNOWN {
 			drop()
 		}
@@ -166,7 +166,7 @@ func (t *Try) awaitQuiet(ctx context.Context, c *Call) (position uint64, err err
 	if err := t.clearWay(ctx, c); err != nil {
 		return 0, err
 	}
-	reply, err := t.ask(ctx, t.quietQuery(&wire.Look{Resources: c.Resources}))
+	reply, err := t.ask(ctx, t.unlessDecided(t.quietQuery(&wire.Look{Resources: c.Resources})))
 	if err == nil && reply.Position == 0 {
 		reply, err = t.log(ctx, &wire.Command{Body: &wire.Command_Look{Look: &wire.Look{Resources: c.Resources}}})
 	}

@@ -47,6 +47,14 @@ func (t *Try) peek(ctx context.Context) {
 	}
 }
 
+// unlessDecided lets a read that asks the leader anyway learn of such an outcome.
+func (t *Try) unlessDecided(q *wire.Query) *wire.Query {
+	if t.logged {
+		q.UnlessDecided = t.id
+	}
+	return q
+}
+
 // SetAbsent says whether the try's caller has shown no sign of life for the idle limit.
 // If so, it aborts as soon as another waits for it, unless it is sealed and can finish alone.
 func (t *Try) SetAbsent(absent bool) {

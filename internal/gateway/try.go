@@ -174,6 +174,9 @@ func (t *Try) Abort(ctx context.Context, r *api.AbortRequest) (*api.Outcome, err
 	return t.gateway.abort(ctx, t.id, requested(r))
 }
 
+// InputDigest identifies the try's input.
+func (t *Try) InputDigest() uint64 { return t.id.Digest }
+
 // Repeats returns an error unless other, a second beginning of this try, has the same input.
 func (t *Try) Repeats(other *Try) error {
 	if t.id.Digest != other.id.Digest {

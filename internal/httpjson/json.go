@@ -45,14 +45,14 @@ func visibleFields(m protoreflect.Message) []field {
 	return visible
 }
 
-// Marshal writes a message in this package's JSON. Empty strings and absent messages
-// are left out. Numbers, booleans, enums and lists are always there.
+// Marshal writes a message in this package's JSON. Empty strings, absent messages and unset optional
+// fields are left out. Other numbers, booleans, enums and lists are always there.
 func Marshal(m proto.Message) []byte { return appendMessage(nil, m.ProtoReflect()) }
 
 func appendMessage(b []byte, m protoreflect.Message) []byte {
 	b = append(b, '{')
 	for _, f := range visibleFields(m) {
-		if !f.IsList() && !m.Has(f.FieldDescriptor) && (f.Kind() == protoreflect.StringKind || f.Message() != nil) {
+		if !f.IsList() && !m.Has(f.FieldDescriptor) && (f.Kind() == protoreflect.StringKind || f.HasPresence()) {
 			continue
 		}
 		b = append(appendJSON(b, f.name), ':')

@@ -18,6 +18,12 @@ const (
 
 // Query answers from the present state. The reply is valid until the machine is next used.
 func (m *Machine) Query(q *wire.Query) *wire.Reply {
+	if id := q.GetUnlessDecided(); id != nil && m.lookUp(id) == nil {
+		if _, ended := m.find(id); ended.GetOutcome() != nil {
+			ended.Id, ended.ClockUs = q.Id, m.now()
+			return ended
+		}
+	}
 	r := m.blank()
 	switch body := q.GetBody().(type) {
 	case *wire.Query_Peek:

@@ -128,12 +128,23 @@ func (m *Machine) find(id *wire.Try) (*try, *wire.Reply) {
 		return nil, nil
 	case differ(row.Digest, id.Digest):
 		return nil, reused(id)
+	case row.Outcome.State == api.Outcome_COMMITTED && id.Digest == 0:
+		// The gateway has lost the try, so only the client can tell whether this commit is of its input.
+		return nil, &wire.Reply{Outcome: withInputDigest(row)}
 	case row.Outcome.State != api.Outcome_COMMITTED && row.Outcome.Try != id.Try && !denied(row.Outcome):
 		if row = m.outcome(tryKey(id.Workflow, id.Try)); row == nil {
 			return nil, nil
 		}
 	}
 	return nil, &wire.Reply{Outcome: row.Outcome}
+}
+
+// withInputDigest returns a copy of a row's outcome that says which input it is for.
+func withInputDigest(row *wire.OutcomeRow) *api.Outcome {
+	encoded, _ := row.Outcome.MarshalVT()
+	outcome := &api.Outcome{InputDigest: new(row.Digest)}
+	_ = outcome.UnmarshalVT(encoded) // it merges
+	return outcome
 }
 
 // differ compares digests. One that is 0 comes from an abort that knew only the id.

@@ -724,8 +724,9 @@ func (*Command_Verdict) isCommand_Body() {}
 // Query changes nothing. Unless it is logged, the leader answers from what it
 // has applied, which is on a majority but may be old.
 type Query struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // as Command.id
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`                                            // as Command.id
+	UnlessDecided *Try                   `protobuf:"bytes,70,opt,name=unless_decided,json=unlessDecided,proto3" json:"unless_decided,omitempty"` // a logged try that is asking. If it has been decided, the reply is its outcome
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Query_Peek
@@ -782,6 +783,13 @@ func (x *Query) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *Query) GetUnlessDecided() *Try {
+	if x != nil {
+		return x.UnlessDecided
+	}
+	return nil
 }
 
 func (x *Query) GetBody() isQuery_Body {
@@ -4332,9 +4340,10 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05query\x18\x11 \x01(\v2\x12.sluice.wire.QueryH\x00R\x05query\x12*\n" +
 	"\x05leave\x18\x12 \x01(\v2\x12.sluice.wire.LeaveH\x00R\x05leave\x12.\n" +
 	"\averdict\x18\x1e \x01(\v2\x12.sluice.v1.VerdictH\x00R\averdictB\x06\n" +
-	"\x04body\"\xb0\x06\n" +
+	"\x04body\"\xe9\x06\n" +
 	"\x05Query\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
+	"\x0eunless_decided\x18F \x01(\v2\x10.sluice.wire.TryR\runlessDecided\x12&\n" +
 	"\x04peek\x18\x02 \x01(\v2\x10.sluice.wire.TryH\x00R\x04peek\x12*\n" +
 	"\x05probe\x18\x03 \x01(\v2\x12.sluice.wire.ProbeH\x00R\x05probe\x12%\n" +
 	"\rwritten_after\x18) \x01(\x04H\x00R\fwrittenAfter\x12)\n" +
@@ -4763,78 +4772,79 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	7,  // 18: sluice.wire.Command.query:type_name -> sluice.wire.Query
 	33, // 19: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
 	52, // 20: sluice.wire.Command.verdict:type_name -> sluice.v1.Verdict
-	9,  // 21: sluice.wire.Query.peek:type_name -> sluice.wire.Try
-	12, // 22: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	14, // 23: sluice.wire.Query.quiet:type_name -> sluice.wire.Look
-	46, // 24: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	53, // 25: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	54, // 26: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	55, // 27: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	56, // 28: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	57, // 29: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	58, // 30: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	59, // 31: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	60, // 32: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	61, // 33: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	62, // 34: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	63, // 35: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	11, // 36: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	16, // 37: sluice.wire.Reply.postings:type_name -> sluice.wire.Posting
-	45, // 38: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	23, // 39: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	34, // 40: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	32, // 41: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	64, // 42: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	65, // 43: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	66, // 44: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	67, // 45: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	41, // 46: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	68, // 47: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	69, // 48: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	0,  // 49: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	11, // 50: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	11, // 51: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	21, // 52: sluice.wire.Read.debit:type_name -> sluice.wire.Op
-	9,  // 53: sluice.wire.Look.try:type_name -> sluice.wire.Try
-	16, // 54: sluice.wire.Post.posting:type_name -> sluice.wire.Posting
-	49, // 55: sluice.wire.Posting.result:type_name -> sluice.wire.Result
-	20, // 56: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	14, // 57: sluice.wire.Seal.looks:type_name -> sluice.wire.Look
-	22, // 58: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	19, // 59: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	70, // 60: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	11, // 61: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	21, // 62: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,  // 63: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	62, // 64: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	27, // 65: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	21, // 66: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	49, // 67: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	2,  // 68: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	29, // 69: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	35, // 70: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	34, // 71: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	71, // 72: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	35, // 73: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	36, // 74: sluice.wire.Configuration.duties:type_name -> sluice.wire.Duty
-	72, // 75: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	37, // 76: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	36, // 77: sluice.wire.Settings.duties:type_name -> sluice.wire.Duty
-	43, // 78: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	44, // 79: sluice.wire.Effect.quotes:type_name -> sluice.wire.Quote
-	49, // 80: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	42, // 81: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	41, // 82: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	49, // 83: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	3,  // 84: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	11, // 85: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	14, // 86: sluice.wire.Receipt.look:type_name -> sluice.wire.Look
-	49, // 87: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	88, // [88:88] is the sub-list for method output_type
-	88, // [88:88] is the sub-list for method input_type
-	88, // [88:88] is the sub-list for extension type_name
-	88, // [88:88] is the sub-list for extension extendee
-	0,  // [0:88] is the sub-list for field type_name
+	9,  // 21: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Try
+	9,  // 22: sluice.wire.Query.peek:type_name -> sluice.wire.Try
+	12, // 23: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	14, // 24: sluice.wire.Query.quiet:type_name -> sluice.wire.Look
+	46, // 25: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	53, // 26: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	54, // 27: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	55, // 28: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	56, // 29: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	57, // 30: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	58, // 31: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	59, // 32: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	60, // 33: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	61, // 34: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	62, // 35: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	63, // 36: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	11, // 37: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	16, // 38: sluice.wire.Reply.postings:type_name -> sluice.wire.Posting
+	45, // 39: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	23, // 40: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	34, // 41: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	32, // 42: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	64, // 43: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	65, // 44: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	66, // 45: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	67, // 46: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	41, // 47: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	68, // 48: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	69, // 49: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	0,  // 50: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	11, // 51: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	11, // 52: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	21, // 53: sluice.wire.Read.debit:type_name -> sluice.wire.Op
+	9,  // 54: sluice.wire.Look.try:type_name -> sluice.wire.Try
+	16, // 55: sluice.wire.Post.posting:type_name -> sluice.wire.Posting
+	49, // 56: sluice.wire.Posting.result:type_name -> sluice.wire.Result
+	20, // 57: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	14, // 58: sluice.wire.Seal.looks:type_name -> sluice.wire.Look
+	22, // 59: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	19, // 60: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	70, // 61: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	11, // 62: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	21, // 63: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	1,  // 64: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	62, // 65: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	27, // 66: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	21, // 67: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	49, // 68: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	2,  // 69: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	29, // 70: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	35, // 71: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	34, // 72: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	71, // 73: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	35, // 74: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	36, // 75: sluice.wire.Configuration.duties:type_name -> sluice.wire.Duty
+	72, // 76: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	37, // 77: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	36, // 78: sluice.wire.Settings.duties:type_name -> sluice.wire.Duty
+	43, // 79: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	44, // 80: sluice.wire.Effect.quotes:type_name -> sluice.wire.Quote
+	49, // 81: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	42, // 82: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	41, // 83: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	49, // 84: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	3,  // 85: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	11, // 86: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	14, // 87: sluice.wire.Receipt.look:type_name -> sluice.wire.Look
+	49, // 88: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	89, // [89:89] is the sub-list for method output_type
+	89, // [89:89] is the sub-list for method input_type
+	89, // [89:89] is the sub-list for extension type_name
+	89, // [89:89] is the sub-list for extension extendee
+	0,  // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }

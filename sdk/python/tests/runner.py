@@ -9,6 +9,10 @@ import os
 import queue
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import pydantic
 
 import sluice
 
@@ -22,11 +26,12 @@ ERROR_TYPES = {
 writing = threading.Lock()
 numbers = itertools.count(1)
 inboxes = {}
+background = []  # asyncio does not keep its tasks alive
 
 
 def write(event, **members):
     with writing:
-        print(json.dumps({"event": event, **members}), flush=True)
+        print(json.dumps({"event": event, **members}, default=str), flush=True)
 
 
 def describe(error):
@@ -36,9 +41,17 @@ def describe(error):
     return {"type": kind}
 
 
+class Lossy(pydantic.BaseModel):
+    lost: int = pydantic.Field(1, exclude=True)
+
+
+def expand(value):
+    return Lossy() if value == "$lossy" else value
+
+
 def settings(order):
     options = {name: order[name] for name in ("id", "input", "scope", "branches", "max_tries") if name in order}
-    return {**options, "timeout": order.get("timeout_ms", 0) / 1000}
+    return {**options, "input": expand(order.get("input")), "timeout": order.get("timeout_ms", 0) / 1000}
 
 
 class Function:
@@ -46,6 +59,7 @@ class Function:
 
     def __init__(self, job, tx, deliver):
         self.fn, self.error = next(numbers), ValueError("the function's own error")
+        self.value = None  # the last answer
         inboxes[self.fn] = deliver
         changes = [change.description for change in tx.changes]
         write("entered", job=job, fn=self.fn, branch=tx.branch, run=tx.run, changes=changes, **{"try": tx.try_.number})
@@ -54,25 +68,47 @@ class Function:
         del inboxes[self.fn]
         write("left", fn=self.fn)
 
-    def answer(self, asked, values):
-        answers = []
+    def arguments(self, call):
+        arguments = {name: expand(value) for name, value in call["arguments"].items()}
+        return {**arguments, call["with"]: self.value} if "with" in call else arguments
+
+    def answer(self, order, values):
+        asked, answers = [order] if order["op"] == "step" else order["calls"], []
         for call, value in zip(asked, values, strict=True):
             if isinstance(value, Exception):
                 self.error = value
                 answers.append({"error": describe(value)})
             else:
+                self.value = value
                 answers.append({"value": value.ref(call["ref"]) if "ref" in call else value})
         write("answered", fn=self.fn, answers=answers)
 
 
-def attempt(call):
+def attempt(action, *arguments):
     try:
-        return call.result()
-    except sluice.SluiceError as error:
+        return action(*arguments)
+    except (sluice.SluiceError, TypeError) as error:
         return error
 
 
-def obey(job, tx):
+def think(tx, function, order):
+    if order.get("background"):
+        write("thinking", fn=function.fn)
+        threading.Event().wait()
+    for call in order.get("calls") or ():
+        with ThreadPoolExecutor(1) as pool:  # whose thread shares no context with the step
+            pool.submit(tx.call, call["tool"], function.arguments(call)).result()
+    return order.get("value")
+
+
+def perform(tx, function, order):
+    if order["op"] == "step":
+        return [attempt(tx.step, order["name"], expand(order.get("input")), partial(think, tx, function, order))]
+    started = [attempt(tx.start, call["tool"], function.arguments(call)) for call in order["calls"]]
+    return [call if isinstance(call, Exception) else attempt(call.result) for call in started]
+
+
+def obey(job, input, tx):
     inbox = queue.Queue()
     with contextlib.closing(Function(job, tx, inbox.put)) as function:
         while True:
@@ -83,29 +119,49 @@ def obey(job, tx):
                 continue
             match order:
                 case {"op": "return", "value": value}:
-                    return value
+                    return expand(value)
                 case {"op": "throw"}:
                     raise function.error
-                case {"op": "step", "name": name, "input": input, "value": value}:
-                    function.answer([order], [tx.step(name, input, lambda value=value: value)])
-                case {"op": "calls", "calls": calls}:
-                    function.answer(calls, map(attempt, [tx.start(c["tool"], c["arguments"]) for c in calls]))
+                case {"op": "change_input"}:
+                    input["changed"] = True
+                case {"background": True}:
+                    threading.Thread(target=perform, args=[tx, function, order]).start()
+                case _:
+                    function.answer(order, perform(tx, function, order))
 
 
-async def obey_async(job, tx):
+async def think_async(tx, function, order):
+    if order.get("background"):
+        write("thinking", fn=function.fn)
+        await asyncio.sleep(3600)
+    for call in order.get("calls") or ():
+        await tx.call(call["tool"], function.arguments(call))
+    return order.get("value")
+
+
+def perform_async(tx, function, order):
+    if order["op"] == "step":
+        work = [tx.step(order["name"], expand(order.get("input")), partial(think_async, tx, function, order))]
+    else:
+        work = [tx.call(call["tool"], function.arguments(call)) for call in order["calls"]]
+    return asyncio.gather(*work, return_exceptions=True)
+
+
+async def obey_async(job, input, tx):
     inbox, loop = asyncio.Queue(), asyncio.get_running_loop()
     with contextlib.closing(Function(job, tx, lambda o: loop.call_soon_threadsafe(inbox.put_nowait, o))) as function:
         while True:
             match order := await inbox.get():
                 case {"op": "return", "value": value}:
-                    return value
+                    return expand(value)
                 case {"op": "throw"}:
                     raise function.error
-                case {"op": "step", "name": name, "input": input, "value": value}:
-                    function.answer([order], [await tx.step(name, input, lambda value=value: asyncio.sleep(0, value))])
-                case {"op": "calls", "calls": calls}:
-                    made = [tx.call(c["tool"], c["arguments"]) for c in calls]
-                    function.answer(calls, await asyncio.gather(*made, return_exceptions=True))
+                case {"op": "change_input"}:
+                    input["changed"] = True
+                case {"background": True}:
+                    background.append(perform_async(tx, function, order))
+                case _:
+                    function.answer(order, await perform_async(tx, function, order))
 
 
 def serve(client, function, wait, order):
@@ -114,19 +170,20 @@ def serve(client, function, wait, order):
             outcome = wait(client.outcome(order["id"]))
             write("done", job=order["job"], state=outcome.state, epoch=outcome.epoch)
         else:
-            result = wait(client.run(lambda tx: function(order["job"], tx), **settings(order)))
+            result = wait(client.run(lambda tx: function(order["job"], order.get("input"), tx), **settings(order)))
             write("done", job=order["job"], **dataclasses.asdict(result))
     except Exception as error:
         write("done", job=order["job"], error=describe(error))
 
 
 def main(style, gateways):
+    token = os.environ.get("SLUICE_TOKEN")
     if style == "sync":
-        client, function, wait = sluice.Client(gateways, connect_timeout=60), obey, lambda value: value
+        client, function, wait = sluice.Client(gateways, token=token, connect_timeout=60), obey, lambda value: value
     else:
         loop = asyncio.new_event_loop()
         threading.Thread(target=loop.run_forever, daemon=True).start()
-        client, function = sluice.AsyncClient(gateways, connect_timeout=60), obey_async
+        client, function = sluice.AsyncClient(gateways, token=token, connect_timeout=60), obey_async
 
         def wait(job):
             return asyncio.run_coroutine_threadsafe(job, loop).result()

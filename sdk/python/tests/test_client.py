@@ -50,6 +50,7 @@ def test_a_repair_by_code_asks_the_gateway_nothing(client, order):
         write = tx.start("put", order.key(value=read.result() + 1))
         if tx.run == 1:
             order.overwrite(20)
+        write.result()
         return read.from_transcript, write.from_transcript
 
     assert client.run(function, id=order.id).value == (True, True)
@@ -74,12 +75,12 @@ def test_a_result_that_is_not_json_aborts(client, order, value):
     assert order.settled() == (10, ["charge()", "refund()"])
 
 
-def test_a_call_that_nobody_waited_for_is_part_of_the_commit(client, order):
+def test_a_call_after_the_function_has_returned_is_refused(client, order):
     kept = []
 
     def function(tx):
         kept.append(tx)
-        tx.start("charge", order.text())
+        tx.call("charge", order.text())
 
     client.run(function, id=order.id)
     with pytest.raises(sluice.SluiceError) as raised:

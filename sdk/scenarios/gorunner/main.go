@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -27,11 +28,12 @@ type order struct {
 	TimeoutMs    int `json:"timeout_ms"`
 	MaxTries     int `json:"max_tries"`
 	Calls        []call
+	Background   bool
 }
 
 type call struct {
-	Tool, Ref string
-	Arguments any
+	Tool, Ref, With string
+	Arguments       object
 }
 
 type runner struct {
@@ -43,7 +45,7 @@ type runner struct {
 
 func main() {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
-	c, err := client.Dial(ctx, client.Config{Gateways: strings.Split(os.Args[1], ",")})
+	c, err := client.Dial(ctx, client.Config{Gateways: strings.Split(os.Args[1], ","), Token: os.Getenv("SLUICE_TOKEN")})
 	cancel()
 	if err != nil {
 		log.Fatal(err)
@@ -89,11 +91,11 @@ func (r *runner) write(event object) {
 
 func (r *runner) run(o order) {
 	w := client.Workflow{
-		ID: o.ID, Input: o.Input, Scope: o.Scope, Branches: o.Branches, MaxTries: o.MaxTries,
+		ID: o.ID, Input: expand(o.Input), Scope: o.Scope, Branches: o.Branches, MaxTries: o.MaxTries,
 		Timeout: time.Duration(o.TimeoutMs) * time.Millisecond,
 	}
 	out, err := client.Run(context.Background(), r.client, w, func(ctx context.Context, tx *client.Tx) (any, error) {
-		fn, inbox := r.lastFn.Add(1), make(chan order, 1)
+		fn, inbox := r.lastFn.Add(1), make(chan order, 8)
 		r.inboxes.Store(fn, inbox)
 		defer r.inboxes.Delete(fn)
 		var changes []string
@@ -102,7 +104,7 @@ func (r *runner) run(o order) {
 		}
 		r.write(object{"event": "entered", "job": o.Job, "fn": fn, "branch": tx.Branch(), "try": tx.Try().Number, "run": tx.Run(), "changes": changes})
 		defer r.write(object{"event": "left", "fn": fn})
-		return r.obey(ctx, tx, inbox)
+		return r.obey(ctx, tx, w.Input, inbox)
 	})
 	r.write(object{
 		"event": "done", "job": o.Job, "error": describe(err), "value": out.Value, "epoch": out.Epoch,
@@ -110,8 +112,8 @@ func (r *runner) run(o order) {
 	})
 }
 
-func (r *runner) obey(ctx context.Context, tx *client.Tx, inbox chan order) (any, error) {
-	last := errors.New("the function's own error")
+func (r *runner) obey(ctx context.Context, tx *client.Tx, input any, inbox chan order) (any, error) {
+	lastValue, lastError := any(nil), errors.New("the function's own error")
 	for {
 		var o order
 		select {
@@ -119,38 +121,79 @@ func (r *runner) obey(ctx context.Context, tx *client.Tx, inbox chan order) (any
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		values, errs := make([]any, max(len(o.Calls), 1)), make([]error, max(len(o.Calls), 1))
-		switch o.Op {
-		case "return":
-			return o.Value, nil
-		case "throw":
-			return nil, last
-		case "step":
-			values[0], errs[0] = client.Step(ctx, tx, o.Name, o.Input, func(context.Context) (any, error) { return o.Value, nil })
-		case "calls":
-			var calling sync.WaitGroup
-			for i, c := range o.Calls {
-				calling.Go(func() { values[i], errs[i] = c.make(ctx, tx) })
+		switch {
+		case o.Op == "return":
+			return expand(o.Value), nil
+		case o.Op == "throw":
+			return nil, lastError
+		case o.Op == "change_input":
+			input.(object)["changed"] = true
+		case o.Background:
+			go r.perform(ctx, tx, o, nil)
+		default:
+			var answers []object
+			for _, result := range r.perform(ctx, tx, o, lastValue) {
+				answers = append(answers, object{"value": result.value, "error": describe(result.err)})
+				lastValue, lastError = result.value, cmp.Or(result.err, lastError)
 			}
-			calling.Wait()
+			r.write(object{"event": "answered", "fn": o.Fn, "answers": answers})
 		}
-		var answers []object
-		for i, err := range errs {
-			answers = append(answers, object{"value": values[i], "error": describe(err)})
-			if err != nil {
-				last = err
-			}
-		}
-		r.write(object{"event": "answered", "fn": o.Fn, "answers": answers})
 	}
 }
 
-func (c call) make(ctx context.Context, tx *client.Tx) (any, error) {
+type result struct {
+	value any
+	err   error
+}
+
+// perform runs a step, or makes calls at once.
+func (r *runner) perform(ctx context.Context, tx *client.Tx, o order, lastValue any) []result {
+	if o.Op == "step" {
+		// The body's calls use the function's context, as those of a closure easily do.
+		value, err := client.Step(ctx, tx, o.Name, expand(o.Input), func(context.Context) (any, error) { return r.think(ctx, tx, o) })
+		return []result{{value, err}}
+	}
+	results := make([]result, len(o.Calls))
+	var calling sync.WaitGroup
+	for i, c := range o.Calls {
+		calling.Go(func() { results[i].value, results[i].err = c.make(ctx, tx, lastValue) })
+	}
+	calling.Wait()
+	return results
+}
+
+func (r *runner) think(ctx context.Context, tx *client.Tx, o order) (any, error) {
+	if o.Background {
+		r.write(object{"event": "thinking", "fn": o.Fn})
+		<-ctx.Done()
+	}
+	for _, c := range o.Calls {
+		if _, err := c.make(ctx, tx, nil); err != nil {
+			return nil, err
+		}
+	}
+	return o.Value, nil
+}
+
+func (c call) make(ctx context.Context, tx *client.Tx, lastValue any) (any, error) {
+	for name, value := range c.Arguments {
+		c.Arguments[name] = expand(value)
+	}
+	if c.With != "" {
+		c.Arguments[c.With] = lastValue
+	}
 	if c.Ref == "" {
 		return client.Call[any](ctx, tx, c.Tool, c.Arguments)
 	}
 	held, err := client.Call[client.Placeholder](ctx, tx, c.Tool, c.Arguments)
 	return held.Ref(c.Ref), err
+}
+
+func expand(value any) any {
+	if value == "$lossy" {
+		return struct{ unexported int }{1}
+	}
+	return value
 }
 
 func describe(err error) object {

@@ -1,5 +1,6 @@
 import { ClosedError } from "./errors.js";
 import * as pb from "./gen/sluice_pb.js";
+import { copy, encode } from "./json.js";
 import { type Config, Link } from "./link.js";
 import type { Tx } from "./tx.js";
 import { type Options, type Outcome, outcomeOf, type Result, runJob, type Workflow } from "./workflow.js";
@@ -52,22 +53,27 @@ export class Client {
 
   /**
    * Runs fn as a workflow, and resolves once its commit is on a majority. What fn
-   * returns is stored with the outcome, as JSON.
+   * returns is stored with the outcome, as JSON. The try aborts if fn changes workflow.input,
+   * or returns before it has awaited every call and step.
    *
    * If fn throws, the try aborts, and run throws the same once that is acknowledged.
    * Its other errors are AbortedError and UnknownOutcomeError, or an AggregateError if
    * all of several branches fail. It never settles while fn is running.
    */
   async run<T>(workflow: Workflow, fn: (tx: Tx) => T | Promise<T>): Promise<Result<T>> {
-    return runJob({ ...workflow, fn, link: this.#link, tools: this.#tools, inputJson: JSON.stringify(workflow.input) ?? "" });
+    const inputJson = workflow.input === undefined ? "" : encode(workflow.input, "input");
+    return runJob({ ...workflow, fn, link: this.#link, tools: this.#tools, inputJson });
   }
 
-  /** Wraps fn as a function of an id and an input, each call of which is a workflow. */
+  /** Wraps fn as a function of an id and an input, each call of which is a workflow. Each run gets its own copy of the input. */
   workflow<Input = void, T = unknown>(
     fn: (tx: Tx, input: Input) => T | Promise<T>,
     defaults: Options = {},
   ): (id: string, input: Input, options?: Options) => Promise<Result<T>> {
-    return (id, input, options) => this.run({ ...defaults, ...options, id, input }, (tx) => fn(tx, input));
+    return async (id, given, options) => {
+      const input = copy(given, "input");
+      return this.run({ ...defaults, ...options, id, input }, (tx) => fn(tx, copy(input, "input")));
+    };
   }
 
   /** Says what became of an id, whoever ran it. The answer is never stale, so it waits while there is no leader. */

@@ -13,6 +13,7 @@
  */
 export { type Client, connect, type Tool } from "./client.js";
 export { AbortedError, CallError, causeOf, ClosedError, type Code, RefusedError, SluiceError, UnknownOutcomeError } from "./errors.js";
+export { ExactNumber } from "./json.js";
 export type { Config } from "./link.js";
 export type { TlsOptions } from "./stream.js";
 export { type Answer, type Change, Placeholder, type Tx } from "./tx.js";

@@ -4,6 +4,8 @@ import { type Answer, Answer_Kind as Kind, AnswerSchema } from "./gen/sluice_pb.
 export interface Signature {
   tool: string;
   argumentsJson: string;
+  /** It was answered by rule 3 of Repair. */
+  guessed?: boolean;
 }
 
 /**
@@ -19,6 +21,11 @@ export class Transcript {
     calls: Signature[],
     private readonly answers: Answer[],
     private readonly prefix: string, // of its placeholders
+    /**
+     * A guess of this try has been wrong, which ends guessing. An invalid put that holds
+     * a timestamp is a new call in every run, and would be guessed to succeed for ever.
+     */
+    readonly misguessed: boolean,
   ) {
     this.#unmatched = [...calls];
   }
@@ -35,7 +42,8 @@ export class Transcript {
       if (last.steady) return last.kind === Kind.HELD ? held(this.prefix, index, last.tag) : last;
       if (last.kind === Kind.FAILED) return undefined; // guessing that it succeeds would earn the same repair again
     }
-    if (!tool?.blind) return undefined;
+    if (!tool?.blind || this.misguessed) return undefined;
+    call.guessed = true;
     return tool.held ? held(this.prefix, index, 0n) : create(AnswerSchema, { kind: Kind.OK, valueJson: "null" });
   }
 }

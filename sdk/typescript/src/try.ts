@@ -32,7 +32,7 @@ export class OpenTry {
   readonly life: Context;
   readonly begun = new Latch(); // a Begin has been acknowledged
   readonly ended = new Latch(); // there is nothing more to send or to learn
-  readonly steps = new Map<string, string>();
+  readonly steps = new Map<string, unknown>();
   slowestStepMs = 0;
   run = new Run(this);
   commit?: Commit; // while it is unanswered
@@ -42,6 +42,7 @@ export class OpenTry {
   readonly #deadline?: number;
   #lease = 0n; // fixed by the first Begin
   #hops = 0;
+  #inputDigest = 0n; // as Begin was told
   #stream?: Stream; // where the last Begin or Abort went
   #phase: "beginning" | "open" | "aborting" = "beginning"; // on that stream
 
@@ -122,6 +123,10 @@ export class OpenTry {
   }
 
   #end(outcome?: pb.Outcome): void {
+    if (outcome?.inputDigest && outcome.inputDigest !== this.#inputDigest) {
+      const error = { code: pb.Error_Code.ID_REUSED, message: "its id has committed with other input" };
+      outcome = create(pb.OutcomeSchema, { state: ABORTED, try: this.info.id, error });
+    }
     this.outcome = outcome;
     this.ended.set();
     this.job.link.followers.delete(this);
@@ -139,6 +144,7 @@ export class OpenTry {
       if (response.case === "begin") {
         if (decided(response.value.outcome)) return this.#end(response.value.outcome);
         this.#phase = "open";
+        this.#inputDigest = response.value.inputDigest;
         this.begun.set();
       } else if (response.case === "error" && this.#hops === 1) {
         // No gateway holds anything to abort.

@@ -1,9 +1,12 @@
+import { setImmediate as nextTurn } from "node:timers/promises";
 import { Latch } from "./context.js";
 import { CallError, fromWire, RefusedError, SluiceError } from "./errors.js";
 import * as pb from "./gen/sluice_pb.js";
+import { copy, decode, encode } from "./json.js";
 import type { Stream } from "./stream.js";
 import { type Signature, Transcript } from "./transcript.js";
 import type { OpenTry } from "./try.js";
+import { Work } from "./work.js";
 import type { Try } from "./workflow.js";
 
 /**
@@ -31,7 +34,7 @@ export class Placeholder {
 /** All that a call was told. */
 export interface Answer {
   kind: "OK" | "HELD" | "REFUSED" | "FAILED";
-  /** The value as Sluice sent it, for numbers that JavaScript would round. */
+  /** The value as Sluice sent it. */
   json: string;
   error?: RefusedError | CallError;
   /** The call's place in its run, from 0. */
@@ -51,7 +54,7 @@ export interface Change {
   description: string;
 }
 
-/** One run of a workflow's function. Calls may be made in parallel, until the function returns. */
+/** One run of a workflow's function. Calls may be made in parallel, but all must be awaited before the function returns. */
 export interface Tx {
   readonly try: Try;
   /** 1 in the first run of a try, and one more after each repair. */
@@ -66,7 +69,8 @@ export interface Tx {
   /**
    * Calls a tool, and returns its value, or a Placeholder if it is held. After a
    * RefusedError or a CallError the function may carry on. An AbortedError means that
-   * the try is over.
+   * the try is over. Arguments that JSON would lose, such as a Map, are a TypeError. In the
+   * value, a number that JavaScript would round is a bigint or an ExactNumber.
    */
   call<T = unknown>(tool: string, args?: object): Promise<T>;
 
@@ -74,11 +78,12 @@ export interface Tx {
   attempt(tool: string, args?: object): Promise<Answer>;
 
   /**
-   * Runs something slow or costly that has no effects, usually a model call, and
+   * Runs something slow or costly, usually a model call, and
    * remembers its result for the rest of the try. In a repair, the n-th step with the
    * same name and input returns that result without calling fn. So input must hold
-   * everything that fn depends on. Input and result pass through JSON. An error is not
-   * remembered.
+   * everything that fn depends on. The input must be JSON, and the result plain data or
+   * Dates. An error is not remembered. Nor is a step during which the run starts a call:
+   * fn may have made that call, and a repair must make it too.
    */
   step<T>(name: string, input: unknown, fn: (signal: AbortSignal) => T | Promise<T>): Promise<T>;
 }
@@ -95,7 +100,9 @@ export class Run implements Tx {
   readonly #stepCounts = new Map<string, number>();
   readonly #owner: OpenTry;
   readonly #transcript?: Transcript;
+  readonly #work = new Set<Work<unknown>>(); // the calls and steps that the function has not finished awaiting
   #sealed = false;
+  #usedAfterSeal = false;
 
   constructor(
     owner: OpenTry,
@@ -119,14 +126,25 @@ export class Run implements Tx {
     return this.#owner.life.signal;
   }
 
-  async call<T>(tool: string, args?: object): Promise<T> {
-    const answer = await this.attempt(tool, args);
-    if (answer.error) throw answer.error;
-    return answer.kind === "HELD" ? (new Placeholder(JSON.parse(answer.json)) as T) : JSON.parse(answer.json);
+  call<T>(tool: string, args?: object): Promise<T> {
+    const value = this.#attempt(tool, args).then((answer) => {
+      if (answer.error) throw answer.error;
+      return answer.kind === "HELD" ? new Placeholder(decode(answer.json)) : decode(answer.json);
+    });
+    return new Work(`a call of ${tool}`, value, this.#work);
   }
 
-  async attempt(tool: string, args?: object): Promise<Answer> {
-    const call: Call = { tool, argumentsJson: JSON.stringify(args ?? {}), index: this.calls.length, answered: new Latch() };
+  attempt(tool: string, args?: object): Promise<Answer> {
+    return new Work(`a call of ${tool}`, this.#attempt(tool, args), this.#work);
+  }
+
+  step<T>(name: string, input: unknown, fn: (signal: AbortSignal) => T | Promise<T>): Promise<T> {
+    return new Work(`step ${name}`, this.#step(name, input, fn), this.#work);
+  }
+
+  async #attempt(tool: string, args?: object): Promise<Answer> {
+    const argumentsJson = encode(args ?? {}, `the arguments of ${tool}`);
+    const call: Call = { tool, argumentsJson, index: this.calls.length, answered: new Latch() };
     this.#check();
     this.calls.push(call);
     call.answer = this.#transcript?.answer(call, call.index, this.#owner.job.tools.get(tool));
@@ -140,29 +158,35 @@ export class Run implements Tx {
     return present(call, call.answer, false);
   }
 
-  async step<T>(name: string, input: unknown, fn: (signal: AbortSignal) => T | Promise<T>): Promise<T> {
+  async #step<T>(name: string, input: unknown, fn: (signal: AbortSignal) => T | Promise<T>): Promise<T> {
     this.#check();
-    const step = JSON.stringify([name, input]);
+    const step = JSON.stringify(name) + encode(input, `the input of step ${name}`);
     const occurrence = (this.#stepCounts.get(step) ?? 0) + 1;
     this.#stepCounts.set(step, occurrence);
-    let result = this.#owner.steps.get(step + occurrence);
-    if (result === undefined) {
-      const start = performance.now();
-      result = JSON.stringify({ value: await fn(this.signal) });
-      this.#owner.steps.set(step + occurrence, result);
-      this.#owner.slowestStepMs = Math.max(this.#owner.slowestStepMs, performance.now() - start);
-    }
-    return JSON.parse(result).value; // a copy, so that every run sees the same value
+    const [key, steps, path] = [`${occurrence}${step}`, this.#owner.steps, `the result of step ${name}`];
+    if (steps.has(key)) return copy(steps.get(key) as T, path); // so that no run sees what another did to it
+
+    await null; // so that the calls of the same Promise.all start before the step, and not during it
+    const [start, callsBefore] = [performance.now(), this.calls.length];
+    const result = copy(await fn(this.signal), path);
+    this.#owner.slowestStepMs = Math.max(this.#owner.slowestStepMs, performance.now() - start);
+    if (this.calls.length === callsBefore) steps.set(key, result);
+    return copy(result, path);
   }
 
-  /** Refuses further calls, and waits for those in flight or for the try's end. */
+  /** Refuses further calls, and aborts the try if the function has left work behind, of which only a part would commit. */
   async seal(): Promise<void> {
     this.#sealed = true;
-    await Promise.race([Promise.all(this.calls.map((call) => call.answered.promise)), this.#owner.life.done]);
+    const [unfinished] = this.#work;
+    // Code that was not awaited may have just been answered, and be about to make its next call.
+    await nextTurn();
+    const left = unfinished?.name ?? (this.#usedAfterSeal ? "code that went on to use tx" : undefined);
+    if (left) this.#owner.life.cancel(new SluiceError("INVALID", `the function returned before it had awaited ${left}: await every call and step, or throw`));
   }
 
   next(repair: pb.Repair): Run {
-    return new Run(this.#owner, this.run + 1, repair.changes, new Transcript(this.calls, repair.answers, repair.placeholderPrefix));
+    const misguessed = this.#transcript?.misguessed || repair.changes.some((change) => this.calls[change.index]?.guessed);
+    return new Run(this.#owner, this.run + 1, repair.changes, new Transcript(this.calls, repair.answers, repair.placeholderPrefix, misguessed));
   }
 
   /** Lists the answered calls that a stream has not carried, which it is about to. */
@@ -173,6 +197,7 @@ export class Run implements Tx {
   }
 
   #check(): void {
+    this.#usedAfterSeal = this.#sealed;
     if (this.#sealed) throw new SluiceError("SEALED", `run ${this.run} of workflow "${this.#owner.job.id}" is over: its function has returned`);
     if (this.#owner.life.over) throw this.#owner.aborted();
   }

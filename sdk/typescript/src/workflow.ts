@@ -1,7 +1,8 @@
 import { randomInt } from "node:crypto";
 import { Context, jitter } from "./context.js";
-import { causeOf, fromWire, SluiceError, UnknownOutcomeError } from "./errors.js";
+import { causeOf, describe, fromWire, SluiceError, UnknownOutcomeError } from "./errors.js";
 import * as pb from "./gen/sluice_pb.js";
+import { decode, encode } from "./json.js";
 import type { Link } from "./link.js";
 import { maxBatchBytes } from "./stream.js";
 import { OpenTry } from "./try.js";
@@ -46,7 +47,7 @@ export interface Try {
   number: number;
 }
 
-/** Callbacks for measuring and recording. They must not throw. */
+/** Callbacks for measuring and recording. An error in `ended` is only a warning. */
 export interface Observer {
   /** Before the try's first request is sent. */
   beginning?(t: Try): void;
@@ -112,7 +113,7 @@ class Superseded extends Error {
 
 export function outcomeOf({ state, try: id, epoch, resultJson, error }: pb.Outcome): Outcome {
   const name = pb.Outcome_State[state] as Outcome["state"];
-  return { state: name, try: id, epoch, result: JSON.parse(resultJson || "null"), error: error && fromWire(error) };
+  return { state: name, try: id, epoch, result: decode(resultJson || "null"), error: error && fromWire(error) };
 }
 
 export async function runJob<T>(job: Job): Promise<Result<T>> {
@@ -179,7 +180,12 @@ async function runTry(job: Job, context: Context, info: Try): Promise<Ending> {
   } else if (outcome?.state !== pb.Outcome_State.COMMITTED) {
     failure = own.failure ?? { error: t.aborted() };
   }
-  job.observe?.ended?.(info, outcome && outcomeOf(outcome), failure?.error);
+  try {
+    job.observe?.ended?.(info, outcome && outcomeOf(outcome), failure?.error);
+  } catch (error) {
+    // Throwing it would tell the caller that a commit had failed.
+    process.emitWarning(`sluice: the observer of workflow "${job.id}" failed: ${describe(error)}`);
+  }
   return { try: info, repairs: t.run.run - 1, outcome, value: own.value, failure };
 }
 
@@ -191,8 +197,9 @@ async function runUntilDecided(t: OpenTry, context: Context): Promise<Pick<Endin
     if (t.begun.isSet) t.job.observe?.begun?.(t.info);
     while (!t.life.over) {
       value = await t.job.fn(t.run);
-      const resultJson = JSON.stringify(value) ?? "null";
+      const resultJson = encode(value, "the workflow's result");
       await t.run.seal();
+      if (inputChanged(t.job)) t.life.cancel(new SluiceError("INVALID", "the workflow's input was changed, and a repair would start from that: change a copy"));
       const repair = await commit(t, context, resultJson);
       if (!repair) break;
       t.run = t.run.next(repair);
@@ -203,6 +210,10 @@ async function runUntilDecided(t: OpenTry, context: Context): Promise<Pick<Endin
     return { failure: { error } };
   }
   return { value };
+}
+
+function inputChanged({ input, inputJson }: Job): boolean {
+  return input !== undefined && encode(input, "input") !== inputJson;
 }
 
 /** Commits the sealed run, unless the try is over, and returns the repair if one is asked for in time. */

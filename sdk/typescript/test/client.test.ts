@@ -72,12 +72,13 @@ test("close ends open workflows and later ones", async () => {
   await assert.rejects(closing.outcome("close"), ClosedError);
 });
 
-test("a call that is not awaited is part of the run, and one after the run is refused", async () => {
-  const { value: late } = await client.run({ id: "seal" }, (tx) => {
-    void tx.call("charge", { order: "seal" });
-    return () => tx.call("book", { order: "seal" });
+test("a call after the run is refused", async () => {
+  let leaked!: Tx;
+  await client.run({ id: "seal" }, async (tx) => {
+    leaked = tx;
+    await tx.call("charge", { order: "seal" });
   });
-  await assert.rejects(late(), { code: "SEALED" });
+  await assert.rejects(leaked.call("book", { order: "seal" }), { code: "SEALED" });
   await expectEffects("seal", ["charge()"]);
 });
 

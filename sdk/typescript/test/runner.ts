@@ -1,5 +1,5 @@
 // Plays the shared scenarios with the TypeScript SDK. sdk/scenarios/README.md has the protocol.
-import { EventEmitter, on } from "node:events";
+import { EventEmitter, on, once } from "node:events";
 import { createInterface } from "node:readline";
 import { AbortedError, CallError, causeOf, connect, type Placeholder, RefusedError, type Tx, UnknownOutcomeError } from "../src/index.js";
 
@@ -15,10 +15,11 @@ interface Order {
   branches?: number;
   timeout_ms?: number;
   max_tries?: number;
-  calls: { tool: string; arguments: object; ref?: string }[];
+  background?: boolean;
+  calls: { tool: string; arguments: object; ref?: string; with?: string }[];
 }
 
-const client = await connect({ gateways: process.argv[2].split(","), signal: AbortSignal.timeout(60_000) });
+const client = await connect({ gateways: process.argv[2].split(","), token: process.env.SLUICE_TOKEN, signal: AbortSignal.timeout(60_000) });
 const inboxes = new EventEmitter();
 let lastFn = 0;
 
@@ -44,30 +45,50 @@ async function report({ job }: Order, result: Promise<object>): Promise<void> {
 }
 
 function run({ job, id, input, scope, branches, timeout_ms: timeoutMs, max_tries: maxTries }: Order): Promise<object> {
-  const workflow = client.workflow<unknown>(async (tx) => {
+  return client.run({ id, input: expand(input), scope, branches, timeoutMs, maxTries }, async (tx) => {
     const fn = ++lastFn;
     write({ event: "entered", job, fn, branch: tx.branch, try: tx.try.number, run: tx.run, changes: tx.changes.map((change) => change.description) });
-    return obey(tx, fn).finally(() => write({ event: "left", fn }));
+    return obey(tx, fn, input).finally(() => write({ event: "left", fn }));
   });
-  return workflow(id, input, { scope, branches, timeoutMs, maxTries });
 }
 
-async function obey(tx: Tx, fn: number): Promise<unknown> {
-  let last: unknown = new Error("the function's own error");
+async function obey(tx: Tx, fn: number, input: unknown): Promise<unknown> {
+  let lastValue: unknown;
+  let lastError: unknown = new Error("the function's own error");
   for await (const [order] of on(inboxes, String(fn), { signal: tx.signal }) as AsyncIterable<[Order]>) {
-    if (order.op === "return") return order.value;
-    if (order.op === "throw") throw last;
-    const work = order.op === "step" ? [tx.step(order.name, order.input, () => order.value)] : order.calls.map((c) => call(tx, c));
-    const settled = await Promise.allSettled(work);
-    const answers = settled.map((s) => (s.status === "fulfilled" ? { value: s.value } : { error: describe((last = s.reason)) }));
+    if (order.op === "return") return expand(order.value);
+    if (order.op === "throw") throw lastError;
+    if (order.op === "change_input") {
+      Object.assign(input as object, { changed: true });
+      continue;
+    }
+    const work = order.op === "step" ? [tx.step(order.name, expand(order.input), () => think(tx, order))] : order.calls.map((c) => call(tx, c, lastValue));
+    const settled = Promise.allSettled(work);
+    if (order.background) continue;
+    const answers = (await settled).map((s) => (s.status === "fulfilled" ? { value: (lastValue = s.value) } : { error: describe((lastError = s.reason)) }));
     write({ event: "answered", fn, answers });
   }
   throw new Error("the orders ended");
 }
 
-async function call(tx: Tx, { tool, arguments: args, ref }: Order["calls"][0]): Promise<unknown> {
-  const value = await tx.call(tool, args);
-  return ref ? (value as Placeholder).ref(ref) : value;
+async function think(tx: Tx, order: Order): Promise<unknown> {
+  if (order.background) {
+    write({ event: "thinking", fn: order.fn });
+    await once(tx.signal, "abort");
+  }
+  for (const c of order.calls ?? []) await call(tx, c);
+  return order.value;
+}
+
+async function call(tx: Tx, c: Order["calls"][0], lastValue?: unknown): Promise<unknown> {
+  const args = Object.fromEntries(Object.entries(c.arguments).map(([name, value]) => [name, expand(value)]));
+  if (c.with) args[c.with] = lastValue;
+  const value = await tx.call(c.tool, args);
+  return c.ref ? (value as Placeholder).ref(c.ref) : value;
+}
+
+function expand(value: unknown): unknown {
+  return value === "$lossy" ? new Map([["lost", 1]]) : value;
 }
 
 function describe(error: unknown): object {

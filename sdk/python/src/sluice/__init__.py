@@ -5,11 +5,20 @@ commits, it runs again with the fresh values, and no effect is repeated. So it s
 only through its `Tx`, and put each model call in a `Tx.step`. It need not be deterministic.
 
 Any exception from a workflow means that its tries did not commit and never will, except an
-`UnknownOutcomeError` or an interruption of the caller. Running the same id again is always safe.
+`UnknownOutcomeError`, a `CommittedError` or an interruption of the caller. Running the same id again is always safe.
 """
 
 from ._client import AsyncClient, Client
-from ._errors import AbortedError, CallError, ClosedError, Code, RefusedError, SluiceError, UnknownOutcomeError
+from ._errors import (
+    AbortedError,
+    CallError,
+    ClosedError,
+    Code,
+    CommittedError,
+    RefusedError,
+    SluiceError,
+    UnknownOutcomeError,
+)
 from ._tx import AsyncCall, AsyncTx, Call, Tx
 from ._types import TLS, Change, Observer, Options, Outcome, Placeholder, Result, ServiceWait, Tool, Try
 
@@ -25,6 +34,7 @@ __all__ = [
     "Client",
     "ClosedError",
     "Code",
+    "CommittedError",
     "Observer",
     "Options",
     "Outcome",

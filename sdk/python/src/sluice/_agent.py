@@ -14,9 +14,10 @@ from typing import Any, Generic, TypeVar
 
 from ._client import BaseClient
 from ._errors import AbortedError, CallError, Code, RefusedError, SluiceError
+from ._json import encode
 from ._style import Blocking, Style, finish
 from ._tx import BaseCall, BaseTx
-from ._types import Options, Placeholder, Result, Tool, encode
+from ._types import Options, Placeholder, Result, Tool
 
 R = TypeVar("R")
 

@@ -1,5 +1,6 @@
 """A worker: one stream to a gateway and one lease, shared by any number of workflows."""
 
+import copy
 import functools
 import inspect
 import math
@@ -14,11 +15,12 @@ import grpc
 
 from . import sluice_pb2 as pb
 from ._errors import Code, SluiceError
+from ._json import decode
 from ._link import Link
 from ._run import fire
 from ._style import Awaiting, Blocking, Job, Style, finish
 from ._tx import AsyncTx, BaseTx, Tx
-from ._types import TLS, Options, Outcome, Result, Tool, decode, outcome_from_wire
+from ._types import TLS, Options, Outcome, Result, Tool, outcome_from_wire
 from ._workflow import Workflow
 
 P = ParamSpec("P")
@@ -80,6 +82,7 @@ class BaseClient:
     async def _run(
         self, style: Style, kind: type[X], function: Callable[[X], Any], id: str, input: Any, options: Options
     ) -> Result[Any]:
+        self._link.check_process()
         workflow = Workflow(self._link, style, lambda state: function(kind(state, self._tools)), id, input, options)
         return await workflow.run()
 
@@ -89,6 +92,7 @@ class BaseClient:
 
     async def _ask(self, style: Style, method: str, request: Any, timeout: float | None) -> bytes:
         """Makes a unary request that is safe to repeat, until some gateway answers it."""
+        self._link.check_process()
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         while (left := deadline - time.monotonic()) > 0:
             with self._link.lock:
@@ -123,8 +127,13 @@ def _decorate(run: Callable[..., Any], id: str, options: Options, function: Call
     def workflow(*args: Any, **kwargs: Any) -> Any:
         bound = signature.bind(*args, **kwargs)
         bound.apply_defaults()
-        input = dict(bound.arguments)
-        return run(lambda tx: function(tx, *args, **kwargs), id=id.format_map(input), input=input, **options)
+        input = copy.deepcopy(dict(bound.arguments))
+
+        def enter(tx: BaseTx) -> Any:
+            own = inspect.BoundArguments(signature, copy.deepcopy(input))
+            return function(tx, *own.args, **own.kwargs)
+
+        return run(enter, id=id.format_map(input), input=input, **options)
 
     workflow.__signature__ = signature  # type: ignore[attr-defined]
     return workflow
@@ -138,14 +147,18 @@ class Client(BaseClient):
 
         An `id` commits at most once: running it again returns the stored result, and with other `input` is an
         error. The input and the function's value must be JSON. If the function raises, the try aborts and that
-        is raised here. This never returns while the function is running.
+        is raised here. It also aborts if the function changes `input`, or returns without having read the answer
+        to every call. This never returns while the function is running.
         """
         return finish(self._run(Blocking(), Tx, function, id, input, options))
 
     def workflow(
         self, id: str, **options: Unpack[Options]
     ) -> Callable[[Callable[Concatenate[Tx, P], T]], Callable[P, Result[T]]]:
-        """Makes a function a workflow. Its arguments are the input, and fill in an `id` such as "order/{order}"."""
+        """Makes a function a workflow. Its arguments are the input, and fill in an `id` such as "order/{order}".
+
+        Each run gets its own copy of the arguments, so a repair never sees what an earlier run did to them.
+        """
         return functools.partial(_decorate, self.run, id, options)
 
     def outcome(self, id: str, timeout: float | None = None) -> Outcome:

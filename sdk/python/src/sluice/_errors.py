@@ -1,8 +1,12 @@
 """Expected failures, which say whether another try may succeed."""
 
 from enum import IntEnum
+from typing import TYPE_CHECKING, Any
 
 from . import sluice_pb2 as pb
+
+if TYPE_CHECKING:
+    from ._types import Result
 
 
 class Code(IntEnum):
@@ -25,6 +29,7 @@ class Code(IntEnum):
     FOREIGN_WRITE = pb.Error.FOREIGN_WRITE
     UNAVAILABLE = pb.Error.UNAVAILABLE
     DENIED = pb.Error.DENIED
+    REFUSED_AT_COMMIT = pb.Error.REFUSED_AT_COMMIT
 
     @classmethod
     def _missing_(cls, value: object) -> "Code":
@@ -86,6 +91,14 @@ class UnknownOutcomeError(SluiceError):
     def __init__(self, workflow: str, cause: BaseException):
         super().__init__(f"the outcome of workflow {workflow!r} is unknown: {cause}")
         self.workflow, self.__cause__ = workflow, cause
+
+
+class CommittedError(SluiceError):
+    """The workflow has committed, as `result` says, and something failed afterwards. Do not do its work again."""
+
+    def __init__(self, workflow: str, result: "Result[Any]", cause: BaseException):
+        super().__init__(f"workflow {workflow!r} has committed, but then this failed: {cause}")
+        self.workflow, self.result, self.__cause__ = workflow, result, cause
 
 
 def from_wire(error: pb.Error) -> SluiceError:

@@ -6,6 +6,7 @@ It runs on threads of its own, so heartbeats go on while the application blocks 
 import atexit
 import logging
 import math
+import os
 import random
 import threading
 import time
@@ -58,6 +59,7 @@ class Link:
         self._name, self._tls, self._token = name, tls, token
         self._visiting: Stream | None = None
         self._retiring: threading.Thread | None = None  # tends the last stream that was left open for its tries
+        self._process = os.getpid()
         self._clock_us = 0
         self._beats_left = 0
         # Each worker has its own order, so those that leave a gateway spread over the rest,
@@ -67,8 +69,15 @@ class Link:
         self._thread.start()
         atexit.register(self.close)  # so that no thread is inside gRPC while the interpreter shuts down
 
+    def check_process(self) -> None:
+        """Refuses a forked child, which has none of the link's threads. Call it before taking the lock."""
+        if os.getpid() != self._process:
+            raise SluiceError("this client was made before a fork: make one in each process, after it", Code.INVALID)
+
     def close(self) -> None:
         atexit.unregister(self.close)
+        if os.getpid() != self._process:
+            return  # the connection is the parent's
         self._end(ClosedError("the client is closed"))
         self._thread.join()
         if self._retiring:

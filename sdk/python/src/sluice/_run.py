@@ -1,9 +1,11 @@
 """The calls of one run, and how a repair answers them from the last run's."""
 
+import asyncio
 from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, field
+from typing import Any
 
 from . import sluice_pb2 as pb
 from ._stream import Stream
@@ -16,6 +18,8 @@ class Entry:
     made: pb.MadeCall
     answer: pb.Answer | None = None
     from_transcript: bool = False
+    guessed: bool = False  # by rule 3 of Repair
+    read: bool = False  # the function has been given the answer
     stream: Stream | None = None  # the last on which it was sent or reported
     settled: Future[None] = field(default_factory=Future)  # it is answered, or its try is over
 
@@ -28,19 +32,45 @@ class Entry:
 class Run:
     """One pass of a workflow's function."""
 
-    def __init__(self, number: int = 1, last: Sequence[Entry] = (), repair: pb.Repair | None = None):
+    def __init__(
+        self, number: int = 1, last: Sequence[Entry] = (), repair: pb.Repair | None = None, guessing: bool = True
+    ):
         self.number = number
         self.repair = repair or pb.Repair()
         self.calls: list[Entry] = []
         self.sealed = False
         self.step_counts: Counter[tuple[str, str]] = Counter()
+        self.running_steps: list[str] = []  # by name
+        self.unstarted: list[str] = []  # the tools of coroutines from `AsyncTx.call` that nothing has awaited yet
+        self.tasks: set[asyncio.Task[Any]] = set()  # those that have made a call or a step
+        self._guessing = guessing
         self._unmatched = {i: (entry.made.tool, entry.made.arguments_json) for i, entry in enumerate(last)}
         self._diverged = False  # some call so far differs from the last run's at its index
+
+    def next(self, repair: pb.Repair) -> "Run":
+        """Returns the run that follows. After one wrong guess, the try's blind calls are sent.
+
+        An invalid `put` that holds a timestamp is a new call in every run, and would be guessed to succeed for ever.
+        """
+        wrong = any(self.calls[change.index].guessed for change in repair.changes)
+        return Run(self.number + 1, self.calls, repair, self._guessing and not wrong)
+
+    def unfinished(self) -> str | None:
+        """Names work that the function left behind when it returned. Committing would keep only part of that work."""
+        if tools := [entry.made.tool for entry in self.calls if not entry.read] + self.unstarted:
+            return f"the answer to a call of {tools[0]} was unread"
+        if self.running_steps:
+            return f"step {self.running_steps[0]} was running"
+        for task in self.tasks:
+            # `_log_traceback` is how asyncio itself knows that an exception "was never retrieved".
+            if not task.done() or getattr(task, "_log_traceback", False):
+                return f"the task {task.get_name()}, which used tx, had not been awaited"
+        return None
 
     def add(self, tool: str, arguments_json: str, declared: pb.Tool | None) -> Entry:
         entry = Entry(pb.MadeCall(index=len(self.calls), tool=tool, arguments_json=arguments_json))
         self.calls.append(entry)
-        if self.number > 1 and (answer := self._recall(entry.made, declared)):
+        if self.number > 1 and (answer := self._recall(entry, declared)):
             entry.from_transcript = True
             entry.settle(answer)
         return entry
@@ -52,11 +82,12 @@ class Run:
             entry.stream = stream
         return [entry.made for entry in unseen]
 
-    def _recall(self, call: pb.MadeCall, declared: pb.Tool | None) -> pb.Answer | None:
+    def _recall(self, entry: Entry, declared: pb.Tool | None) -> pb.Answer | None:
         """Applies the three rules of Repair in api/sluice.proto, and returns None if the call must be sent.
 
         Sluice checks every answer's tag at the commit, so a mistake here never makes a wrong commit.
         """
+        call = entry.made
         index = next((i for i, last in self._unmatched.items() if last == (call.tool, call.arguments_json)), None)
         self._diverged |= index != call.index
         if index is not None:
@@ -68,8 +99,9 @@ class Run:
                 return _held(self.repair, call.index, last.tag) if last.kind == pb.Answer.HELD else last
             if last.kind == pb.Answer.FAILED:
                 return None  # guessing that a blind call succeeds would earn the same repair again
-        if declared is None or not declared.blind:
+        if declared is None or not declared.blind or not self._guessing:
             return None
+        entry.guessed = True
         return _held(self.repair, call.index, 0) if declared.held else pb.Answer(kind=pb.Answer.OK, value_json="null")
 
 

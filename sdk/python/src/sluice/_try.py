@@ -52,6 +52,7 @@ class TryState:
         self._give_up_at = give_up_at
         self._lease = 0  # fixed by the first Begin
         self._hops = 0
+        self._input_digest = 0  # as Begin was told
         self._stream: Stream | None = None  # where the last Begin or Abort went
         self._phase: Literal["beginning", "open", "aborting", "ended"] = "beginning"
         self._abort_again = False
@@ -133,6 +134,9 @@ class TryState:
             fire(self.commit.answered)
 
     def _end(self, outcome: pb.Outcome | None) -> None:
+        if outcome is not None and outcome.input_digest not in (0, self._input_digest):
+            reused = pb.Error(code=pb.Error.ID_REUSED, message="its id has committed with other input")
+            outcome = pb.Outcome(state=pb.Outcome.ABORTED, error=reused, **{"try": self.info.id})  # type: ignore[arg-type]
         self._phase, self.outcome = "ended", outcome
         if outcome is not None and outcome.HasField("error"):
             self._doom(from_wire(outcome.error))
@@ -175,6 +179,7 @@ class TryState:
             self._end(response.begin.outcome)
         elif response.HasField("begin"):
             self._phase, self.acknowledged = "open", True
+            self._input_digest = response.begin.input_digest
             fire(self.started)
         elif self._hops == 1 and response.HasField("error"):  # no gateway holds anything to abort
             self._end(pb.Outcome(state=pb.Outcome.ABORTED, error=response.error))
@@ -224,7 +229,7 @@ class TryState:
             self._end(response.commit.outcome)
         elif response.commit.HasField("repair") and self.commit:
             self._keep_receipts(*response.commit.repair.answers)
-            self.run = Run(self.run.number + 1, self.run.calls, response.commit.repair)
+            self.run = self.run.next(response.commit.repair)
             commit, self.commit = self.commit, None
             fire(commit.answered)
         else:

@@ -1,5 +1,7 @@
 """What a workflow's function is given."""
 
+import asyncio
+import contextlib
 import copy
 import time
 from collections.abc import Awaitable, Callable, Mapping
@@ -7,10 +9,11 @@ from typing import Any, NoReturn, TypeVar
 
 from . import sluice_pb2 as pb
 from ._errors import CallError, Code, RefusedError, SluiceError, from_wire
+from ._json import decode, encode
 from ._run import Entry
-from ._style import Awaiting, Blocking, Style, finish
+from ._style import Awaiting, Blocking, Job, Style, finish
 from ._try import TryState
-from ._types import Change, Placeholder, ServiceWait, Try, decode, encode
+from ._types import Change, Placeholder, ServiceWait, Try
 
 T = TypeVar("T")
 Arguments = Mapping[str, Any] | None
@@ -38,6 +41,7 @@ class BaseCall:
         return [ServiceWait(wait.answered, wait.elapsed_us / 1e6, wait.service_us / 1e6) for wait in waits]
 
     async def _result(self, style: Style) -> Any:
+        self._state.link.check_process()
         tool = self._entry.made.tool
         try:
             await style.wait(self._entry.settled)
@@ -49,7 +53,10 @@ class BaseCall:
         if answer is None:
             raise self._state.aborted()
         if answer.kind == pb.Answer.OK:
-            return decode(answer.value_json)
+            value = decode(answer.value_json)
+            self._entry.read = True  # not before: the call took effect even if its answer cannot be decoded
+            return value
+        self._entry.read = True
         if answer.kind == pb.Answer.HELD:
             return Placeholder(decode(answer.value_json))
         if answer.kind == pb.Answer.REFUSED:
@@ -99,6 +106,7 @@ class BaseTx:
 
     def check(self) -> None:
         """Raises `AbortedError` if the try is over. Every call and step does this first."""
+        self._state.link.check_process()
         if self._run.sealed:
             raise SluiceError(f"run {self.run} of workflow {self._state.workflow!r} has returned", Code.SEALED)
         if self._state.cause is not None:
@@ -113,6 +121,7 @@ class BaseTx:
 
     def _start(self, tool: str, arguments: Arguments) -> Entry:
         arguments_json = encode({} if arguments is None else arguments)
+        self._state.link.check_process()
         with self._state.link.lock:
             self.check()
             entry = self._run.add(tool, arguments_json, self._tools.get(tool))
@@ -121,17 +130,27 @@ class BaseTx:
         return entry
 
     async def _step(self, name: str, input: Any, body: Callable[[], Awaitable[T]]) -> T:
-        step = (name, encode(input))
+        step, run = (name, encode(input, class_names=True)), self._run
+        self._state.link.check_process()
         with self._state.link.lock:
             self.check()
-            self._run.step_counts[step] += 1
-            key = (*step, self._run.step_counts[step])
-        if key not in self._state.steps:
+            run.step_counts[step] += 1
+            key, calls_before = (*step, run.step_counts[step]), len(run.calls)
+            run.running_steps.append(name)
+        try:
+            if key in self._state.steps:
+                remembered: T = copy.deepcopy(self._state.steps[key])  # so that no run sees what another did to it
+                return remembered
             start = time.monotonic()
-            self._state.steps[key] = await body()
+            value = await body()
             self._thought_for(time.monotonic() - start)
-        value: T = copy.deepcopy(self._state.steps[key])  # so that no run sees what another did to it
-        return value
+            kept = copy.deepcopy(value)
+            if len(run.calls) == calls_before:
+                self._state.steps[key] = kept
+            return value
+        finally:
+            with self._state.link.lock:
+                run.running_steps.remove(name)
 
     def _thought_for(self, seconds: float) -> None:
         """Sizes the budget of a repair's claims."""
@@ -150,14 +169,18 @@ class Tx(BaseTx):
         return self.start(tool, arguments).result()
 
     def start(self, tool: str, arguments: Arguments = None) -> Call:
-        """Starts a call without waiting for it, so that several can be in flight."""
+        """Starts a call without waiting for it, so that several can be in flight.
+
+        Read its `result` before the function returns, or the try aborts.
+        """
         return Call(self._state, self._start(tool, arguments))
 
     def step(self, name: str, input: Any, body: Callable[[], T]) -> T:
-        """Runs something slow or costly that has no effects, usually a model call, and remembers its result.
+        """Runs something slow or costly, usually a model call, and remembers its result.
 
         In a repair, the n-th step with the same name and input returns a copy of that result without calling
         `body`. So `input` must hold, as JSON, everything that `body` depends on. An exception is not remembered.
+        Nor is a step during which the run starts a call: `body` may have made that call, and a repair must make it too.
         """
 
         async def blocking() -> T:
@@ -169,14 +192,31 @@ class Tx(BaseTx):
 class AsyncTx(BaseTx):
     """One run of a workflow's coroutine, which is cancelled if its try ends first."""
 
-    async def call(self, tool: str, arguments: Arguments = None) -> Any:
-        """Like `Tx.call`. Cancelling it aborts the try, since the function cannot know what the call did."""
-        return await self.start(tool, arguments).result()
+    def call(self, tool: str, arguments: Arguments = None) -> Job[Any]:
+        """Like `Tx.call`. Cancelling it aborts the try, since the function cannot know what the call did.
+
+        So does returning without having awaited it.
+        """
+
+        async def awaited() -> Any:
+            self._run.unstarted.remove(tool)
+            return await self.start(tool, arguments).result()
+
+        self._run.unstarted.append(tool)
+        return awaited()
 
     def start(self, tool: str, arguments: Arguments = None) -> AsyncCall:
         """Like `Tx.start`."""
+        self._note_task()
         return AsyncCall(self._state, self._start(tool, arguments))
 
     async def step(self, name: str, input: Any, body: Callable[[], Awaitable[T]]) -> T:
         """Like `Tx.step`."""
+        self._note_task()
+        await asyncio.sleep(0)  # so that the calls of the same `gather` start before the step, and not during it
         return await self._step(name, input, body)
+
+    def _note_task(self) -> None:
+        with contextlib.suppress(RuntimeError):  # a thread may start a call, and has no task
+            if task := asyncio.current_task():
+                self._run.tasks.add(task)

@@ -1,13 +1,13 @@
 """The plain values of the API."""
 
 import dataclasses
-import json
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, Literal, TypedDict, TypeVar
 
 from . import sluice_pb2 as pb
 from ._errors import SluiceError, from_wire
+from ._json import decode
 
 T = TypeVar("T")
 
@@ -127,23 +127,6 @@ class Options(TypedDict, total=False):
     traceparent: str
     """Your span, as OpenTelemetry's `propagate.inject` writes it. The gateway's spans become its children."""
     observer: Observer
-
-
-def encode(value: Any) -> str:
-    """Returns JSON that is the same for equal values, so that a repair recognises its calls."""
-    return json.dumps(value, sort_keys=True, separators=(",", ":"), ensure_ascii=False, allow_nan=False, default=_plain)
-
-
-def _plain(value: Any) -> Any:
-    if dataclasses.is_dataclass(value) and not isinstance(value, type):
-        return dataclasses.asdict(value)
-    if hasattr(value, "model_dump"):  # a Pydantic model
-        return value.model_dump(mode="json")
-    raise TypeError(f"a {type(value).__name__} cannot be sent as JSON")
-
-
-def decode(text: str) -> Any:
-    return json.loads(text) if text else None
 
 
 def outcome_from_wire(outcome: pb.Outcome) -> Outcome:

@@ -12,12 +12,13 @@ from typing import Any
 
 from . import sluice_pb2 as pb
 from ._errors import Code, SluiceError, UnknownOutcomeError, retry_after
-from ._link import Link, jitter
+from ._json import decode, encode
+from ._link import Link, jitter, log
 from ._run import fire
 from ._stream import MAX_BATCH_BYTES
 from ._style import Style
 from ._try import Commit, TryState
-from ._types import Observer, Options, Result, Try, decode, encode, outcome_from_wire, try_id
+from ._types import Observer, Options, Result, Try, outcome_from_wire, try_id
 
 DEFAULT_MAX_TRIES = 5
 FIRST_BACKOFF_SECONDS = 0.05
@@ -50,6 +51,7 @@ class Workflow:
     ):
         _validate(id, options)
         self._link, self._style, self._enter, self._options = link, style, enter, options
+        self._input = input
         input_json = "" if input is None else encode(input)
         self._begin = pb.BeginRequest(workflow=id, input_json=input_json, scope=options.get("scope"))
         self._begin.traceparent = options.get("traceparent") or ""
@@ -112,7 +114,10 @@ class Workflow:
             raise
         with self._link.lock:
             self._conclude(state, ending)
-        self._observer.ended(info, outcome_from_wire(ending.outcome) if ending.outcome else None, ending.error)
+        try:
+            self._observer.ended(info, outcome_from_wire(ending.outcome) if ending.outcome else None, ending.error)
+        except Exception:  # raising it would tell the caller that a commit had failed
+            log.exception("the observer of workflow %r failed", state.workflow)
         return ending
 
     def _start(self, info: Try) -> TryState:
@@ -139,10 +144,15 @@ class Workflow:
             await self._commit(state, commit)
 
     async def _commit(self, state: TryState, commit: Commit) -> None:
+        input_changed = self._input_changed()
         with self._link.lock:
             state.run.sealed = True
-        for entry in state.run.calls:
-            await self._style.wait(entry.settled)
+            if work := state.run.unfinished():
+                message = f"the function returned while {work}: wait for every call and step, or raise"
+                state.cancel(SluiceError(message, Code.INVALID))
+            elif input_changed:
+                message = "the workflow's input was changed, and a repair would start from that: change a copy"
+                state.cancel(SluiceError(message, Code.INVALID))
         if state.cause is None:
             self._observer.committing(state.info, state.run.number)
         with self._link.lock:
@@ -152,6 +162,12 @@ class Workflow:
             state.commit = commit
             state.advance()
         await self._style.wait(commit.answered)
+
+    def _input_changed(self) -> bool:
+        try:
+            return self._input is not None and encode(self._input) != self._begin.input_json
+        except (TypeError, ValueError):
+            return True
 
     def _conclude(self, state: TryState, ending: Ending) -> None:
         ending.outcome, ending.repairs = state.outcome or self._committed, state.run.number - 1

@@ -149,13 +149,15 @@ class BeginRequest(_message.Message):
     def __init__(self, workflow: _Optional[str] = ..., input_json: _Optional[str] = ..., scope: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., lease: _Optional[int] = ..., hop: _Optional[int] = ..., receipts: _Optional[_Iterable[bytes]] = ..., traceparent: _Optional[str] = ..., **kwargs) -> None: ...
 
 class BeginResponse(_message.Message):
-    __slots__ = ("outcome", "placeholder_prefix")
+    __slots__ = ("outcome", "placeholder_prefix", "input_digest")
     TRY_FIELD_NUMBER: _ClassVar[int]
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
     PLACEHOLDER_PREFIX_FIELD_NUMBER: _ClassVar[int]
+    INPUT_DIGEST_FIELD_NUMBER: _ClassVar[int]
     outcome: Outcome
     placeholder_prefix: str
-    def __init__(self, outcome: _Optional[_Union[Outcome, _Mapping]] = ..., placeholder_prefix: _Optional[str] = ..., **kwargs) -> None: ...
+    input_digest: int
+    def __init__(self, outcome: _Optional[_Union[Outcome, _Mapping]] = ..., placeholder_prefix: _Optional[str] = ..., input_digest: _Optional[int] = ..., **kwargs) -> None: ...
 
 class CallRequest(_message.Message):
     __slots__ = ("workflow", "tool", "arguments_json", "run", "index", "made")
@@ -308,7 +310,7 @@ class GetOutcomeRequest(_message.Message):
     def __init__(self, workflow: _Optional[str] = ...) -> None: ...
 
 class Outcome(_message.Message):
-    __slots__ = ("state", "epoch", "result_json", "error", "approved_by")
+    __slots__ = ("state", "epoch", "result_json", "error", "approved_by", "input_digest")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         UNKNOWN: _ClassVar[Outcome.State]
@@ -325,12 +327,14 @@ class Outcome(_message.Message):
     RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     APPROVED_BY_FIELD_NUMBER: _ClassVar[int]
+    INPUT_DIGEST_FIELD_NUMBER: _ClassVar[int]
     state: Outcome.State
     epoch: int
     result_json: str
     error: Error
     approved_by: str
-    def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., epoch: _Optional[int] = ..., result_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., approved_by: _Optional[str] = ..., **kwargs) -> None: ...
+    input_digest: int
+    def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., epoch: _Optional[int] = ..., result_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., approved_by: _Optional[str] = ..., input_digest: _Optional[int] = ..., **kwargs) -> None: ...
 
 class Error(_message.Message):
     __slots__ = ("code", "message", "retryable", "retry_after_ms")

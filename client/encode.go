@@ -1,0 +1,148 @@
+package client
+
+import (
+	"encoding"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
+// encode marshals arguments or a result, and refuses a value that would lose data on the way.
+// A field tagged `json:"-"` is left out, since its author has asked for that.
+func encode(value any) ([]byte, error) { return new(inspection).marshal(value) }
+
+// encodeIdentity marshals the input of a workflow or of a step, which is recognised by its JSON.
+// Two inputs that differ must not have the same JSON: a repair would reuse a step that was made
+// from stale data, and an id would report another input's commit. So here even a field that is
+// tagged `json:"-"` must be empty. The types name each struct in the value, with its place.
+func encodeIdentity(value any) (text, types string, err error) {
+	in := inspection{identity: true}
+	data, err := in.marshal(value)
+	slices.Sort(in.types)
+	return string(data), strings.Join(in.types, " "), err
+}
+
+// An inspection looks through a value for what encoding/json drops or alters without an error.
+type inspection struct {
+	identity bool
+	types    []string
+}
+
+func (in *inspection) marshal(value any) ([]byte, error) {
+	data, err := json.Marshal(value) // first, because it rejects cycles
+	if err != nil {
+		return nil, err
+	}
+	return data, in.check(reflect.ValueOf(value), "value")
+}
+
+func (in *inspection) check(v reflect.Value, path string) error {
+	if !v.IsValid() {
+		return nil
+	}
+	if v.Kind() == reflect.Interface || v.Kind() == reflect.Pointer {
+		return in.check(v.Elem(), path)
+	}
+	if marshalsItself(v) {
+		return checkPromotedMarshaler(v, path)
+	}
+	switch v.Kind() {
+	case reflect.String:
+		if !utf8.ValidString(v.String()) {
+			return fmt.Errorf("%s is not valid UTF-8, which JSON would alter: make it a []byte", path)
+		}
+	case reflect.Slice, reflect.Array:
+		return in.checkElements(v, path)
+	case reflect.Map:
+		return in.checkMembers(v, path)
+	case reflect.Struct:
+		return in.checkFields(v, path)
+	}
+	return nil
+}
+
+func (in *inspection) checkElements(v reflect.Value, path string) error {
+	if kind := v.Type().Elem().Kind(); reflect.Bool <= kind && kind <= reflect.Float64 {
+		return nil
+	}
+	for i := range v.Len() {
+		if err := in.check(v.Index(i), fmt.Sprintf("%s[%d]", path, i)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (in *inspection) checkMembers(v reflect.Value, path string) error {
+	for key, member := range v.Seq2() {
+		if err := in.check(key, path); err != nil {
+			return err
+		}
+		if err := in.check(member, fmt.Sprintf("%s[%v]", path, key)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (in *inspection) checkFields(v reflect.Value, path string) error {
+	if in.identity {
+		in.types = append(in.types, path+":"+v.Type().String())
+	}
+	for field, member := range v.Fields() {
+		name := path + "." + field.Name
+		switch tagged := field.Tag.Get("json") == "-"; {
+		case member.IsZero() && member.Kind() != reflect.Struct, tagged && !in.identity:
+		case !tagged && (field.IsExported() || embedsStruct(field)):
+			if err := in.check(member, name); err != nil {
+				return err
+			}
+		case !member.IsZero():
+			return fmt.Errorf("%s of %s would be lost in JSON: export it, or give the type a MarshalJSON method", name, v.Type())
+		}
+	}
+	return nil
+}
+
+// embedsStruct reports whether JSON has the field's own exported fields, even if the field is unexported.
+func embedsStruct(field reflect.StructField) bool {
+	t := field.Type
+	if t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
+	return field.Anonymous && t.Kind() == reflect.Struct
+}
+
+var marshalers = []reflect.Type{reflect.TypeFor[json.Marshaler](), reflect.TypeFor[encoding.TextMarshaler]()}
+
+// marshalsItself follows encoding/json, which can call a pointer's method only on an addressable value.
+func marshalsItself(v reflect.Value) bool {
+	if v.CanAddr() && v.Kind() != reflect.Pointer {
+		v = v.Addr()
+	}
+	return slices.ContainsFunc(marshalers, v.Type().Implements)
+}
+
+// checkPromotedMarshaler refuses a value such as struct{ time.Time; Count int }, whose JSON is only the time.
+func checkPromotedMarshaler(v reflect.Value, path string) error {
+	if v.Kind() != reflect.Struct || v.NumField() < 2 {
+		return nil
+	}
+	for field, member := range v.Fields() {
+		if field.Anonymous && member.CanInterface() && marshalsItself(member) && jsonOf(member) == jsonOf(v) {
+			return fmt.Errorf("the JSON of %s has only its embedded %s: give that field a name", path, field.Type)
+		}
+	}
+	return nil
+}
+
+func jsonOf(v reflect.Value) string {
+	if v.CanAddr() {
+		v = v.Addr()
+	}
+	data, _ := json.Marshal(v.Interface())
+	return string(data)
+}

@@ -1,0 +1,73 @@
+"""JSON that keeps a value's meaning, or refuses the value.
+
+A workflow's input and a step's input are recognised by their JSON. If two different values had the same JSON,
+a repair would reuse a step that was made from stale data, and an id would report another input's commit.
+"""
+
+import dataclasses
+import json
+import math
+from collections.abc import Mapping
+from decimal import Decimal
+from typing import Any
+
+_scalar = json.JSONEncoder(ensure_ascii=False, allow_nan=False).encode
+
+
+def encode(value: Any, *, class_names: bool = False) -> str:
+    """Returns JSON that is the same for equal values, so that a repair recognises its calls.
+
+    With `class_names` the text is not JSON, but tells `Approve(order=1)` from `Reject(order=1)`.
+    """
+    if value is None or isinstance(value, str | int | float):
+        return _scalar(value)
+    if isinstance(value, Decimal):
+        if not value.is_finite():
+            raise ValueError(f"{value!r} cannot be sent as JSON")
+        return str(value)
+    if isinstance(value, list | tuple):
+        return "[" + ",".join(encode(item, class_names=class_names) for item in value) + "]"
+    if isinstance(value, Mapping):
+        if not all(isinstance(key, str) for key in value):
+            raise TypeError("the keys of a JSON object must be strings: convert them with str()")
+        members = (f"{_scalar(key)}:{encode(value[key], class_names=class_names)}" for key in sorted(value))
+        return "{" + ",".join(members) + "}"
+    return (type(value).__qualname__ if class_names else "") + encode(_fields(value), class_names=class_names)
+
+
+def _fields(value: Any) -> Any:
+    if dataclasses.is_dataclass(value) and not isinstance(value, type):
+        return {field.name: getattr(value, field.name) for field in dataclasses.fields(value)}
+    if hasattr(value, "model_dump"):  # a Pydantic model
+        _check_dump(value, value.model_dump(mode="json", by_alias=False), type(value).__name__)
+        return value.model_dump(mode="json")
+    raise TypeError(f"a {type(value).__name__} cannot be sent as JSON: convert it to dicts, lists, strings and numbers")
+
+
+def _check_dump(value: Any, dumped: Any, path: str) -> None:
+    """Refuses a Pydantic model whose dump leaves something out, as it does for secrets and for excluded fields."""
+    masked = hasattr(value, "get_secret_value") and dumped == str(value)
+    not_finite = isinstance(value, float) and not math.isfinite(value)
+    if masked or not_finite or (dumped is None and value is not None):
+        raise TypeError(f"{path} would be lost in JSON: pass a dict of the values that matter instead")
+    if hasattr(value, "model_dump"):
+        for name, private in (getattr(value, "__pydantic_private__", None) or {}).items():
+            _check_dump(private, None, f"{path}.{name}")
+        value = value.root if getattr(value, "__pydantic_root_model__", False) else dict(iter(value))
+    if isinstance(value, Mapping) and isinstance(dumped, dict):
+        for name, member in value.items():
+            if isinstance(name, str):
+                _check_dump(member, dumped.get(name), f"{path}.{name}")
+    elif isinstance(value, list | tuple) and isinstance(dumped, list):
+        for index, (item, dumped_item) in enumerate(zip(value, dumped, strict=False)):
+            _check_dump(item, dumped_item, f"{path}[{index}]")
+
+
+def decode(text: str) -> Any:
+    """Parses JSON. A number that a float would round becomes a `Decimal`, so writing it back does not change it."""
+    return json.loads(text, parse_float=_fraction) if text else None
+
+
+def _fraction(text: str) -> float | Decimal:
+    rounded, exact = float(text), Decimal(text)
+    return rounded if Decimal(repr(rounded)) == exact else exact

@@ -1,0 +1,140 @@
+package scenarios
+
+// These scenarios are about what a function may do wrong without noticing, and what the caller is told.
+
+// lossy stands for a value that JSON would turn into {} or null. Each runner has one of its language.
+const lossy = "$lossy"
+
+var invalid = failure{Type: "aborted", Code: "INVALID"}
+
+// stepWithCalls runs a step whose body makes the calls, as a model with tools does, and then returns value.
+func (f fn) stepWithCalls(value any, calls ...object) any {
+	f.t.Helper()
+	f.tell("step", object{"name": "agent", "value": value, "calls": calls})
+	a := f.answers()[0]
+	equal(f.t, "the error of the step", a.Error, failure{})
+	return a.Value
+}
+
+// If the repair took the step's result from memory, it would drop the booking and keep the charge.
+func callsInsideAStep(s stage) {
+	j, f := s.begin()
+	f.call("charge", s.text(""))
+	f.step("plan", nil, "first")
+	f.stepWithCalls("from 10", call("get", s.key()), call("book", s.text("")))
+	f.call("get", s.key())
+	s.interfere(20)
+	f.finish(nil)
+
+	f = j.entered()
+	f.call("charge", s.text(""))
+	equal(s.t, "a step without calls", f.step("plan", nil, "again"), "first")
+	equal(s.t, "a step with calls", f.stepWithCalls("from 20", call("get", s.key()), call("book", s.text(""))), "from 20")
+	f.finish(nil)
+	j.committed()
+	s.expect(20, "charge()", "book()")
+}
+
+func returningWithACallInFlight(s stage) {
+	waiting, release := s.holdQuotes()
+	j, f := s.begin()
+	f.call("charge", s.text(""))
+	f.tell("calls", object{"calls": []object{call("quote", s.text(""))}, "background": true})
+	Await(s.t, "a call in flight", func() bool { return waiting.Load() > 0 })
+	f.finish(nil)
+	equal(s.t, "error", j.done().Error, invalid)
+	release()
+	s.expect(10, "charge()", "refund()")
+}
+
+func returningWithAStepRunning(s stage) {
+	j, f := s.begin()
+	f.call("charge", s.text(""))
+	f.tell("step", object{"name": "think", "background": true})
+	f.await("thinking", f.owns)
+	f.finish(nil)
+	equal(s.t, "error", j.done().Error, invalid)
+	s.expect(10, "charge()", "refund()")
+}
+
+func changedInput(s stage) {
+	j := s.run(object{"id": s.name, "input": object{"parcels": 2}})
+	f := j.entered()
+	f.call("charge", s.text(""))
+	f.tell("change_input", object{})
+	f.finish(nil)
+	equal(s.t, "error", j.done().Error, invalid)
+	s.expect(10, "charge()", "refund()")
+}
+
+func lossyValues(s stage) {
+	own := failure{Type: "own"}
+	equal(s.t, "an input", s.run(object{"id": s.name, "input": lossy}).done().Error, own)
+
+	j, f := s.begin()
+	f.call("charge", s.text(""))
+	equal(s.t, "an argument", f.attempt("email", s.text(lossy)).Error, own)
+	f.tell("step", object{"name": "plan", "input": lossy, "value": 1})
+	equal(s.t, "a step's input", f.answers()[0].Error, own)
+	f.finish(lossy)
+	equal(s.t, "a result", j.done().Error, own)
+	s.expect(10, "charge()", "refund()")
+}
+
+// The put has no value, and other arguments in each run, so no transcript ever has its answer.
+func aWrongGuessIsNotRepeated(s stage) {
+	put := func(f fn) failure { return f.attempt("put", object{"key": s.name, "at": f.Run}).Error }
+	j, f := s.begin()
+	f.call("get", s.key())
+	s.interfere(20)
+	f.finish(nil)
+
+	f = j.entered()
+	equal(s.t, "the guess", put(f), failure{})
+	f.finish(nil)
+
+	f = j.entered()
+	equal(s.t, "the next run's call", put(f), failure{Type: "call", Code: "INVALID"})
+	f.throw()
+	equal(s.t, "error", j.done().Error, failure{Type: "call", Code: "INVALID"})
+}
+
+// The log has not heard of the first try, and no gateway remembers its input when it aborts.
+func anotherInputsCommit(s stage) {
+	j := s.run(object{"id": s.name, "input": "mine"})
+	f := j.entered()
+	other := s.run(object{"id": s.name, "input": "theirs"})
+	other.entered().finish("their result")
+	other.committed()
+	for _, gateway := range s.rig.Gateways {
+		s.rig.Restart(s.t, gateway)
+	}
+	f.throw()
+	equal(s.t, "error", j.done().Error, failure{Type: "own"})
+}
+
+func theSameInputsCommit(s stage) {
+	j := s.run(object{"id": s.name, "input": "mine"})
+	f := j.entered()
+	twin := s.run(object{"id": s.name, "input": "mine"})
+	twin.entered().finish("done")
+	twin.committed()
+	for _, gateway := range s.rig.Gateways {
+		s.rig.Restart(s.t, gateway)
+	}
+	f.throw()
+	done := j.committed()
+	equal(s.t, "result", []any{done.Value, done.Repeat}, []any{"done", true})
+}
+
+func aReadAfterAnOperatorsAbort(s stage) {
+	j, f := s.begin()
+	f.call("charge", s.text(""))
+	s.operatorSees("aborted", "abort", s.name)
+	f.start(call("get", s.key()))
+	if e := f.next(f.owns); e.Event == "answered" { // or else the function was cancelled
+		equal(s.t, "the read", e.Answers[0].Error.Type, "aborted")
+	}
+	equal(s.t, "error", j.done().Error, failure{Type: "aborted", Code: "REQUESTED"})
+	s.expect(10, "charge()", "refund()")
+}

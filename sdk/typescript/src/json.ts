@@ -1,0 +1,95 @@
+// JSON that keeps a value's meaning, or refuses the value. A workflow's input and a step's input are
+// recognised by their JSON. If two different values had the same JSON, as all Maps do, a repair
+// would reuse a step that was made from stale data, and an id would report another input's commit.
+import { randomUUID } from "node:crypto";
+
+/** A number with a fraction or an exponent that a JavaScript number would round. It is sent back as it came. */
+export class ExactNumber {
+  constructor(readonly text: string) {
+    if (!/^-?(0|[1-9]\d*)(\.\d+)?([eE][-+]?\d+)?$/.test(text)) throw new TypeError(`${text} is not a JSON number`);
+    Object.freeze(this);
+  }
+
+  toString(): string {
+    return this.text;
+  }
+
+  /** Refuses arithmetic, which would round. Give `text` to a decimal library, or to Number if rounding will do. */
+  valueOf(): never {
+    throw new TypeError(`a JavaScript number would round ${this.text}: use the text of this ExactNumber`);
+  }
+}
+
+/** Is JSON.stringify that throws where that would lose something, and that writes a bigint as a number. */
+export function encode(value: unknown, path: string): string {
+  if (value === undefined || value === null) return "null";
+  if (typeof value === "bigint" || value instanceof ExactNumber) return value.toString();
+  if (typeof value === "string" || typeof value === "boolean" || Number.isFinite(value)) return JSON.stringify(value);
+  if (hasToJSON(value)) {
+    return encode(value.toJSON() ?? refuse(value, path), path); // an invalid Date gives null
+  }
+  if (Array.isArray(value)) return `[${Array.from(value, (item, i) => encode(item, `${path}[${i}]`)).join(",")}]`;
+  if (!isPlain(value)) refuse(value, path);
+  const members = Object.entries(value).filter(([, member]) => member !== undefined);
+  return `{${members.map(([key, member]) => `${JSON.stringify(key)}:${encode(member, `${path}.${key}`)}`).join(",")}}`;
+}
+
+/** Copies plain data, Dates and ExactNumbers. It refuses other classes, whose methods and getters a copy would lack. */
+export function copy<T>(value: T, path: string): T {
+  if (value instanceof ExactNumber || Object(value) !== value) return value;
+  if (value instanceof Date) return new Date(value) as T;
+  if (Array.isArray(value)) return value.map((item, i) => copy(item, `${path}[${i}]`)) as T;
+  if (!isPlain(value)) refuse(value, path);
+  const result = Object.create(Object.getPrototypeOf(value));
+  for (const key of Reflect.ownKeys(value)) {
+    const member = copy(Reflect.get(value, key), `${path}.${String(key)}`);
+    const enumerable = Object.getOwnPropertyDescriptor(value, key)?.enumerable;
+    Object.defineProperty(result, key, { value: member, enumerable, writable: true, configurable: true });
+  }
+  return result;
+}
+
+const longNumber = /[\d.]{16}|\d[eE][-+]?\d{3}/; // matches every number that may be rounded, since one of 15 digits never is
+const stringOrNumber = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[-+.\deE]*/g;
+
+/** Is JSON.parse that rounds no number: a large integer becomes a bigint, and a long fraction an ExactNumber. */
+export function decode(json: string): any {
+  if (!longNumber.test(json)) return JSON.parse(json);
+  // Node 20 does not show a reviver the digits, so such numbers pass through JSON.parse as marked strings.
+  const mark = randomUUID();
+  const marked = json.replace(stringOrNumber, (token) => (token.startsWith('"') || fitsANumber(token) ? token : `"${mark}${token}"`));
+  return JSON.parse(marked, (_, value) => {
+    if (typeof value !== "string" || !value.startsWith(mark)) return value;
+    const text = value.slice(mark.length);
+    return isInteger(text) ? BigInt(text) : new ExactNumber(text);
+  });
+}
+
+function fitsANumber(text: string): boolean {
+  const rounded = Number(text);
+  return isInteger(text) ? Number.isSafeInteger(rounded) : significantDigits(text) === significantDigits(String(rounded));
+}
+
+function isInteger(text: string): boolean {
+  return /^-?\d+$/.test(text);
+}
+
+function significantDigits(text: string): string {
+  return text.replace(/[eE].*|[-.]/g, "").replace(/^0+|0+$/g, "");
+}
+
+function hasToJSON(value: unknown): value is { toJSON(): unknown } {
+  return typeof (value as { toJSON?: unknown }).toJSON === "function";
+}
+
+/** The prototype is not compared with Object.prototype, because a test runner's sandbox has its own. */
+function isPlain(value: unknown): value is object {
+  if (typeof value !== "object" || value === null) return false;
+  const prototype = Object.getPrototypeOf(value);
+  return prototype === null || Object.getPrototypeOf(prototype) === null;
+}
+
+function refuse(value: unknown, path: string): never {
+  const what = typeof value === "number" ? String(value) : `a ${(value as object).constructor?.name || typeof value}`;
+  throw new TypeError(`${path} is ${what}, which would lose its meaning: use plain objects, arrays, strings and numbers`);
+}
