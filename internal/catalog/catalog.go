@@ -156,6 +156,9 @@ type Tool struct {
 	Request *Request // nil for a record tool, except an account's add
 	Undo    *Request // for the reversible tier
 
+	undoCommutes, answerCommutes bool
+	serializedWith               []string // named in commutes_with, to no effect
+
 	schema       *schema
 	maxArguments int
 	resources    []*template.Text

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 )
@@ -46,6 +47,16 @@ func (c *Catalog) Warnings() (warnings []string) {
 			warn("it has no resources, so a workflow can commit on an answer that a write has made stale")
 		case tool.Tier != Read && slices.ContainsFunc(tools, reads):
 			warn("it has no resources, so no read waits for it or is made stale by it")
+		}
+		if len(tool.serializedWith) > 0 {
+			warn("commutes_with has no effect for %s, so the calls take turns: a reversible tool also needs undo_commutes and answer_commutes",
+				strings.Join(tool.serializedWith, ", "))
+		}
+		if tool.Tier == Reversible && len(tool.CommutesWith) > 0 {
+			warn("Sluice cannot check that its calls, undos and answers commute; if they do not, an aborted workflow can change a committed one")
+		}
+		if tool.Records != nil && tool.Records.Account && tool.Tier == Read {
+			warn("another program can take money out between this read and the commit; to be sure of the money, debit it")
 		}
 		if tool.Tier == Reversible && tool.Dedupe == DedupeNone {
 			warn(`it is reversible with dedupe = "none", so each unanswered call or undo needs an operator`)

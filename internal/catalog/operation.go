@@ -16,6 +16,7 @@ const maxNumber = 1<<53 - 1
 
 // operation is what a record tool does.
 type operation struct {
+	entry            bool // it is an add to an account
 	kind             wire.Op_Kind
 	key              *template.Text
 	field            string
@@ -48,12 +49,24 @@ func parseOperation(t *table, tool *Tool) *operation {
 		t.require("amount")
 		op.amount, op.negate = parseNumber(t, "amount", tool), t.flag("negate")
 		op.parseBounds(t, tool)
+		if tool.Records.Account {
+			op.checkEntry(t)
+		}
 	case wire.Op_CHECK:
 		if op.parseBounds(t, tool); op.min == nil && op.max == nil {
 			t.failf("min", "a check needs a bound")
 		}
 	}
 	return op
+}
+
+// checkEntry refuses a debit without a bound, which could commit on a credit that never does.
+func (o *operation) checkEntry(t *table) {
+	o.entry = true
+	negative := o.amount != nil && o.amount.constant < 0
+	if o.negate != negative && o.min == nil {
+		t.failf("min", "a debit needs the balance below which the ledger refuses it, such as 0")
+	}
 }
 
 func (o *operation) parseBounds(t *table, tool *Tool) {
@@ -108,6 +121,8 @@ func (o *operation) bindDelta(arguments []byte) (int64, error) {
 	switch {
 	case err != nil:
 		return 0, err
+	case o.entry && o.amount.argument != "" && *amount < 0:
+		return 0, fmt.Errorf("argument %q must not be negative, which would move the money the other way", o.amount.argument)
 	case o.negate:
 		return -*amount, nil
 	}

@@ -53,6 +53,11 @@ func (t *Tool) findRivals(tools []*Tool, in *table) {
 // Commutes reports whether two tools are declared to leave the same state in either order.
 func (t *Tool) Commutes(other *Tool) bool { return slices.Contains(t.CommutesWith, other.Name) }
 
+// mayCommute is false for a reversible tool unless its undo and its answer are declared to commute too.
+// Two calls that add one tag leave the same state in either order, but the undo of either removes the other's
+// tag. And a counter that returns its total would show a call that is undone later.
+func (t *Tool) mayCommute() bool { return t.Tier != Reversible || t.undoCommutes && t.answerCommutes }
+
 // Atomic reports whether the tool's effects travel in their service's one lane.
 func (t *Tool) Atomic() bool { return t.Service.Atomic && t.Tier == Bufferable }
 
@@ -101,6 +106,7 @@ func (c *Catalog) parseOpaqueTool(tool *Tool, t *table) {
 	tool.Dedupe = parseDedupe(t, tool.Service)
 	if tool.Tier == Reversible {
 		parseReversible(tool, t, "@arguments", "@key")
+		tool.undoCommutes, tool.answerCommutes = t.flag("undo_commutes"), t.flag("answer_commutes")
 		return
 	}
 	tool.Request = tool.parseRequest(t, "request", "@arguments", "@key", "@hold")
@@ -190,6 +196,10 @@ func (c *Catalog) relate(tool *Tool, t *table) {
 		other := c.Tools[name]
 		if other == nil || other.Records != nil || other.Tier == Read {
 			t.failf("commutes_with", "must name a tool that writes and is not a record tool, not %q", name)
+			continue
+		}
+		if !tool.mayCommute() || !other.mayCommute() {
+			tool.serializedWith = append(tool.serializedWith, other.Name)
 			continue
 		}
 		tool.CommutesWith = append(tool.CommutesWith, other.Name)

@@ -70,6 +70,10 @@ func (t *Try) evaluate(c *Call) (*api.Answer, need) {
 }
 
 func (t *Try) evaluateRecord(c *Call) (*api.Answer, need) {
+	c.refusedByLedger = c.reversible != nil && t.result(c).GetKind() == wire.Result_REFUSED
+	if c.refusedByLedger {
+		return resultAnswer(c.Call, t.result(c)), needNothing
+	}
 	b := t.bases[c.Resources[0]]
 	if b == nil && c.reversible == nil {
 		return nil, needBase
@@ -89,7 +93,7 @@ func (t *Try) evaluateRecord(c *Call) (*api.Answer, need) {
 			return &api.Answer{Kind: api.Answer_OK, ValueJson: "null", Steady: true}, needNothing
 		}
 	}
-	if c.reversible != nil && t.posting(c).GetResult() == nil {
+	if c.reversible != nil && t.result(c) == nil {
 		return nil, needPosting
 	}
 	// An add shows no value, which is why it commutes.
@@ -140,7 +144,7 @@ func (t *Try) evaluatePosting(c *Call) (*api.Answer, need) {
 	if failure := t.overtakes(c, c.reversible); failure != nil {
 		return failure, needNothing
 	}
-	result := t.posting(c).GetResult()
+	result := t.result(c)
 	if result == nil {
 		return nil, needPosting
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 
 	"sluice/api"
@@ -46,6 +47,25 @@ func (t *Try) preview(c *Call) *api.Effect {
 		e.QuotedAs = placeholder.For(t.placeholderPrefix(), c.index)
 	}
 	return e
+}
+
+// resumeQuestion waits for the answer to a question that was put through another gateway, if the run's
+// reversible calls have been undone meanwhile. The review would have them made again at once. That would
+// charge a customer a second time before anybody has said yes, and a refusal would end the workflow unanswered.
+func (t *Try) resumeQuestion(ctx context.Context) error {
+	question := t.question
+	if question == "" {
+		return nil
+	}
+	t.question = ""
+	undone := func(c *Call) bool { return c.reversible != nil && c.told.kind() != failedTag && t.posting(c) == nil }
+	ask := t.approval()
+	if ask.GetDigest() != question || len(t.postings.list) > 0 || !slices.ContainsFunc(t.calls, undone) {
+		return nil
+	}
+	t.seals++
+	_, err := t.submit(ctx, &wire.Seal{Number: t.seals, Ask: ask, Yielded: true})
+	return err
 }
 
 // submit logs a seal. If the log stops the try's clock for a person, so does this gateway.

@@ -82,6 +82,9 @@ func (t *Try) endRun(r *api.CommitRequest) *api.Error {
 // decide seals the run until it is decided or needs repair. If fresh facts give
 // every call the answer it had, the workflow need not hear of them.
 func (t *Try) decide(ctx context.Context, r *api.CommitRequest) (err error) {
+	if err := t.resumeQuestion(ctx); err != nil {
+		return err
+	}
 	for {
 		version := t.rebind()
 		if t.repair, err = t.review(ctx); t.repair != nil || err != nil {
@@ -111,6 +114,9 @@ func (t *Try) decide(ctx context.Context, r *api.CommitRequest) (err error) {
 			if delete(t.bases, b.Resource); b.State == wire.Base_KNOWN {
 				t.bases[b.Resource] = &base{Base: b, firm: true}
 			}
+		}
+		if err := t.reloadBalances(ctx, reply); err != nil {
+			return err
 		}
 		for _, i := range reply.Stale.Looks {
 			delete(t.looks, looks[i])
@@ -226,7 +232,7 @@ func (t *Try) footprint() (seal *wire.Seal, looks []callName) {
 		case c.reversible == nil:
 		case c.stands():
 			seal.Postings = append(seal.Postings, t.posting(c).Effect)
-		case c.Op == nil:
+		case c.Op == nil || c.refusedByLedger:
 			seal.Refusals = append(seal.Refusals, t.posting(c).Effect)
 		}
 	}

@@ -22,7 +22,7 @@ func (t *Try) resolve(ctx context.Context, c *Call, mayPost bool) (*api.Answer, 
 		case needBase:
 			err = t.load(ctx, c)
 		case needFirmBase:
-			err = t.loadFirm(ctx, c, nil)
+			err = t.loadFirm(ctx, c)
 		case needLook:
 			err = t.look(ctx, c)
 		case needFirmLook:
@@ -42,9 +42,11 @@ func (t *Try) resolve(ctx context.Context, c *Call, mayPost bool) (*api.Answer, 
 
 // load asks the leader for a record, since it may have commits that the service has not seen.
 func (t *Try) load(ctx context.Context, c *Call) error {
+	if c.Tool.Records.Account {
+		return t.loadBalance(ctx, c, nil)
+	}
 	// A sealed run is repeating a read that was too old, and needs the newest position.
-	// An account's service shows entries that may never commit.
-	if position := t.gateway.guesses.unknown(c.Resources[0]); position != 0 && !t.sealed && !c.Tool.Records.Account {
+	if position := t.gateway.guesses.unknown(c.Resources[0]); position != 0 && !t.sealed {
 		return t.loadAtOnce(ctx, c, position)
 	}
 	reply, err := t.ask(ctx, t.unlessDecided(probeOf(c)))
@@ -52,7 +54,7 @@ func (t *Try) load(ctx context.Context, c *Call) error {
 		return err
 	}
 	if reply.Bases[0].State == wire.Base_UNSETTLED {
-		return t.loadFirm(ctx, c, nil)
+		return t.loadFirm(ctx, c)
 	}
 	return t.adopt(ctx, c, reply.Bases[0], false)
 }
@@ -78,7 +80,7 @@ func (t *Try) loadAtOnce(ctx context.Context, c *Call, position uint64) error {
 	case err != nil:
 		return err
 	case reply.Bases[0].State == wire.Base_UNSETTLED:
-		return t.loadFirm(ctx, c, nil)
+		return t.loadFirm(ctx, c)
 	case reply.Bases[0].State == wire.Base_KNOWN:
 		t.gateway.guesses.learn(c.Resources[0])
 		loaded = reply.Bases[0]
@@ -89,8 +91,11 @@ func (t *Try) loadAtOnce(ctx context.Context, c *Call, position uint64) error {
 	return nil
 }
 
-func (t *Try) loadFirm(ctx context.Context, c *Call, debit *wire.Op) error {
-	read := &wire.Read{Base: &wire.Base{Resource: c.Resources[0]}, Debit: debit}
+func (t *Try) loadFirm(ctx context.Context, c *Call) error {
+	if c.Tool.Records.Account {
+		return t.loadBalance(ctx, c, nil)
+	}
+	read := &wire.Read{Base: &wire.Base{Resource: c.Resources[0]}}
 	if had := t.bases[c.Resources[0]]; had != nil {
 		read.Base = had.Base
 	}
@@ -196,11 +201,19 @@ func (t *Try) post(ctx context.Context, c *Call) error {
 	if err := t.clearWay(ctx, c); err != nil {
 		return err
 	}
+	refused := t.posting(c)
+	exclusive := doubtful(c, refused)
+	if exclusive {
+		if err := t.withdraw(ctx, nil, func(p *wire.Posting) bool { return p == refused }); err != nil {
+			return err
+		}
+	}
 	fragile := c.fragile() && t.id.Lease != 0 // a try without a lease cannot move
 	if fragile && t.gateway.leaving.Load() {
 		return t.awaitMove(ctx)
 	}
 	p := t.newPosting(c)
+	p.Exclusive = exclusive
 	post := &wire.Command{Body: &wire.Command_Post{Post: &wire.Post{Posting: p}}}
 	reply, err := t.log(t.gateway.life, post)
 	if err != nil {
@@ -208,7 +221,7 @@ func (t *Try) post(ctx context.Context, c *Call) error {
 	}
 	made := &wire.Posting{
 		Name: p.Name, Resources: p.Resources, Account: p.Account, Tool: p.Tool,
-		Effect: reply.Postings[0].Effect, Result: reply.Postings[0].Result,
+		Effect: reply.Postings[0].Effect, Result: reply.Postings[0].Result, Exclusive: reply.Postings[0].Exclusive,
 	}
 	if made.Result == nil {
 		if fragile {
@@ -222,8 +235,8 @@ func (t *Try) post(ctx context.Context, c *Call) error {
 		made.Result = t.deliver(c, reply.Jobs[0])
 	}
 	t.postings.remove(func(old *wire.Posting) bool { return bytes.Equal(old.Name, p.Name) })
-	if p.Account && made.Result != nil && made.Result.Kind == wire.Result_REFUSED {
-		return t.doubtRefusal(ctx, c, made.Result)
+	if p.Account && doubtful(c, made) && forWantOfFunds(c.Op, made.Result) {
+		return t.loadBalance(ctx, c, c.Op) // the refusal may be due to debits that will never commit
 	}
 	t.postings.add(made)
 	return nil
@@ -247,21 +260,13 @@ func (t *Try) deliver(c *Call, job *wire.Job) (result *wire.Result) {
 	return result
 }
 
-// doubtRefusal finds the committed balance, since a service's refusal may be due to debits that will never commit.
-func (t *Try) doubtRefusal(ctx context.Context, c *Call, result *wire.Result) error {
-	if result.Balance == nil || c.Op.Min == nil || *result.Balance+c.Op.Delta >= *c.Op.Min {
-		return api.Errorf(api.Error_REFUSED, "%s is refused, and not for want of funds: %s", c.Tool.Name, result.Reason)
-	}
-	return t.loadFirm(ctx, c, c.Op)
-}
-
 func (t *Try) newPosting(c *Call) *wire.Posting {
 	call, name := c.reversible, t.name(c)
 	p := &wire.Posting{Name: name[:], Service: call.Tool.Service.Name, Resources: call.Resources}
 	p.ConfigurationVersion = c.version
 	p.Payload = encode(&wire.Payload{Tool: call.Tool.Name, Arguments: call.Arguments})
 	if call.Op != nil {
-		p.Account, p.Delta = true, call.Op.Delta
+		p.Account, p.Delta, p.Floor = true, call.Op.Delta, call.Op.Min
 	} else {
 		p.Tool, p.Commutes = call.Tool.Name, call.Tool.CommutesWith
 	}

@@ -35,14 +35,15 @@ func (ps *postings) remove(chosen func(*wire.Posting) bool) {
 // posting returns the posting of a reversible call, or nil if the call has not been made.
 func (t *Try) posting(c *Call) *wire.Posting { return t.postings.byName[t.name(c)] }
 
-// wanted returns the postings of the run's first calls. An entry that the workflow was told is refused is not wanted.
+// wanted returns the postings of the run's first calls. An entry that
+// took effect is not wanted if the workflow has since been told that it is refused.
 func (t *Try) wanted(calls int) map[*wire.Posting]bool {
 	wanted := map[*wire.Posting]bool{}
 	for _, c := range t.calls[:calls] {
 		if c.reversible == nil || c.told.kind() == failedTag {
 			continue
 		}
-		if p := t.posting(c); p != nil && (!p.Account || c.stands()) {
+		if p := t.posting(c); p != nil && (!p.Account || c.stands() || p.Result.GetKind() == wire.Result_REFUSED) {
 			wanted[p] = true
 		}
 	}

@@ -38,7 +38,8 @@ type Try struct {
 	bases    map[string]*base
 	looks    map[callName]*look
 	postings postings
-	fetches  int // rises whenever a call has waited for a fact
+	question string // the digest of the question that was open when the try came here, until its first commit
+	fetches  int    // rises whenever a call has waited for a fact
 	seals    uint32
 	sealed   bool
 	repair   *api.Repair // set from the end of a stale run to the start of the next
@@ -81,6 +82,7 @@ func (g *Gateway) Begin(ctx context.Context, r *api.BeginRequest, permits func(t
 		return nil, nil, err
 	}
 	t.postings.add(reply.Postings...)
+	t.question = reply.Question
 	return t, nil, nil
 }
 

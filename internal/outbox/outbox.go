@@ -222,3 +222,6 @@ func (o *Outbox) Services() []string {
 	}
 	return slices.Sorted(maps.Keys(names))
 }
+
+// Edit returns an effect, or nil if it has left the outbox. The owner may change the links that it set itself.
+func (o *Outbox) Edit(id uint64) *wire.Effect { return o.edit(id) }

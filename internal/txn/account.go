@@ -1,69 +1,12 @@
 package txn
 
 import (
-	"slices"
-
 	"sluice/internal/record"
 	"sluice/internal/wire"
 )
 
-// An account's service shows every entry at once, committed or not, so its
-// balance is not the committed one. But when an account's row is made nothing is
-// unsettled, and the two are equal. That opening balance is any answer's balance
-// less the entries in it, and from then on the committed balance is the opening
-// one plus what commits. So one reckoning serves an account for as long as it is
-// busy, however many entries are always pending on it.
-
-// expect notes an entry that is about to be sent.
-func (r *resource) expect(effect uint64) {
-	if r.Known {
-		return
-	}
-	if r.Reckoning == nil {
-		r.Reckoning = &wire.Reckoning{}
-	}
-	// One that is logged after the first answer is sent after it, and cannot be in it.
-	if !r.Reckoning.Anchored {
-		r.Reckoning.Unanswered = append(r.Reckoning.Unanswered, effect)
-	}
-}
-
-// reckon takes the answer to an entry.
-func (r *resource) reckon(e *wire.Effect, result *wire.Result) {
-	k := r.Reckoning
-	i := slices.Index(k.GetUnanswered(), e.Id)
-	if i < 0 {
-		return
-	}
-	k.Unanswered = slices.Delete(k.Unanswered, i, i+1)
-	done := result.Kind == wire.Result_DONE
-	switch {
-	case result.Balance == nil:
-		// An operator's word, or a refusal that says nothing: fine only if it had no effect.
-		r.Foreign = r.Foreign || done
-	case !k.Anchored:
-		k.Anchored, k.Version, k.Opening = true, result.Version, *result.Balance
-	}
-	if done && result.Version <= k.Version {
-		k.Opening -= e.Links.Delta
-	}
-	switch {
-	case len(k.Unanswered) > 0:
-	case k.Anchored:
-		r.Known, r.Value, r.Reckoning = true, record.Integer(k.Opening+k.Committed), nil
-	case !r.Foreign:
-		r.Reckoning = nil // nothing ever took effect
-	}
-}
-
-// credit adds a committed entry.
-func (r *resource) credit(delta int64) {
-	if r.Reckoning != nil {
-		r.Reckoning.Committed += delta
-		return
-	}
-	r.Value = record.Integer(r.balance() + delta)
-}
+// An account's committed balance is kept in step with its ledger in reconcile.go. balance.go says when a try
+// may use that balance, and refusal.go deals with the refusals that the balance does not explain.
 
 func (r *resource) balance() int64 {
 	n, _ := record.Number(r.Value, "")
@@ -72,6 +15,11 @@ func (r *resource) balance() int64 {
 
 // read answers with a record's committed value as soon as that is known.
 func (m *Machine) read(t *try, read *wire.Read, sinceUs int64) (*wire.Reply, *obstacle) {
+	if read.Account {
+		if reply, o := m.readAccount(t, read); reply != nil || o != nil {
+			return reply, o
+		}
+	}
 	base := m.base(read.Base)
 	r := m.resources.Get(base.Resource)
 	if was := m.committed(base.Resource, r); r == nil && was.known {

@@ -93,7 +93,7 @@ func (m *Machine) yield(t *try) {
 // undone reports whether a seal has yielded its postings.
 func (t *try) undone(seal *wire.Seal) bool {
 	gone := func(effect uint64) bool { return t.posting(effect) == nil }
-	return seal.Ask != nil && (slices.ContainsFunc(seal.Postings, gone) || slices.ContainsFunc(seal.Refusals, gone))
+	return seal.Yielded || seal.Ask != nil && (slices.ContainsFunc(seal.Postings, gone) || slices.ContainsFunc(seal.Refusals, gone))
 }
 
 // redo sends a seal back to make its reversible calls again. Its yes stands if its effects stay the same,
@@ -126,6 +126,7 @@ func (m *Machine) judge(command uint64, v *api.Verdict) *wire.Reply {
 	t := m.tries.Edit(branches[i].Born)
 	m.closeQuestion(t)
 	t.Yes, t.UnansweredUs = v, 0
+	t.expireReadings()
 	m.wake(t)
 	return &wire.Reply{}
 }

@@ -18,6 +18,11 @@ func (m courierDesk) ClockUs() int64 { return m.now() }
 func (m courierDesk) Limits(service string) *wire.ServiceLimits { return m.limits(service) }
 
 func (m courierDesk) Push(gateway uint64, job *wire.Job) {
+	if job.Effects[0].Undo {
+		if e := m.outbox.Edit(job.Effects[0].Id); e.Links.Account {
+			m.sent(e, m.resources.Edit(e.Links.Resources[0]))
+		}
+	}
 	if m.reply != nil {
 		m.pushed.Jobs = append(m.pushed.Jobs[:0], job)
 		m.reply(gateway, &m.pushed)
@@ -31,8 +36,11 @@ func (m courierDesk) Finished(e *wire.Effect, result *wire.Result) {
 	}
 	for _, name := range e.Links.Resources {
 		r := m.resources.Edit(name)
-		if result.Kind != wire.Result_DONE && (e.Links.Account || len(e.Writes) > 0) {
+		if result.Kind != wire.Result_DONE && len(e.Writes) > 0 {
 			r.Foreign = true // an operator gave up on it
+		}
+		if e.Links.Account {
+			m.undoAnswered(e, r, result)
 		}
 		if e.Undo {
 			r.OwedDebits -= min(0, e.Links.Delta)
@@ -47,6 +55,10 @@ func (m courierDesk) Finished(e *wire.Effect, result *wire.Result) {
 }
 
 func (m courierDesk) Parked(e *wire.Effect) {
+	if m.reissueUndo(e) {
+		return
+	}
+	defer m.markParked(e) // after the abort, whose undos follow it
 	if r := m.resources.Edit(e.Parked.Resource); r != nil {
 		r.Foreign = true // it may belong to any effect of an atomic job
 	} else if e.Parked.Kind == wire.Result_FOREIGN_WRITE {

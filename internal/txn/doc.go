@@ -7,7 +7,7 @@
 // (gate.go); a stale one is sent back for repair with a claim on what it read
 // (claim.go). The commit and the effects that it owes are one step (commit.go).
 // Reversible calls are logged before they are sent (posting.go), and balances are
-// worked out net of them (account.go). A command that cannot be answered yet
+// worked out net of them (reconcile.go). A command that cannot be answered yet
 // becomes a wait, which always says for whom (wait.go). A valid seal may have to
 // wait for a person too (approval.go). Records are remembered only while they are
 // in use, and for a while after (resource.go, shelf.go).

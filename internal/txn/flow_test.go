@@ -266,7 +266,7 @@ func entryOp(delta int64) *wire.Op {
 }
 
 func (f *flow) entry(account string, delta int64) {
-	posting := &wire.Posting{Account: true, Delta: delta, Resources: []string{account}}
+	posting := &wire.Posting{Account: true, Delta: delta, Floor: entryOp(delta).Min, Resources: []string{account}}
 	f.post(posting, fmt.Sprintf("entry %s %+d", account, delta), func() {
 		op := entryOp(delta)
 		f.use(account, op, true, false)
@@ -280,12 +280,24 @@ func (f *flow) balance(a arguments) {
 	if delta := f.number(a.named["refused"]); delta != 0 {
 		read.Debit, op, f.run = entryOp(delta), entryOp(delta), &wire.Seal{}
 	}
-	f.do(&wire.Command{Body: &wire.Command_Read{Read: read}}, func(r *wire.Reply) {
-		f.adopt(r.Bases[0])
+	f.readAccount(read, func() {
 		f.say("the committed balance of %s is %s", account, shown(f.bases[account].Value))
 		if _, refused := record.Apply(f.bases[account].Value, op); refused || read.Debit == nil {
 			f.use(account, op, true, false)
 		}
+	})
+}
+
+// readAccount asks the ledger whenever the log says so.
+func (f *flow) readAccount(read *wire.Read, then func()) {
+	read.Account = true
+	f.do(&wire.Command{Body: &wire.Command_Read{Read: read}}, func(r *wire.Reply) {
+		f.adopt(r.Bases[0])
+		if r.Bases[0].State == wire.Base_KNOWN {
+			then()
+			return
+		}
+		f.readAccount(&wire.Read{Base: read.Base, Debit: read.Debit, Loaded: f.bases[read.Base.Resource]}, then)
 	})
 }
 

@@ -161,6 +161,7 @@ func (m *Machine) decide(t *try, gateway uint64, seal *wire.Seal, mayRepair bool
 	reply, valid := m.validate(t, seal)
 	switch {
 	case valid && !t.approved(seal):
+		m.startUnchanged(t, seal)
 		return nil, m.ask(t, seal.Ask)
 	case valid:
 		if o := m.displaced(t, seal); o != nil {
@@ -222,8 +223,8 @@ func (m *Machine) unsettled(t *try, seal *wire.Seal) *obstacle {
 		}
 	}
 	for _, a := range seal.Records {
-		if r := m.resources.Get(a.Base.Resource); r != nil && r.Reckoning != nil && !record.Unconditional(a.Ops) {
-			return &obstacle{resource: r.Name}
+		if o := m.awaitBalance(t, a); o != nil {
+			return o
 		}
 	}
 	for _, held := range seal.Held {
@@ -259,10 +260,13 @@ func (m *Machine) validate(t *try, seal *wire.Seal) (repair *wire.Reply, valid b
 	repair.ConfigurationVersion = m.configurationVersion()
 	repair.Stale = &wire.Stale{Undone: t.undone(seal)}
 	for _, a := range seal.Records {
-		if a.Base == nil || a.Account && record.Unconditional(a.Ops) {
+		if a.Base == nil {
 			continue
 		}
-		current := m.base(a.Base)
+		current := m.current(t, a)
+		if current == nil {
+			continue
+		}
 		repair.Bases = append(repair.Bases, current)
 		valid = valid && holds(a, current)
 	}

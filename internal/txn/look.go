@@ -25,7 +25,7 @@ func (m *Machine) look(t *try, look *wire.Look) (*wire.Reply, *obstacle) {
 // the committed state and its own try's effects. t may be nil.
 func (m *Machine) disturbed(t *try, look *wire.Look) bool {
 	return slices.ContainsFunc(look.Resources, func(resource string) bool {
-		return !m.watched(resource) || m.busy(t, resource, nil) != nil || m.lastChange(resource) > look.Since
+		return !m.watched(resource) || m.busy(t, resource, nil) != nil || m.changedSince(t, resource, look.Since)
 	})
 }
 

@@ -23,7 +23,7 @@ func (t *try) posting(effect uint64) *wire.Posting {
 func (t *try) briefPostings() (brief []*wire.Posting) {
 	size := 0
 	for _, p := range t.Postings {
-		b := &wire.Posting{Name: p.Name, Effect: p.Effect, Resources: p.Resources, Account: p.Account, Tool: p.Tool}
+		b := &wire.Posting{Name: p.Name, Effect: p.Effect, Resources: p.Resources, Account: p.Account, Tool: p.Tool, Exclusive: p.Exclusive}
 		if size < wire.PageBytes {
 			b.Result = p.Result
 		}
@@ -61,7 +61,7 @@ func (m *Machine) post(t *try, gateway, command uint64, p *wire.Posting, waited 
 	p.Effect, p.Result = e.Id, nil
 	for _, name := range p.Resources {
 		if r := m.resource(name); p.Account {
-			r.expect(e.Id)
+			m.enter(t, p, e, r)
 		}
 	}
 	t.Postings = append(t.Postings, p)
@@ -97,7 +97,8 @@ func (m *Machine) admit(t *try, p *wire.Posting) *obstacle {
 		return o
 	}
 	commutes := func(other *wire.Posting) bool {
-		return slices.Contains(p.Commutes, other.Tool) || slices.Contains(other.Commutes, p.Tool)
+		declared := slices.Contains(p.Commutes, other.Tool) || slices.Contains(other.Commutes, p.Tool)
+		return declared && !p.Exclusive && !excludes(other)
 	}
 	for _, resource := range p.Resources {
 		// Whoever claimed a look at a resource that t holds is waiting for t already.
@@ -107,7 +108,7 @@ func (m *Machine) admit(t *try, p *wire.Posting) *obstacle {
 			return o
 		}
 		if p.Account {
-			continue
+			return m.admitEntry(t, p)
 		}
 		m.watch(resource)
 		if o := m.busy(t, resource, commutes); o != nil {
@@ -120,7 +121,7 @@ func (m *Machine) admit(t *try, p *wire.Posting) *obstacle {
 
 func (m *Machine) handOver(p *wire.Posting, gateway, command uint64) *wire.Reply {
 	reply := m.blank()
-	reply.Postings = []*wire.Posting{{Name: p.Name, Effect: p.Effect, Result: p.Result}}
+	reply.Postings = []*wire.Posting{{Name: p.Name, Effect: p.Effect, Result: p.Result, Exclusive: p.Exclusive}}
 	if p.Result == nil {
 		m.renewCourier(gateway)
 		reply.Jobs = []*wire.Job{m.outbox.Take(p.Effect, gateway, command)}
@@ -138,9 +139,10 @@ func (m *Machine) abandon(gateway uint64, command *wire.Command) {
 
 // answered takes the service's answer to a posting, whose try may be long decided.
 func (m *Machine) answered(e *wire.Effect, result *wire.Result) {
+	answeredAt := m.cluster.Position
 	if e.Links.Account {
 		r := m.resources.Edit(e.Links.Resources[0])
-		r.reckon(e, result)
+		m.entryAnswered(e, r, result)
 		m.eased(r)
 	}
 	t := m.tries.Edit(e.Links.Try)
@@ -148,9 +150,12 @@ func (m *Machine) answered(e *wire.Effect, result *wire.Result) {
 		return
 	}
 	p := t.posting(e.Id)
-	p.Result = result
+	p.Result, p.AnsweredAt = result, answeredAt
 	if p.Account && result.Kind != wire.Result_DONE {
-		m.drop(t, p) // whether the refusal is true is for the committed balance to say
+		m.entryRefused(t, p)
+	}
+	if p.Exclusive {
+		m.wakeWaiters(waitKey{holder: t.Born})
 	}
 	m.wake(t)
 }
@@ -185,7 +190,10 @@ func (m *Machine) compensate(t *try, p *wire.Posting, after uint64) (effect uint
 	e.Links.Try, e.Links.Account, e.Links.Delta = t.Born, p.Account, p.Delta
 	for _, name := range p.Resources {
 		r := m.resources.Edit(name)
-		r.OwedDebits += min(0, p.Delta)
+		if p.Delta < 0 {
+			r.OwedDebits += p.Delta
+			r.Reckoning.Refunds = append(r.Reckoning.Refunds, e.Id)
+		}
 		m.owe(e, r)
 	}
 	t.Undoing++

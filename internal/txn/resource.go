@@ -33,7 +33,7 @@ type idleResource struct {
 	quietUs int64
 }
 
-func (r *resource) idle() bool { return r.Owed == 0 && len(r.holders) == 0 }
+func (r *resource) idle() bool { return r.Owed == 0 && len(r.holders) == 0 && r.Readers == 0 }
 
 func (m *Machine) indexResources() {
 	for r := range m.resources.All() {
@@ -155,7 +155,7 @@ func (m *Machine) shelve() {
 	for _, r := range m.quiet {
 		switch r.quiet = false; {
 		case r.gone || !r.idle():
-		case m.watched(r.Name) || len(r.HoldsUs) > 0 || r.Foreign || r.Reckoning != nil:
+		case m.watched(r.Name) || len(r.HoldsUs) > 0 || r.Foreign:
 			m.idle = append(m.idle, idleResource{r.Name, r.QuietUs})
 		default:
 			m.shelf.put(&r.ResourceRow)
@@ -167,6 +167,7 @@ func (m *Machine) shelve() {
 }
 
 func (m *Machine) forgetResources() {
+	m.noteUnchanged()
 	quietUs := m.now() - m.settings().RecordMemoryUs
 	m.cluster.Horizon = max(m.cluster.Horizon, m.shelf.expire(quietUs))
 	for len(m.idle) > 0 && m.idle[0].quietUs <= quietUs {

@@ -67,6 +67,9 @@ func (w *world) stepCluster(verb string, a arguments) bool {
 				s.version, w.tainted = s.version+100, true
 			}
 		}
+	case "outsider-enters":
+		w.enter(w.stored(a.words[0]), w.number(a.words[1]), false)
+		w.tainted = true
 	case "limit":
 		w.limit(a)
 	case "tick":

@@ -92,7 +92,7 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 	case *wire.Command_Begin:
 		t.begun(gateway)
 		m.claimScope(t, body.Begin.Scope)
-		return &wire.Reply{Postings: t.briefPostings(), ClockUs: m.now()}
+		return &wire.Reply{Postings: t.briefPostings(), Question: t.Question.GetAsk().GetDigest(), ClockUs: m.now()}
 	case *wire.Command_Query: // true only while the try is open, since an abort undoes what it has seen
 		return m.Query(body.Query)
 	case *wire.Command_Touch:
@@ -217,6 +217,7 @@ func (m *Machine) end(t *try, outcome *api.Outcome) {
 	t.decided = true
 	m.endWaits(t, &wire.Reply{Outcome: outcome})
 	m.undo(t, func(*wire.Posting) bool { return true })
+	m.endReadings(t)
 	m.releaseClaims(t)
 	m.releaseScope(t)
 	m.unindexTry(t)

@@ -11,10 +11,11 @@ import (
 
 // obstacle is why a command has no reply yet.
 type obstacle struct {
-	resource string
-	holder   *try // nil when it waits for a service
-	atGate   bool
-	inLine   bool // resource is a service
+	resource   string
+	holder     *try // nil when it waits for a service
+	atGate     bool
+	forAnswers bool // resource is an account, and only the answers to requests in flight are needed
+	inLine     bool // resource is a service
 }
 
 // waitKey is a holder or, without one, a resource.
@@ -79,7 +80,11 @@ func (m *Machine) run(t *try, mayRepair bool) {
 		bystander := w.AtGate && !readsExactly(w.Command.GetSeal(), w.Resource)
 		waited := w.Resource != ""
 		m.unindexWait(t, w)
-		switch reply, o := m.advance(t, w, waited, mayRepair || bystander); {
+		reply, o := m.advance(t, w, waited, mayRepair || bystander)
+		if reason := m.needsOperator(o); reason != nil {
+			m.abort(t, reason)
+		}
+		switch {
 		case t.decided:
 		case reply != nil:
 			t.Waits = slices.DeleteFunc(t.Waits, func(other *wire.Wait) bool { return other == w })

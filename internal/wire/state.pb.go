@@ -251,6 +251,9 @@ func (x *LeaseRow) GetOwner() string {
 
 type TryRow struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
+	Readings       []*Reading             `protobuf:"bytes,60,rep,name=readings,proto3" json:"readings,omitempty"`
+	Unchanged      []*Unchanged           `protobuf:"bytes,61,rep,name=unchanged,proto3" json:"unchanged,omitempty"`                         // for the opaque reads of the seal that put its last question
+	UnchangedUs    int64                  `protobuf:"varint,62,opt,name=unchanged_us,json=unchangedUs,proto3" json:"unchanged_us,omitempty"` // when those were last renewed
 	Id             *Try                   `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Born           uint64                 `protobuf:"varint,2,opt,name=born,proto3" json:"born,omitempty"` // the position of its first command
 	BornUs         int64                  `protobuf:"varint,3,opt,name=born_us,json=bornUs,proto3" json:"born_us,omitempty"`
@@ -310,6 +313,27 @@ func (x *TryRow) ProtoReflect() protoreflect.Message {
 // Deprecated: Use TryRow.ProtoReflect.Descriptor instead.
 func (*TryRow) Descriptor() ([]byte, []int) {
 	return file_internal_wire_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TryRow) GetReadings() []*Reading {
+	if x != nil {
+		return x.Readings
+	}
+	return nil
+}
+
+func (x *TryRow) GetUnchanged() []*Unchanged {
+	if x != nil {
+		return x.Unchanged
+	}
+	return nil
+}
+
+func (x *TryRow) GetUnchangedUs() int64 {
+	if x != nil {
+		return x.UnchangedUs
+	}
+	return 0
 }
 
 func (x *TryRow) GetId() *Try {
@@ -786,7 +810,8 @@ type ResourceRow struct {
 	Value         []byte                 `protobuf:"bytes,6,opt,name=value,proto3" json:"value,omitempty"`
 	Version       uint64                 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	Foreign       bool                   `protobuf:"varint,8,opt,name=foreign,proto3" json:"foreign,omitempty"`                            // its service holds something other than what was committed
-	Reckoning     *Reckoning             `protobuf:"bytes,9,opt,name=reckoning,proto3" json:"reckoning,omitempty"`                         // an account whose balance is not known yet
+	Reckoning     *Reckoning             `protobuf:"bytes,60,opt,name=reckoning,proto3" json:"reckoning,omitempty"`                        // for an account
+	Readers       uint32                 `protobuf:"varint,61,opt,name=readers,proto3" json:"readers,omitempty"`                           // the tries that have a Reading of it
 	OwedDebits    int64                  `protobuf:"zigzag64,10,opt,name=owed_debits,json=owedDebits,proto3" json:"owed_debits,omitempty"` // debits that are being compensated; at most 0
 	HoldsUs       []int64                `protobuf:"varint,11,rep,packed,name=holds_us,json=holdsUs,proto3" json:"holds_us,omitempty"`     // how long its last few repairs took
 	OwedUndos     uint32                 `protobuf:"varint,12,opt,name=owed_undos,json=owedUndos,proto3" json:"owed_undos,omitempty"`      // how many of owed are compensations
@@ -885,6 +910,13 @@ func (x *ResourceRow) GetReckoning() *Reckoning {
 		return x.Reckoning
 	}
 	return nil
+}
+
+func (x *ResourceRow) GetReaders() uint32 {
+	if x != nil {
+		return x.Readers
+	}
+	return 0
 }
 
 func (x *ResourceRow) GetOwedDebits() int64 {
@@ -993,16 +1025,28 @@ func (x *PageRow) GetRecords() []byte {
 	return nil
 }
 
-// Reckoning works out an account's committed balance from the service's answers.
+// Reckoning keeps an account's committed balance in step with the ledger's answers: see txn/reconcile.go.
+// Each field whose name ends in _at is a position.
 type Reckoning struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Committed     int64                  `protobuf:"zigzag64,1,opt,name=committed,proto3" json:"committed,omitempty"`        // the sum of the entries committed since the row was made
-	Unanswered    []uint64               `protobuf:"varint,2,rep,packed,name=unanswered,proto3" json:"unanswered,omitempty"` // entries logged before the first answer
-	Anchored      bool                   `protobuf:"varint,3,opt,name=anchored,proto3" json:"anchored,omitempty"`            // there has been an answer, at
-	Version       uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
-	Opening       int64                  `protobuf:"zigzag64,5,opt,name=opening,proto3" json:"opening,omitempty"` // its balance, less the entries known to be in it
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Uncommitted       int64                  `protobuf:"zigzag64,1,opt,name=uncommitted,proto3" json:"uncommitted,omitempty"`                                      // the sum of the entries and undos that took effect, less the entries that committed
+	Unanswered        uint32                 `protobuf:"varint,2,opt,name=unanswered,proto3" json:"unanswered,omitempty"`                                          // entries and undos that couriers have got, and
+	UnansweredCredits int64                  `protobuf:"zigzag64,3,opt,name=unanswered_credits,json=unansweredCredits,proto3" json:"unanswered_credits,omitempty"` // the sum of those that would add to the balance
+	Balance           int64                  `protobuf:"zigzag64,4,opt,name=balance,proto3" json:"balance,omitempty"`                                              // in the ledger's newest answer, with
+	Version           uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	Trusted           bool                   `protobuf:"varint,6,opt,name=trusted,proto3" json:"trusted,omitempty"`                               // that answer includes every entry and undo that has been answered
+	Unreconciled      bool                   `protobuf:"varint,7,opt,name=unreconciled,proto3" json:"unreconciled,omitempty"`                     // no reconciliation has started from it yet
+	AnsweredAt        uint64                 `protobuf:"varint,8,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`       // the last answer, whatever its version
+	DistrustedAt      uint64                 `protobuf:"varint,9,opt,name=distrusted_at,json=distrustedAt,proto3" json:"distrusted_at,omitempty"` // answers to requests that were sent before this are not trusted
+	Running           *Reconciliation        `protobuf:"bytes,10,opt,name=running,proto3" json:"running,omitempty"`
+	ReconciledAt      uint64                 `protobuf:"varint,11,opt,name=reconciled_at,json=reconciledAt,proto3" json:"reconciled_at,omitempty"`    // the committed balance allows for every answer up to here
+	Exclusive         uint64                 `protobuf:"varint,12,opt,name=exclusive,proto3" json:"exclusive,omitempty"`                              // the birth of the last try that made an exclusive entry
+	Floor             *int64                 `protobuf:"zigzag64,13,opt,name=floor,proto3,oneof" json:"floor,omitempty"`                              // of the last debit
+	Refunds           []uint64               `protobuf:"varint,14,rep,packed,name=refunds,proto3" json:"refunds,omitempty"`                           // the undos of debits that are owed
+	ReissuedUndos     uint32                 `protobuf:"varint,15,opt,name=reissued_undos,json=reissuedUndos,proto3" json:"reissued_undos,omitempty"` // that are owed
+	Parked            []uint64               `protobuf:"varint,16,rep,packed,name=parked,proto3" json:"parked,omitempty"`                             // effects that held up an entry or an undo when they were parked
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Reckoning) Reset() {
@@ -1035,25 +1079,32 @@ func (*Reckoning) Descriptor() ([]byte, []int) {
 	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Reckoning) GetCommitted() int64 {
+func (x *Reckoning) GetUncommitted() int64 {
 	if x != nil {
-		return x.Committed
+		return x.Uncommitted
 	}
 	return 0
 }
 
-func (x *Reckoning) GetUnanswered() []uint64 {
+func (x *Reckoning) GetUnanswered() uint32 {
 	if x != nil {
 		return x.Unanswered
 	}
-	return nil
+	return 0
 }
 
-func (x *Reckoning) GetAnchored() bool {
+func (x *Reckoning) GetUnansweredCredits() int64 {
 	if x != nil {
-		return x.Anchored
+		return x.UnansweredCredits
 	}
-	return false
+	return 0
+}
+
+func (x *Reckoning) GetBalance() int64 {
+	if x != nil {
+		return x.Balance
+	}
+	return 0
 }
 
 func (x *Reckoning) GetVersion() uint64 {
@@ -1063,9 +1114,270 @@ func (x *Reckoning) GetVersion() uint64 {
 	return 0
 }
 
-func (x *Reckoning) GetOpening() int64 {
+func (x *Reckoning) GetTrusted() bool {
 	if x != nil {
-		return x.Opening
+		return x.Trusted
+	}
+	return false
+}
+
+func (x *Reckoning) GetUnreconciled() bool {
+	if x != nil {
+		return x.Unreconciled
+	}
+	return false
+}
+
+func (x *Reckoning) GetAnsweredAt() uint64 {
+	if x != nil {
+		return x.AnsweredAt
+	}
+	return 0
+}
+
+func (x *Reckoning) GetDistrustedAt() uint64 {
+	if x != nil {
+		return x.DistrustedAt
+	}
+	return 0
+}
+
+func (x *Reckoning) GetRunning() *Reconciliation {
+	if x != nil {
+		return x.Running
+	}
+	return nil
+}
+
+func (x *Reckoning) GetReconciledAt() uint64 {
+	if x != nil {
+		return x.ReconciledAt
+	}
+	return 0
+}
+
+func (x *Reckoning) GetExclusive() uint64 {
+	if x != nil {
+		return x.Exclusive
+	}
+	return 0
+}
+
+func (x *Reckoning) GetFloor() int64 {
+	if x != nil && x.Floor != nil {
+		return *x.Floor
+	}
+	return 0
+}
+
+func (x *Reckoning) GetRefunds() []uint64 {
+	if x != nil {
+		return x.Refunds
+	}
+	return nil
+}
+
+func (x *Reckoning) GetReissuedUndos() uint32 {
+	if x != nil {
+		return x.ReissuedUndos
+	}
+	return 0
+}
+
+func (x *Reckoning) GetParked() []uint64 {
+	if x != nil {
+		return x.Parked
+	}
+	return nil
+}
+
+// Reconciliation works out the committed balance from one answer.
+type Reconciliation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartedAt     uint64                 `protobuf:"varint,1,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	Balance       int64                  `protobuf:"zigzag64,2,opt,name=balance,proto3" json:"balance,omitempty"` // in that answer, with
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Unanswered    uint32                 `protobuf:"varint,4,opt,name=unanswered,proto3" json:"unanswered,omitempty"` // the requests that may be in that answer, and have none of their own yet
+	Committed     int64                  `protobuf:"zigzag64,5,opt,name=committed,proto3" json:"committed,omitempty"` // the result, if none of those is in it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reconciliation) Reset() {
+	*x = Reconciliation{}
+	mi := &file_internal_wire_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reconciliation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reconciliation) ProtoMessage() {}
+
+func (x *Reconciliation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reconciliation.ProtoReflect.Descriptor instead.
+func (*Reconciliation) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Reconciliation) GetStartedAt() uint64 {
+	if x != nil {
+		return x.StartedAt
+	}
+	return 0
+}
+
+func (x *Reconciliation) GetBalance() int64 {
+	if x != nil {
+		return x.Balance
+	}
+	return 0
+}
+
+func (x *Reconciliation) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Reconciliation) GetUnanswered() uint32 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
+func (x *Reconciliation) GetCommitted() int64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
+// Unchanged says that a resource did not change between two positions.
+type Unchanged struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Resource      string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
+	Since         uint64                 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	Through       uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unchanged) Reset() {
+	*x = Unchanged{}
+	mi := &file_internal_wire_state_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unchanged) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unchanged) ProtoMessage() {}
+
+func (x *Unchanged) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unchanged.ProtoReflect.Descriptor instead.
+func (*Unchanged) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Unchanged) GetResource() string {
+	if x != nil {
+		return x.Resource
+	}
+	return ""
+}
+
+func (x *Unchanged) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Unchanged) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+// Reading says that a try has used an account's balance.
+type Reading struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	AnsweredAt    uint64                 `protobuf:"varint,2,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"` // when the ledger last answered the try about it; 0 if it must be asked
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reading) Reset() {
+	*x = Reading{}
+	mi := &file_internal_wire_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reading) ProtoMessage() {}
+
+func (x *Reading) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reading.ProtoReflect.Descriptor instead.
+func (*Reading) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Reading) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *Reading) GetAnsweredAt() uint64 {
+	if x != nil {
+		return x.AnsweredAt
 	}
 	return 0
 }
@@ -1082,7 +1394,7 @@ type OutcomeRow struct {
 
 func (x *OutcomeRow) Reset() {
 	*x = OutcomeRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1406,7 @@ func (x *OutcomeRow) String() string {
 func (*OutcomeRow) ProtoMessage() {}
 
 func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1419,7 @@ func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRow.ProtoReflect.Descriptor instead.
 func (*OutcomeRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OutcomeRow) GetOutcome() *api.Outcome {
@@ -1148,7 +1460,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1472,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1485,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Pointer) GetEffect() uint64 {
@@ -1199,7 +1511,7 @@ type ServiceRow struct {
 
 func (x *ServiceRow) Reset() {
 	*x = ServiceRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1523,7 @@ func (x *ServiceRow) String() string {
 func (*ServiceRow) ProtoMessage() {}
 
 func (x *ServiceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1536,7 @@ func (x *ServiceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRow.ProtoReflect.Descriptor instead.
 func (*ServiceRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ServiceRow) GetName() string {
@@ -1297,7 +1609,7 @@ type JobRow struct {
 
 func (x *JobRow) Reset() {
 	*x = JobRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1621,7 @@ func (x *JobRow) String() string {
 func (*JobRow) ProtoMessage() {}
 
 func (x *JobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1634,7 @@ func (x *JobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRow.ProtoReflect.Descriptor instead.
 func (*JobRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JobRow) GetEffect() uint64 {
@@ -1378,7 +1690,7 @@ type CourierRow struct {
 
 func (x *CourierRow) Reset() {
 	*x = CourierRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1702,7 @@ func (x *CourierRow) String() string {
 func (*CourierRow) ProtoMessage() {}
 
 func (x *CourierRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1715,7 @@ func (x *CourierRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CourierRow.ProtoReflect.Descriptor instead.
 func (*CourierRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CourierRow) GetGateway() uint64 {
@@ -1457,8 +1769,11 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xf1\x06\n" +
-	"\x06TryRow\x12 \n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xfc\a\n" +
+	"\x06TryRow\x120\n" +
+	"\breadings\x18< \x03(\v2\x14.sluice.wire.ReadingR\breadings\x124\n" +
+	"\tunchanged\x18= \x03(\v2\x16.sluice.wire.UnchangedR\tunchanged\x12!\n" +
+	"\funchanged_us\x18> \x01(\x03R\vunchangedUs\x12 \n" +
 	"\x02id\x18\x01 \x01(\v2\x10.sluice.wire.TryR\x02id\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x04R\x04born\x12\x17\n" +
 	"\aborn_us\x18\x03 \x01(\x03R\x06bornUs\x12\x1b\n" +
@@ -1508,7 +1823,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\bresource\x18\x04 \x01(\tR\bresource\x12\x16\n" +
 	"\x06holder\x18\x05 \x01(\x04R\x06holder\x12\x17\n" +
 	"\aat_gate\x18\x06 \x01(\bR\x06atGate\x12\x17\n" +
-	"\ain_line\x18\a \x01(\bR\x06inLine\"\xdb\x02\n" +
+	"\ain_line\x18\a \x01(\bR\x06inLine\"\xf5\x02\n" +
 	"\vResourceRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\achanged\x18\x02 \x01(\x04R\achanged\x12\x12\n" +
@@ -1518,7 +1833,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x05value\x18\x06 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12\x18\n" +
 	"\aforeign\x18\b \x01(\bR\aforeign\x124\n" +
-	"\treckoning\x18\t \x01(\v2\x16.sluice.wire.ReckoningR\treckoning\x12\x1f\n" +
+	"\treckoning\x18< \x01(\v2\x16.sluice.wire.ReckoningR\treckoning\x12\x18\n" +
+	"\areaders\x18= \x01(\rR\areaders\x12\x1f\n" +
 	"\vowed_debits\x18\n" +
 	" \x01(\x12R\n" +
 	"owedDebits\x12\x19\n" +
@@ -1531,15 +1847,46 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\alast_us\x18\x03 \x01(\x03R\x06lastUs\x12\x18\n" +
 	"\achanged\x18\x04 \x01(\x04R\achanged\x12\x14\n" +
 	"\x05count\x18\x05 \x01(\rR\x05count\x12\x18\n" +
-	"\arecords\x18\x06 \x01(\fR\arecords\"\x99\x01\n" +
-	"\tReckoning\x12\x1c\n" +
-	"\tcommitted\x18\x01 \x01(\x12R\tcommitted\x12\x1e\n" +
+	"\arecords\x18\x06 \x01(\fR\arecords\"\xac\x04\n" +
+	"\tReckoning\x12 \n" +
+	"\vuncommitted\x18\x01 \x01(\x12R\vuncommitted\x12\x1e\n" +
 	"\n" +
-	"unanswered\x18\x02 \x03(\x04R\n" +
-	"unanswered\x12\x1a\n" +
-	"\banchored\x18\x03 \x01(\bR\banchored\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x18\n" +
-	"\aopening\x18\x05 \x01(\x12R\aopening\"\xa1\x01\n" +
+	"unanswered\x18\x02 \x01(\rR\n" +
+	"unanswered\x12-\n" +
+	"\x12unanswered_credits\x18\x03 \x01(\x12R\x11unansweredCredits\x12\x18\n" +
+	"\abalance\x18\x04 \x01(\x12R\abalance\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x18\n" +
+	"\atrusted\x18\x06 \x01(\bR\atrusted\x12\"\n" +
+	"\funreconciled\x18\a \x01(\bR\funreconciled\x12\x1f\n" +
+	"\vanswered_at\x18\b \x01(\x04R\n" +
+	"answeredAt\x12#\n" +
+	"\rdistrusted_at\x18\t \x01(\x04R\fdistrustedAt\x125\n" +
+	"\arunning\x18\n" +
+	" \x01(\v2\x1b.sluice.wire.ReconciliationR\arunning\x12#\n" +
+	"\rreconciled_at\x18\v \x01(\x04R\freconciledAt\x12\x1c\n" +
+	"\texclusive\x18\f \x01(\x04R\texclusive\x12\x19\n" +
+	"\x05floor\x18\r \x01(\x12H\x00R\x05floor\x88\x01\x01\x12\x18\n" +
+	"\arefunds\x18\x0e \x03(\x04R\arefunds\x12%\n" +
+	"\x0ereissued_undos\x18\x0f \x01(\rR\rreissuedUndos\x12\x16\n" +
+	"\x06parked\x18\x10 \x03(\x04R\x06parkedB\b\n" +
+	"\x06_floor\"\xa1\x01\n" +
+	"\x0eReconciliation\x12\x1d\n" +
+	"\n" +
+	"started_at\x18\x01 \x01(\x04R\tstartedAt\x12\x18\n" +
+	"\abalance\x18\x02 \x01(\x12R\abalance\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1e\n" +
+	"\n" +
+	"unanswered\x18\x04 \x01(\rR\n" +
+	"unanswered\x12\x1c\n" +
+	"\tcommitted\x18\x05 \x01(\x12R\tcommitted\"W\n" +
+	"\tUnchanged\x12\x1a\n" +
+	"\bresource\x18\x01 \x01(\tR\bresource\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\"D\n" +
+	"\aReading\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1f\n" +
+	"\vanswered_at\x18\x02 \x01(\x04R\n" +
+	"answeredAt\"\xa1\x01\n" +
 	"\n" +
 	"OutcomeRow\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12\x16\n" +
@@ -1585,7 +1932,7 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*ClusterRow)(nil),     // 0: sluice.wire.ClusterRow
 	(*LeaseRow)(nil),       // 1: sluice.wire.LeaseRow
@@ -1597,45 +1944,51 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*ResourceRow)(nil),    // 7: sluice.wire.ResourceRow
 	(*PageRow)(nil),        // 8: sluice.wire.PageRow
 	(*Reckoning)(nil),      // 9: sluice.wire.Reckoning
-	(*OutcomeRow)(nil),     // 10: sluice.wire.OutcomeRow
-	(*Pointer)(nil),        // 11: sluice.wire.Pointer
-	(*ServiceRow)(nil),     // 12: sluice.wire.ServiceRow
-	(*JobRow)(nil),         // 13: sluice.wire.JobRow
-	(*CourierRow)(nil),     // 14: sluice.wire.CourierRow
-	(*Identity)(nil),       // 15: sluice.wire.Identity
-	(*Settings)(nil),       // 16: sluice.wire.Settings
-	(*api.Resolution)(nil), // 17: sluice.v1.Resolution
-	(*api.Verdict)(nil),    // 18: sluice.v1.Verdict
-	(*Try)(nil),            // 19: sluice.wire.Try
-	(*Posting)(nil),        // 20: sluice.wire.Posting
-	(*Ask)(nil),            // 21: sluice.wire.Ask
-	(*Op)(nil),             // 22: sluice.wire.Op
-	(*Command)(nil),        // 23: sluice.wire.Command
-	(*api.Outcome)(nil),    // 24: sluice.v1.Outcome
+	(*Reconciliation)(nil), // 10: sluice.wire.Reconciliation
+	(*Unchanged)(nil),      // 11: sluice.wire.Unchanged
+	(*Reading)(nil),        // 12: sluice.wire.Reading
+	(*OutcomeRow)(nil),     // 13: sluice.wire.OutcomeRow
+	(*Pointer)(nil),        // 14: sluice.wire.Pointer
+	(*ServiceRow)(nil),     // 15: sluice.wire.ServiceRow
+	(*JobRow)(nil),         // 16: sluice.wire.JobRow
+	(*CourierRow)(nil),     // 17: sluice.wire.CourierRow
+	(*Identity)(nil),       // 18: sluice.wire.Identity
+	(*Settings)(nil),       // 19: sluice.wire.Settings
+	(*api.Resolution)(nil), // 20: sluice.v1.Resolution
+	(*api.Verdict)(nil),    // 21: sluice.v1.Verdict
+	(*Try)(nil),            // 22: sluice.wire.Try
+	(*Posting)(nil),        // 23: sluice.wire.Posting
+	(*Ask)(nil),            // 24: sluice.wire.Ask
+	(*Op)(nil),             // 25: sluice.wire.Op
+	(*Command)(nil),        // 26: sluice.wire.Command
+	(*api.Outcome)(nil),    // 27: sluice.v1.Outcome
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
-	15, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	16, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	17, // 2: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	18, // 3: sluice.wire.ClusterRow.verdicts:type_name -> sluice.v1.Verdict
-	19, // 4: sluice.wire.TryRow.id:type_name -> sluice.wire.Try
-	5,  // 5: sluice.wire.TryRow.scope:type_name -> sluice.wire.Claim
-	5,  // 6: sluice.wire.TryRow.claims:type_name -> sluice.wire.Claim
-	20, // 7: sluice.wire.TryRow.postings:type_name -> sluice.wire.Posting
-	6,  // 8: sluice.wire.TryRow.waits:type_name -> sluice.wire.Wait
-	4,  // 9: sluice.wire.TryRow.question:type_name -> sluice.wire.Question
-	18, // 10: sluice.wire.TryRow.yes:type_name -> sluice.v1.Verdict
-	21, // 11: sluice.wire.Question.ask:type_name -> sluice.wire.Ask
-	22, // 12: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	23, // 13: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	9,  // 14: sluice.wire.ResourceRow.reckoning:type_name -> sluice.wire.Reckoning
-	24, // 15: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	3,  // 16: sluice.wire.OutcomeRow.setback:type_name -> sluice.wire.Setback
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	19, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	20, // 2: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	21, // 3: sluice.wire.ClusterRow.verdicts:type_name -> sluice.v1.Verdict
+	12, // 4: sluice.wire.TryRow.readings:type_name -> sluice.wire.Reading
+	11, // 5: sluice.wire.TryRow.unchanged:type_name -> sluice.wire.Unchanged
+	22, // 6: sluice.wire.TryRow.id:type_name -> sluice.wire.Try
+	5,  // 7: sluice.wire.TryRow.scope:type_name -> sluice.wire.Claim
+	5,  // 8: sluice.wire.TryRow.claims:type_name -> sluice.wire.Claim
+	23, // 9: sluice.wire.TryRow.postings:type_name -> sluice.wire.Posting
+	6,  // 10: sluice.wire.TryRow.waits:type_name -> sluice.wire.Wait
+	4,  // 11: sluice.wire.TryRow.question:type_name -> sluice.wire.Question
+	21, // 12: sluice.wire.TryRow.yes:type_name -> sluice.v1.Verdict
+	24, // 13: sluice.wire.Question.ask:type_name -> sluice.wire.Ask
+	25, // 14: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	26, // 15: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	9,  // 16: sluice.wire.ResourceRow.reckoning:type_name -> sluice.wire.Reckoning
+	10, // 17: sluice.wire.Reckoning.running:type_name -> sluice.wire.Reconciliation
+	27, // 18: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	3,  // 19: sluice.wire.OutcomeRow.setback:type_name -> sluice.wire.Setback
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -1644,13 +1997,14 @@ func file_internal_wire_state_proto_init() {
 		return
 	}
 	file_internal_wire_log_proto_init()
+	file_internal_wire_state_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"sluice/api"
+	"sluice/internal/wire"
+)
+
+// loadBalance gets an account's committed balance through the log. Other programs move money too,
+// so the log has the ledger asked first, unless the ledger has answered this try already.
+// debit is set if the ledger has just refused it for want of funds.
+func (t *Try) loadBalance(ctx context.Context, c *Call, debit *wire.Op) error {
+	var loaded *wire.Base
+	for range maxRounds {
+		read := &wire.Read{Base: &wire.Base{Resource: c.Resources[0]}, Account: true, Loaded: loaded, Debit: debit}
+		reply, err := t.log(ctx, &wire.Command{Body: &wire.Command_Read{Read: read}})
+		if err != nil {
+			return err
+		}
+		b := reply.Bases[0]
+		if b.State == wire.Base_KNOWN {
+			t.bases[b.Resource] = &base{Base: b, firm: true}
+			return nil
+		}
+		if loaded, err = t.loadFromService(ctx, c, b.Position); err != nil {
+			return err
+		}
+	}
+	return api.Errorf(api.Error_OVERLOADED, "the answers about %s cannot be put in order: its version must rise with each entry", c.Resources[0])
+}
+
+// reloadBalances asks the ledger about the accounts for which the reply to a seal demands that.
+// The review would not: a debit that the ledger has accepted needs no balance for its answer.
+func (t *Try) reloadBalances(ctx context.Context, reply *wire.Reply) error {
+	for _, b := range reply.Bases {
+		i := slices.IndexFunc(t.calls, func(c *Call) bool { return c.invalid == nil && c.Op != nil && c.Resources[0] == b.Resource })
+		if i >= 0 && b.State != wire.Base_KNOWN && t.calls[i].Tool.Records.Account {
+			if err := t.loadBalance(ctx, t.calls[i], nil); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// forWantOfFunds reports whether the balance in a ledger's refusal explains it.
+func forWantOfFunds(debit *wire.Op, refusal *wire.Result) bool {
+	return refusal.Balance != nil && debit.Min != nil && *refusal.Balance+debit.Delta < *debit.Min
+}
+
+// doubtful reports whether a call was refused while it may have shared its resources with calls that
+// will never commit. It must be made again with the resources to itself: see txn/refusal.go.
+func doubtful(c *Call, p *wire.Posting) bool {
+	shares := c.Op != nil || len(c.reversible.Tool.CommutesWith) > 0 && len(c.reversible.Resources) > 0
+	return shares && p.GetResult().GetKind() == wire.Result_REFUSED && !p.Exclusive
+}
+
+// result returns the service's answer to a reversible call, or nil if there is none to believe.
+func (t *Try) result(c *Call) *wire.Result {
+	p := t.posting(c)
+	if doubtful(c, p) {
+		return nil
+	}
+	return p.GetResult()
+}

@@ -1,0 +1,146 @@
+package txn
+
+import (
+	"slices"
+
+	"sluice/internal/record"
+	"sluice/internal/wire"
+)
+
+// Other programs move money without telling Sluice, so a remembered balance proves nothing to a new try.
+// A try may rest on an account's balance only once the ledger has answered that try, by a load or for one
+// of its entries, and the committed balance has been reconciled with that answer or a newer one.
+//
+// Otherwise: Sluice remembers 100, and another program pays out 90. A credits 100, so the ledger
+// accepts B's debit of 100. B commits against the remembered 100, A aborts, and the account is at -90.
+
+// readAccount returns neither a reply nor an obstacle once the try may be told the committed balance.
+func (m *Machine) readAccount(t *try, read *wire.Read) (*wire.Reply, *obstacle) {
+	r := m.resource(read.Base.GetResource())
+	if r.Foreign {
+		return &wire.Reply{Error: foreign(r)}, nil
+	}
+	reading := m.reading(t, r)
+	if loaded := read.Loaded; loaded != nil {
+		read.Loaded = nil // the command may be run again after a wait
+		balance, _ := record.Number(loaded.Value, "")
+		reading.AnsweredAt = m.cluster.Position
+		m.takeBalance(r.reckoning(), balance, loaded.Version, loaded.Position)
+		m.reconcile(r)
+		m.eased(r)
+	}
+	if t.mayUseBalance(r) {
+		return nil, nil
+	}
+	if o := m.reconciling(t, r); o != nil {
+		return nil, o
+	}
+	return &wire.Reply{Bases: []*wire.Base{m.askLedger(r.Name)}}, nil
+}
+
+func (m *Machine) askLedger(account string) *wire.Base {
+	return &wire.Base{Resource: account, State: wire.Base_ASK_SERVICE, Position: m.cluster.Position}
+}
+
+// reading returns the try's reading of an account, and starts it if need be. It keeps the account's row until the try ends.
+func (m *Machine) reading(t *try, r *resource) *wire.Reading {
+	if reading := t.readingOf(r.Name); reading != nil {
+		return reading
+	}
+	reading := &wire.Reading{Account: r.Name, AnsweredAt: t.answeredAt(r.Name)}
+	t.Readings = append(t.Readings, reading)
+	r.Readers++
+	return reading
+}
+
+func (t *try) readingOf(account string) *wire.Reading {
+	i := slices.IndexFunc(t.Readings, func(reading *wire.Reading) bool { return reading.Account == account })
+	if i < 0 {
+		return nil
+	}
+	return t.Readings[i]
+}
+
+func (m *Machine) endReadings(t *try) {
+	for _, reading := range t.Readings {
+		r := m.resources.Edit(reading.Account)
+		r.Readers--
+		m.eased(r)
+	}
+}
+
+// expireReadings has the try ask the ledger again, as it must after it has waited for a person.
+func (t *try) expireReadings() {
+	for _, reading := range t.Readings {
+		reading.AnsweredAt = 0
+	}
+}
+
+// answeredAt is when the ledger last answered the try about an account, or 0 if the try must ask.
+func (t *try) answeredAt(account string) (at uint64) {
+	if reading := t.readingOf(account); reading != nil {
+		if reading.AnsweredAt == 0 {
+			return 0
+		}
+		at = reading.AnsweredAt
+	}
+	for _, p := range t.Postings {
+		if p.Account && p.Resources[0] == account {
+			at = max(at, p.AnsweredAt)
+		}
+	}
+	return at
+}
+
+func (t *try) mayUseBalance(r *resource) bool {
+	at := t.answeredAt(r.Name)
+	return at != 0 && r.Reckoning.GetReconciledAt() >= at
+}
+
+// reconciling returns what a try that may not use a balance yet must wait for, or nil if it must ask the ledger.
+func (m *Machine) reconciling(t *try, r *resource) *obstacle {
+	if t.answeredAt(r.Name) == 0 || r.Reckoning.GetUnanswered() == 0 {
+		return nil
+	}
+	if r.Reckoning.Running == nil {
+		m.claimQuiet(t, []string{r.Name}) // its answers cannot be put in order, unless they come one at a time
+	}
+	return &obstacle{resource: r.Name, forAnswers: true}
+}
+
+// surelyCovers reports whether a run only needs an account to have enough, and the least that it can have is enough.
+// So a debit on a busy account seldom waits for a reconciliation.
+func (t *try) surelyCovers(r *resource, ops []*wire.Op) bool {
+	least, ok := r.leastBalance()
+	refused := slices.ContainsFunc(ops, (*wire.Op).GetRefused)
+	return ok && !refused && record.Commutes(ops) && t.answeredAt(r.Name) != 0 && record.Holds(nil, record.Integer(least), ops)
+}
+
+// awaitBalance returns what a seal must wait for before its use of an account can be validated.
+func (m *Machine) awaitBalance(t *try, a *wire.Access) *obstacle {
+	if !a.Account || record.Unconditional(a.Ops) {
+		return nil
+	}
+	r := m.resources.Get(a.Base.Resource)
+	if r == nil || t.mayUseBalance(r) || t.surelyCovers(r, a.Ops) {
+		return nil
+	}
+	return m.reconciling(t, r)
+}
+
+// current returns the committed value against which a run's use of a record or an account is validated.
+// It returns nil if the use is valid whatever that value turns out to be.
+func (m *Machine) current(t *try, a *wire.Access) *wire.Base {
+	if !a.Account {
+		return m.base(a.Base)
+	}
+	switch r := m.resources.Get(a.Base.Resource); {
+	case record.Unconditional(a.Ops):
+		return nil
+	case r != nil && t.mayUseBalance(r):
+		return m.base(a.Base)
+	case r != nil && t.surelyCovers(r, a.Ops):
+		return nil
+	}
+	return m.askLedger(a.Base.Resource)
+}

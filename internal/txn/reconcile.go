@@ -1,0 +1,149 @@
+package txn
+
+import (
+	"sluice/internal/record"
+	"sluice/internal/wire"
+)
+
+// A ledger shows every entry at once, committed or not, and other programs make entries too. So an
+// account's committed balance is the balance in one of the ledger's answers, less the uncommitted entries
+// and undos that Sluice had made by then, plus what has committed since. What is left of any difference
+// from the last such balance came from outside: a top-up, a payout or a fee.
+//
+// Versions say which entries an answer includes. A request that was sent before the answer was logged may
+// be in it, and one that was sent later cannot be. So a reconciliation starts from the newest answer, and
+// ends when the requests that were in flight at its start have been answered. The next one starts at once
+// if there is a newer answer by then. This takes constant time for each answer, however busy the account is.
+
+// sent notes that an entry or an undo is about to be given to a courier.
+func (m *Machine) sent(e *wire.Effect, r *resource) {
+	if e.Links.SentAt != 0 {
+		return
+	}
+	e.Links.SentAt = m.next()
+	k := r.reckoning()
+	k.Unanswered++
+	k.UnansweredCredits += max(0, amountOf(e))
+}
+
+func (r *resource) reckoning() *wire.Reckoning {
+	if r.Reckoning == nil {
+		r.Reckoning = &wire.Reckoning{}
+	}
+	return r.Reckoning
+}
+
+// amountOf is what an entry or an undo adds to the ledger's balance.
+func amountOf(e *wire.Effect) int64 {
+	if e.Undo {
+		return -e.Links.Delta
+	}
+	return e.Links.Delta
+}
+
+// entryAnswered takes the result of an entry or an undo.
+func (m *Machine) entryAnswered(e *wire.Effect, r *resource, result *wire.Result) {
+	m.sent(e, r) // as the undo of a refused entry never is
+	k, sentAt := r.Reckoning, e.Links.SentAt
+	var amount int64
+	if result.Kind == wire.Result_DONE && !e.Links.Moot {
+		amount = amountOf(e)
+	}
+	k.Unanswered--
+	k.UnansweredCredits -= max(0, amountOf(e))
+	k.Uncommitted += amount
+	if run := k.Running; run != nil && sentAt < run.StartedAt {
+		run.Unanswered--
+		if result.Version <= run.Version {
+			run.Committed -= amount
+		}
+	}
+	switch {
+	case result.Balance != nil:
+		if amount != 0 && sentAt > k.AnsweredAt {
+			k.Version = result.Version // it is the newest, even if the ledger's versions have gone back
+		}
+		m.takeBalance(k, *result.Balance, result.Version, sentAt)
+	case amount != 0:
+		m.distrust(k) // it rests on an operator's word, so nothing says which answers include it
+	}
+	m.reconcile(r)
+}
+
+// takeBalance takes a balance that the ledger gave in answer to a request that was sent after sentAt.
+func (m *Machine) takeBalance(k *wire.Reckoning, balance int64, version, sentAt uint64) {
+	run := k.Running
+	contradictsRun := run != nil && sentAt < run.StartedAt && version == run.Version && balance != run.Balance
+	newest := version > k.Version || version == k.Version && sentAt >= k.AnsweredAt
+	if contradictsRun || !newest && version == k.Version && balance != k.Balance {
+		// Two balances have one version, as when versions are timestamps. If 100 becomes 90 and then 60
+		// within a second, taking both entries to be in the answer of 90 would make the 60 read as 90.
+		m.distrust(k)
+	}
+	if newest {
+		k.Balance, k.Version = balance, version
+		k.Trusted, k.Unreconciled = sentAt >= k.DistrustedAt, true
+	}
+	k.AnsweredAt = m.cluster.Position
+}
+
+// distrust sets aside the answers to all requests that have been sent so far.
+func (m *Machine) distrust(k *wire.Reckoning) {
+	k.Running, k.Trusted, k.DistrustedAt = nil, false, m.next()
+}
+
+// reconcile ends the running reconciliation if it has all its answers, and starts the next.
+func (m *Machine) reconcile(r *resource) {
+	k := r.Reckoning
+	if run := k.Running; run != nil {
+		if run.Unanswered > 0 {
+			return
+		}
+		k.Running, k.ReconciledAt = nil, run.StartedAt
+		m.setBalance(r, run.Committed)
+	}
+	switch {
+	case !k.Trusted:
+		return
+	case k.Unreconciled && k.Unanswered > 0:
+		k.Running = &wire.Reconciliation{
+			StartedAt: m.next(), Balance: k.Balance, Version: k.Version,
+			Committed: k.Balance - k.Uncommitted, Unanswered: k.Unanswered,
+		}
+		k.Unreconciled = false
+		return
+	case k.Unreconciled:
+		k.Unreconciled = false
+		m.setBalance(r, k.Balance-k.Uncommitted)
+	}
+	k.ReconciledAt = m.cluster.Position
+}
+
+func (m *Machine) setBalance(r *resource, committed int64) {
+	if r.Known && r.balance() == committed {
+		return
+	}
+	if r.Known {
+		m.change(r) // another program has made an entry
+	}
+	r.Known, r.Value = true, record.Integer(committed)
+}
+
+// credit adds a committed entry.
+func (r *resource) credit(delta int64) {
+	k := r.Reckoning
+	k.Uncommitted -= delta
+	if k.Running != nil {
+		k.Running.Committed += delta
+	}
+	if r.Known {
+		r.Value = record.Integer(r.balance() + delta)
+	}
+}
+
+// leastBalance is the least that the committed balance can be, going by the newest
+// answer: every unanswered credit may be in that answer, and every unanswered debit may not.
+func (r *resource) leastBalance() (least int64, ok bool) {
+	k := r.Reckoning
+	return k.GetBalance() - k.GetUncommitted() - k.GetUnansweredCredits(), k.GetTrusted()
+}

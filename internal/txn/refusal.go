@@ -1,0 +1,181 @@
+package txn
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"sluice/api"
+	"sluice/internal/wire"
+)
+
+// A service's refusal may be due to another try's call that will never commit: A's pending debit fills a
+// daily limit, B is declined, A aborts, and B commits "payment declined". A refusal for want of funds is
+// checked against the committed balance (account.go). Any other, of a call that shared its resources, is not
+// believed. The gateway makes the call again as an exclusive posting, which waits until nothing else on its
+// resources is unsettled. If that is refused too, it keeps others out until its try ends, so the refusal stays true.
+
+// excludes reports whether a posting keeps out calls that would otherwise share its resources.
+func excludes(p *wire.Posting) bool {
+	return p.Exclusive && (p.Result == nil || p.Result.Kind != wire.Result_DONE)
+}
+
+// admitEntry returns what a new entry must wait for on its account.
+func (m *Machine) admitEntry(t *try, p *wire.Posting) *obstacle {
+	r := m.resources.Get(p.Resources[0])
+	if r == nil {
+		return nil
+	}
+	other := m.tries.Get(r.Reckoning.GetExclusive())
+	if other != nil && other != t && other.holds(r.Name, func(p *wire.Posting) bool { return !excludes(p) }) {
+		return &obstacle{resource: r.Name, holder: other}
+	}
+	if p.Delta < 0 && r.Reckoning.GetReissuedUndos() > 0 {
+		return &obstacle{resource: r.Name} // or new debits could spend the credit again each time
+	}
+	if !p.Exclusive {
+		return nil
+	}
+	o := &obstacle{resource: r.Name}
+	for other := range r.holders {
+		if other != t && (o.holder == nil || other.Born < o.holder.Born) {
+			o.holder = other
+		}
+	}
+	if o.holder == nil && r.Owed == 0 {
+		return nil
+	}
+	m.claimQuiet(t, p.Resources)
+	return o
+}
+
+// enter notes an entry that is about to be sent.
+func (m *Machine) enter(t *try, p *wire.Posting, e *wire.Effect, r *resource) {
+	m.sent(e, r)
+	if p.Exclusive {
+		r.Reckoning.Exclusive = t.Born
+	}
+	if p.Floor != nil {
+		r.Reckoning.Floor = p.Floor
+	}
+}
+
+// entryRefused keeps a refused entry's posting only if the refusal can be believed.
+func (m *Machine) entryRefused(t *try, p *wire.Posting) {
+	if p.Exclusive {
+		m.hold(t, p, -1)
+		p.Delta = 0
+		m.hold(t, p, +1)
+		return
+	}
+	if p.Result.Balance != nil {
+		m.reading(t, m.resources.Edit(p.Resources[0])).AnsweredAt = p.AnsweredAt
+	}
+	m.drop(t, p)
+}
+
+// undoAnswered takes the result of an entry's undo.
+func (m *Machine) undoAnswered(e *wire.Effect, r *resource, result *wire.Result) {
+	k := r.Reckoning
+	k.Refunds = slices.DeleteFunc(k.Refunds, func(id uint64) bool { return id == e.Id })
+	if e.Links.Reissued {
+		k.ReissuedUndos--
+	}
+	if result.Kind != wire.Result_DONE && !e.Links.Moot {
+		r.credit(e.Links.Delta) // an operator gave the undo up, so the entry stays in the ledger
+	}
+	m.entryAnswered(e, r, result)
+}
+
+// reissueUndo deals with a ledger that refuses to take a credit back, because pending debits have spent it.
+// It reports false if that is not the reason, and the undo needs an operator.
+//
+// Those debits spent money that was never committed. Their tries abort, the youngest first, until their refunds
+// are enough. The undo is then made again behind the refunds. The undos that followed it go at once, because
+// one of them may be a refund that another credit's undo needs.
+func (m *Machine) reissueUndo(e *wire.Effect) bool {
+	if !e.Undo || !e.Links.Account || e.Links.Delta <= 0 {
+		return false
+	}
+	r, refusal := m.resources.Edit(e.Links.Resources[0]), e.Parked
+	k := r.Reckoning
+	if refusal.Kind != wire.Result_REFUSED || refusal.Balance == nil || k.Floor == nil || r.Foreign {
+		return false
+	}
+	forWantOfFunds := *refusal.Balance-e.Links.Delta < *k.Floor
+	spentOutside := r.Known && r.balance() < *k.Floor
+	mayChange := r.debits < 0 || r.OwedDebits < 0 || r.Changed > e.Links.SentAt
+	if !forWantOfFunds || spentOutside || !mayChange {
+		return false
+	}
+	again := m.effect(&try{TryRow: wire.TryRow{Id: &wire.Try{Workflow: e.Workflow}}}, 0, e.Service)
+	again.Undo, again.Payload, again.Quotes, again.ConfigurationVersion = true, e.Payload, e.Quotes, e.ConfigurationVersion
+	again.Links.Try, again.Links.Account, again.Links.Delta, again.Links.Reissued = e.Links.Try, true, e.Links.Delta, true
+	m.owe(again, r)
+	k.ReissuedUndos++
+	if t := m.tries.Edit(e.Links.Try); t != nil {
+		t.Undoing++
+	}
+	e.Links.Moot = true
+	m.outbox.Settle(e.Id, refusal)
+	m.refundDebits(r, *k.Floor+again.Links.Delta-k.Balance)
+	m.outbox.Add(again, 0, k.Refunds...)
+	return true
+}
+
+// refundDebits takes pending debits off an account until the refunds that it is owed reach an amount.
+func (m *Machine) refundDebits(r *resource, amount int64) {
+	youngestFirst := func(a, b *try) int { return cmp.Compare(b.Born, a.Born) }
+	for _, t := range slices.SortedFunc(maps.Keys(r.holders), youngestFirst) {
+		switch _, debits := t.entries(r.Name); {
+		case -r.OwedDebits >= amount:
+			return
+		case debits == 0:
+		case t.awaitsPerson():
+			m.yield(t)
+		default:
+			m.abort(t, api.Errorf(api.Error_SERVICE_FAILED, "workflow %q debited %s against a credit that has been withdrawn", t.Id.Workflow, r.Name))
+		}
+	}
+}
+
+// markParked notes a parked call or undo on every account whose entry or undo it is, or holds up.
+func (m *Machine) markParked(parked *wire.Effect) {
+	if parked.Links.Try == 0 {
+		return
+	}
+	seen := map[uint64]bool{}
+	for ids := []uint64{parked.Id}; len(ids) > 0; ids = ids[1:] {
+		e := m.outbox.Edit(ids[0])
+		if e == nil || seen[e.Id] {
+			continue
+		}
+		seen[e.Id], ids = true, append(ids, e.Links.Followers...)
+		if e.Links.Account {
+			r := m.resources.Edit(e.Links.Resources[0])
+			over := func(id uint64) bool { return id == parked.Id || m.outbox.Parked(id) == nil }
+			r.Reckoning.Parked = append(slices.DeleteFunc(r.Reckoning.Parked, over), parked.Id)
+			m.eased(r)
+		}
+	}
+}
+
+// needsOperator says why a wait for an account's service would last until an operator acts, or returns nil.
+func (m *Machine) needsOperator(o *obstacle) *api.Error {
+	if o == nil || o.holder != nil || o.inLine {
+		return nil
+	}
+	r := m.resources.Get(o.resource)
+	if r == nil {
+		return nil
+	}
+	for _, id := range r.Reckoning.GetParked() {
+		e := m.outbox.Parked(id)
+		if e != nil && (!o.forAnswers || e.Links.Account && e.Links.Resources[0] == r.Name) {
+			reason := api.Errorf(api.Error_SERVICE_FAILED, "%s cannot be settled until an operator resolves parked effect %d", r.Name, id)
+			reason.Retryable = false
+			return reason
+		}
+	}
+	return nil
+}
