@@ -114,9 +114,10 @@ func TestAMistakeDoesNotQuoteASecret(t *testing.T) {
 }
 
 func TestHowToolsStandToEachOther(t *testing.T) {
+	const commuting = reversible + "undo_commutes = true\nanswer_commutes = true\n"
 	c := parse(t, opaque("beside", "resources = ['doc/{id}']\nhold = 'lock'")+
-		opaque("lock", reversible+"resources = ['lock/{id}']\ncommutes_with = ['pin']")+
-		opaque("pin", reversible))
+		opaque("lock", commuting+"resources = ['lock/{id}']\ncommutes_with = ['pin']")+
+		opaque("pin", commuting))
 	if beside := c.Tools["beside"]; beside.Tier != Irreversible || beside.Hold != c.Tools["lock"] || beside.Blind() || !beside.Held() {
 		t.Errorf("a write with a hold and no tier: %+v", beside)
 	}

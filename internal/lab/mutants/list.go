@@ -92,6 +92,15 @@ var mutants = []mutant{
 	{name: "refusal-from-a-stale-value", file: "internal/gateway/answer.go", edits: []edit{
 		{"case isRefused && !b.firm:", "case false:"},
 	}},
+	{name: "later-answers-ignored", file: "internal/txn/reconcile.go", edits: []edit{
+		{"if r.Known && r.balance() == committed {", "if r.Known {"},
+	}},
+	{name: "balance-used-before-it-is-reconciled", file: "internal/txn/balance.go", edits: []edit{
+		{"return at != 0 && r.Reckoning.GetReconciledAt() >= at", "return at != 0 && r.Known"},
+	}},
+	{name: "unanswered-credit-covers-a-debit", file: "internal/txn/reconcile.go", edits: []edit{
+		{" - k.GetUnansweredCredits(),", ","},
+	}},
 
 	// Nothing is released early.
 	{name: "gate-skipped", file: "internal/txn/gate.go", bench: true, edits: []edit{
