@@ -65,7 +65,7 @@ func (o *operation) checkEntry(t *table) {
 	o.entry = true
 	negative := o.amount != nil && o.amount.constant < 0
 	if o.negate != negative && o.min == nil {
-		t.failf("min", "a debit needs the balance below which the ledger refuses it, such as 0")
+		t.failf("min", "a debit needs the balance below which the service refuses it, such as 0")
 	}
 }
 

@@ -159,6 +159,7 @@ op = "add"
 key = "{who}"
 amount = "amount"
 negate = true
+min = 0
 request = { path = "/entries" }
 undo = { path = "/reversals" }
 `

@@ -9,8 +9,8 @@ import (
 )
 
 // loadBalance gets an account's committed balance through the log. Other programs move money too,
-// so the log has the ledger asked first, unless the ledger has answered this try already.
-// debit is set if the ledger has just refused it for want of funds.
+// so the log has the service asked first, unless the service has answered this try already.
+// debit is set if the service has just refused it for want of funds.
 func (t *Try) loadBalance(ctx context.Context, c *Call, debit *wire.Op) error {
 	var loaded *wire.Base
 	for range maxRounds {
@@ -31,8 +31,8 @@ func (t *Try) loadBalance(ctx context.Context, c *Call, debit *wire.Op) error {
 	return api.Errorf(api.Error_OVERLOADED, "the answers about %s cannot be put in order: its version must rise with each entry", c.Resources[0])
 }
 
-// reloadBalances asks the ledger about the accounts for which the reply to a seal demands that.
-// The review would not: a debit that the ledger has accepted needs no balance for its answer.
+// reloadBalances asks the service about the accounts for which the reply to a seal demands that.
+// The review would not: a debit that the service has accepted needs no balance for its answer.
 func (t *Try) reloadBalances(ctx context.Context, reply *wire.Reply) error {
 	for _, b := range reply.Bases {
 		i := slices.IndexFunc(t.calls, func(c *Call) bool { return c.invalid == nil && c.Op != nil && c.Resources[0] == b.Resource })
@@ -45,7 +45,7 @@ func (t *Try) reloadBalances(ctx context.Context, reply *wire.Reply) error {
 	return nil
 }
 
-// forWantOfFunds reports whether the balance in a ledger's refusal explains it.
+// forWantOfFunds reports whether the balance in a service's refusal explains it.
 func forWantOfFunds(debit *wire.Op, refusal *wire.Result) bool {
 	return refusal.Balance != nil && debit.Min != nil && *refusal.Balance+debit.Delta < *debit.Min
 }

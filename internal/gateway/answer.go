@@ -70,8 +70,8 @@ func (t *Try) evaluate(c *Call) (*api.Answer, need) {
 }
 
 func (t *Try) evaluateRecord(c *Call) (*api.Answer, need) {
-	c.refusedByLedger = c.reversible != nil && t.result(c).GetKind() == wire.Result_REFUSED
-	if c.refusedByLedger {
+	c.refusedByService = c.reversible != nil && t.result(c).GetKind() == wire.Result_REFUSED
+	if c.refusedByService {
 		return resultAnswer(c.Call, t.result(c)), needNothing
 	}
 	b := t.bases[c.Resources[0]]

@@ -28,8 +28,8 @@ type Call struct {
 	told  tag           // what the workflow was told, once it has been
 	done  chan struct{} // nil from then on
 	waits []*api.ServiceWait
-	// refusedByLedger says that an entry's answer is the ledger's own refusal, and does not follow from the balance.
-	refusedByLedger bool
+	// refusedByService says that an entry's answer is the service's own refusal, and does not follow from the balance.
+	refusedByService bool
 }
 
 // Accept gives a call its place in its run. It does not block, so that calls can

@@ -232,7 +232,7 @@ func (t *Try) footprint() (seal *wire.Seal, looks []callName) {
 		case c.reversible == nil:
 		case c.stands():
 			seal.Postings = append(seal.Postings, t.posting(c).Effect)
-		case c.Op == nil || c.refusedByLedger:
+		case c.Op == nil || c.refusedByService:
 			seal.Refusals = append(seal.Refusals, t.posting(c).Effect)
 		}
 	}

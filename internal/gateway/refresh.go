@@ -134,7 +134,7 @@ func (t *Try) pinned() bool { return t.sealed || t.repair != nil || t.run > 1 }
 // opsOn returns what the run has done to a record so far, and what it was told.
 func (t *Try) opsOn(resource string) (ops []*wire.Op) {
 	for _, c := range t.calls {
-		if c != nil && c.invalid == nil && c.Op != nil && c.Resources[0] == resource && c.told.kind() != failedTag && !c.refusedByLedger {
+		if c != nil && c.invalid == nil && c.Op != nil && c.Resources[0] == resource && c.told.kind() != failedTag && !c.refusedByService {
 			ops = append(ops, c.opAsTold())
 		}
 	}

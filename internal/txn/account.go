@@ -5,7 +5,7 @@ import (
 	"sluice/internal/wire"
 )
 
-// An account's committed balance is kept in step with its ledger in reconcile.go. balance.go says when a try
+// An account's committed balance is kept in step with its service in reconcile.go. balance.go says when a try
 // may use that balance, and refusal.go deals with the refusals that the balance does not explain.
 
 func (r *resource) balance() int64 {

@@ -8,10 +8,10 @@ import (
 )
 
 // Other programs move money without telling Sluice, so a remembered balance proves nothing to a new try.
-// A try may rest on an account's balance only once the ledger has answered that try, by a load or for one
+// A try may rest on an account's balance only once the service has answered that try, by a load or for one
 // of its entries, and the committed balance has been reconciled with that answer or a newer one.
 //
-// Otherwise: Sluice remembers 100, and another program pays out 90. A credits 100, so the ledger
+// Otherwise: Sluice remembers 100, and another program pays out 90. A credits 100, so the service
 // accepts B's debit of 100. B commits against the remembered 100, A aborts, and the account is at -90.
 
 // readAccount returns neither a reply nor an obstacle once the try may be told the committed balance.
@@ -35,10 +35,10 @@ func (m *Machine) readAccount(t *try, read *wire.Read) (*wire.Reply, *obstacle) 
 	if o := m.reconciling(t, r); o != nil {
 		return nil, o
 	}
-	return &wire.Reply{Bases: []*wire.Base{m.askLedger(r.Name)}}, nil
+	return &wire.Reply{Bases: []*wire.Base{m.askService(r.Name)}}, nil
 }
 
-func (m *Machine) askLedger(account string) *wire.Base {
+func (m *Machine) askService(account string) *wire.Base {
 	return &wire.Base{Resource: account, State: wire.Base_ASK_SERVICE, Position: m.cluster.Position}
 }
 
@@ -69,14 +69,14 @@ func (m *Machine) endReadings(t *try) {
 	}
 }
 
-// expireReadings has the try ask the ledger again, as it must after it has waited for a person.
+// expireReadings has the try ask the service again, as it must after it has waited for a person.
 func (t *try) expireReadings() {
 	for _, reading := range t.Readings {
 		reading.AnsweredAt = 0
 	}
 }
 
-// answeredAt is when the ledger last answered the try about an account, or 0 if the try must ask.
+// answeredAt is when the service last answered the try about an account, or 0 if the try must ask.
 func (t *try) answeredAt(account string) (at uint64) {
 	if reading := t.readingOf(account); reading != nil {
 		if reading.AnsweredAt == 0 {
@@ -97,7 +97,7 @@ func (t *try) mayUseBalance(r *resource) bool {
 	return at != 0 && r.Reckoning.GetReconciledAt() >= at
 }
 
-// reconciling returns what a try that may not use a balance yet must wait for, or nil if it must ask the ledger.
+// reconciling returns what a try that may not use a balance yet must wait for, or nil if it must ask the service.
 func (m *Machine) reconciling(t *try, r *resource) *obstacle {
 	if t.answeredAt(r.Name) == 0 || r.Reckoning.GetUnanswered() == 0 {
 		return nil
@@ -142,5 +142,5 @@ func (m *Machine) current(t *try, a *wire.Access) *wire.Base {
 	case r != nil && t.surelyCovers(r, a.Ops):
 		return nil
 	}
-	return m.askLedger(a.Base.Resource)
+	return m.askService(a.Base.Resource)
 }

@@ -5,8 +5,8 @@ import (
 	"sluice/internal/wire"
 )
 
-// A ledger shows every entry at once, committed or not, and other programs make entries too. So an
-// account's committed balance is the balance in one of the ledger's answers, less the uncommitted entries
+// A service shows every entry at once, committed or not, and other programs make entries too. So an
+// account's committed balance is the balance in one of the service's answers, less the uncommitted entries
 // and undos that Sluice had made by then, plus what has committed since. What is left of any difference
 // from the last such balance came from outside: a top-up, a payout or a fee.
 //
@@ -33,7 +33,7 @@ func (r *resource) reckoning() *wire.Reckoning {
 	return r.Reckoning
 }
 
-// amountOf is what an entry or an undo adds to the ledger's balance.
+// amountOf is what an entry or an undo adds to the service's balance.
 func amountOf(e *wire.Effect) int64 {
 	if e.Undo {
 		return -e.Links.Delta
@@ -61,7 +61,7 @@ func (m *Machine) entryAnswered(e *wire.Effect, r *resource, result *wire.Result
 	switch {
 	case result.Balance != nil:
 		if amount != 0 && sentAt > k.AnsweredAt {
-			k.Version = result.Version // it is the newest, even if the ledger's versions have gone back
+			k.Version = result.Version // it is the newest, even if the service's versions have gone back
 		}
 		m.takeBalance(k, *result.Balance, result.Version, sentAt)
 	case amount != 0:
@@ -70,7 +70,7 @@ func (m *Machine) entryAnswered(e *wire.Effect, r *resource, result *wire.Result
 	m.reconcile(r)
 }
 
-// takeBalance takes a balance that the ledger gave in answer to a request that was sent after sentAt.
+// takeBalance takes a balance that the service gave in answer to a request that was sent after sentAt.
 func (m *Machine) takeBalance(k *wire.Reckoning, balance int64, version, sentAt uint64) {
 	run := k.Running
 	contradictsRun := run != nil && sentAt < run.StartedAt && version == run.Version && balance != run.Balance

@@ -82,12 +82,12 @@ func (m *Machine) undoAnswered(e *wire.Effect, r *resource, result *wire.Result)
 		k.ReissuedUndos--
 	}
 	if result.Kind != wire.Result_DONE && !e.Links.Moot {
-		r.credit(e.Links.Delta) // an operator gave the undo up, so the entry stays in the ledger
+		r.credit(e.Links.Delta) // an operator gave the undo up, so the entry stays in the service
 	}
 	m.entryAnswered(e, r, result)
 }
 
-// reissueUndo deals with a ledger that refuses to take a credit back, because pending debits have spent it.
+// reissueUndo deals with a service that refuses to take a credit back, because pending debits have spent it.
 // It reports false if that is not the reason, and the undo needs an operator.
 //
 // Those debits spent money that was never committed. Their tries abort, the youngest first, until their refunds

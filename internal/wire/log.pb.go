@@ -1025,6 +1025,7 @@ type Reply struct {
 	Postings             []*Posting                   `protobuf:"bytes,7,rep,name=postings,proto3" json:"postings,omitempty"`
 	Jobs                 []*Job                       `protobuf:"bytes,8,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	Stale                *Stale                       `protobuf:"bytes,9,opt,name=stale,proto3" json:"stale,omitempty"`
+	Question             string                       `protobuf:"bytes,60,opt,name=question,proto3" json:"question,omitempty"` // to a Begin, the digest of the try's open question
 	LostLeases           []uint64                     `protobuf:"varint,10,rep,packed,name=lost_leases,json=lostLeases,proto3" json:"lost_leases,omitempty"`
 	Strangers            []uint32                     `protobuf:"varint,30,rep,packed,name=strangers,proto3" json:"strangers,omitempty"` // the heartbeats of a Pulse, by index, that are not from their lease's owner
 	Lease                uint64                       `protobuf:"varint,11,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -1141,6 +1142,13 @@ func (x *Reply) GetStale() *Stale {
 		return x.Stale
 	}
 	return nil
+}
+
+func (x *Reply) GetQuestion() string {
+	if x != nil {
+		return x.Question
+	}
+	return ""
 }
 
 func (x *Reply) GetLostLeases() []uint64 {
@@ -1500,7 +1508,9 @@ type Read struct {
 	Base  *Base                  `protobuf:"bytes,1,opt,name=base,proto3" json:"base,omitempty"`
 	// Set when the service refused this debit: also wait while it is only the
 	// pending debits of others that leave too little for it.
-	Debit         *Op `protobuf:"bytes,2,opt,name=debit,proto3" json:"debit,omitempty"`
+	Debit         *Op   `protobuf:"bytes,2,opt,name=debit,proto3" json:"debit,omitempty"`
+	Account       bool  `protobuf:"varint,60,opt,name=account,proto3" json:"account,omitempty"` // the reply is ASK_SERVICE until the service has answered this try, and then
+	Loaded        *Base `protobuf:"bytes,61,opt,name=loaded,proto3" json:"loaded,omitempty"`    // is the service's answer, with the position of that reply
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1545,6 +1555,20 @@ func (x *Read) GetBase() *Base {
 func (x *Read) GetDebit() *Op {
 	if x != nil {
 		return x.Debit
+	}
+	return nil
+}
+
+func (x *Read) GetAccount() bool {
+	if x != nil {
+		return x.Account
+	}
+	return false
+}
+
+func (x *Read) GetLoaded() *Base {
+	if x != nil {
+		return x.Loaded
 	}
 	return nil
 }
@@ -1667,9 +1691,12 @@ type Posting struct {
 	Resources            []string               `protobuf:"bytes,5,rep,name=resources,proto3" json:"resources,omitempty"`
 	Account              bool                   `protobuf:"varint,6,opt,name=account,proto3" json:"account,omitempty"` // an entry of `delta` on resources[0], and otherwise opaque
 	Delta                int64                  `protobuf:"zigzag64,7,opt,name=delta,proto3" json:"delta,omitempty"`
-	Tool                 string                 `protobuf:"bytes,8,opt,name=tool,proto3" json:"tool,omitempty"`         // opaque only, with
-	Commutes             []string               `protobuf:"bytes,9,rep,name=commutes,proto3" json:"commutes,omitempty"` // the tools that may share its resources
-	Result               *Result                `protobuf:"bytes,10,opt,name=result,proto3" json:"result,omitempty"`    // once known
+	Tool                 string                 `protobuf:"bytes,8,opt,name=tool,proto3" json:"tool,omitempty"`                                 // opaque only, with
+	Commutes             []string               `protobuf:"bytes,9,rep,name=commutes,proto3" json:"commutes,omitempty"`                         // the tools that may share its resources
+	Result               *Result                `protobuf:"bytes,10,opt,name=result,proto3" json:"result,omitempty"`                            // once known, and
+	AnsweredAt           uint64                 `protobuf:"varint,60,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"` // the position at which it was logged
+	Exclusive            bool                   `protobuf:"varint,61,opt,name=exclusive,proto3" json:"exclusive,omitempty"`                     // it shares its resources with nobody, so that a refusal can be believed
+	Floor                *int64                 `protobuf:"zigzag64,62,opt,name=floor,proto3,oneof" json:"floor,omitempty"`                     // for a debit, the balance below which the service refuses it
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1781,6 +1808,27 @@ func (x *Posting) GetResult() *Result {
 	return nil
 }
 
+func (x *Posting) GetAnsweredAt() uint64 {
+	if x != nil {
+		return x.AnsweredAt
+	}
+	return 0
+}
+
+func (x *Posting) GetExclusive() bool {
+	if x != nil {
+		return x.Exclusive
+	}
+	return false
+}
+
+func (x *Posting) GetFloor() int64 {
+	if x != nil && x.Floor != nil {
+		return *x.Floor
+	}
+	return 0
+}
+
 // Undo compensates postings, and replies when that is delivered.
 type Undo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1838,6 +1886,7 @@ type Seal struct {
 	Result               []byte                 `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
 	BudgetMs             uint32                 `protobuf:"varint,7,opt,name=budget_ms,json=budgetMs,proto3" json:"budget_ms,omitempty"` // how long a repair may need
 	Refusals             []uint64               `protobuf:"varint,8,rep,packed,name=refusals,proto3" json:"refusals,omitempty"`          // opaque postings whose refusal it acted on
+	Yielded              bool                   `protobuf:"varint,60,opt,name=yielded,proto3" json:"yielded,omitempty"`                  // it only takes up the try's open question again, and must be repaired after the yes
 	Ask                  *Ask                   `protobuf:"bytes,9,opt,name=ask,proto3" json:"ask,omitempty"`                            // set if it may commit only after a person's yes
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -1934,6 +1983,13 @@ func (x *Seal) GetRefusals() []uint64 {
 		return x.Refusals
 	}
 	return nil
+}
+
+func (x *Seal) GetYielded() bool {
+	if x != nil {
+		return x.Yielded
+	}
+	return false
 }
 
 func (x *Seal) GetAsk() *Ask {
@@ -3612,6 +3668,8 @@ type Links struct {
 	Try           uint64                 `protobuf:"varint,13,opt,name=try,proto3" json:"try,omitempty"`         // for a posting or an undo, when its try was born
 	Account       bool                   `protobuf:"varint,14,opt,name=account,proto3" json:"account,omitempty"` // it makes or undoes an entry of
 	Delta         int64                  `protobuf:"zigzag64,15,opt,name=delta,proto3" json:"delta,omitempty"`
+	SentAt        uint64                 `protobuf:"varint,60,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"` // for an entry or its undo, when a courier first got it
+	Reissued      bool                   `protobuf:"varint,61,opt,name=reissued,proto3" json:"reissued,omitempty"`           // it takes the place of a credit's undo that was refused for want of funds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3756,6 +3814,20 @@ func (x *Links) GetDelta() int64 {
 		return x.Delta
 	}
 	return 0
+}
+
+func (x *Links) GetSentAt() uint64 {
+	if x != nil {
+		return x.SentAt
+	}
+	return 0
+}
+
+func (x *Links) GetReissued() bool {
+	if x != nil {
+		return x.Reissued
+	}
+	return false
 }
 
 // Write follows `version` of a record, and makes it version + 1.
@@ -4360,7 +4432,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\vresolutions\x18\v \x01(\v2!.sluice.v1.ListResolutionsRequestH\x00R\vresolutions\x12J\n" +
 	"\rconfiguration\x18d \x01(\v2\".sluice.v1.GetConfigurationRequestH\x00R\rconfiguration\x12?\n" +
 	"\tapprovals\x18\x1e \x01(\v2\x1f.sluice.v1.ListApprovalsRequestH\x00R\tapprovalsB\x06\n" +
-	"\x04body\"\x91\b\n" +
+	"\x04body\"\xad\b\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.sluice.v1.ErrorR\x05error\x12,\n" +
@@ -4371,7 +4443,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\awritten\x18) \x03(\aR\awritten\x120\n" +
 	"\bpostings\x18\a \x03(\v2\x14.sluice.wire.PostingR\bpostings\x12$\n" +
 	"\x04jobs\x18\b \x03(\v2\x10.sluice.wire.JobR\x04jobs\x12(\n" +
-	"\x05stale\x18\t \x01(\v2\x12.sluice.wire.StaleR\x05stale\x12\x1f\n" +
+	"\x05stale\x18\t \x01(\v2\x12.sluice.wire.StaleR\x05stale\x12\x1a\n" +
+	"\bquestion\x18< \x01(\tR\bquestion\x12\x1f\n" +
 	"\vlost_leases\x18\n" +
 	" \x03(\x04R\n" +
 	"lostLeases\x12\x1c\n" +
@@ -4410,16 +4483,18 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\vASK_SERVICE\x10\x01\x12\r\n" +
 	"\tUNSETTLED\x10\x02\"0\n" +
 	"\x05Probe\x12'\n" +
-	"\x05bases\x18\x01 \x03(\v2\x11.sluice.wire.BaseR\x05bases\"T\n" +
+	"\x05bases\x18\x01 \x03(\v2\x11.sluice.wire.BaseR\x05bases\"\x99\x01\n" +
 	"\x04Read\x12%\n" +
 	"\x04base\x18\x01 \x01(\v2\x11.sluice.wire.BaseR\x04base\x12%\n" +
-	"\x05debit\x18\x02 \x01(\v2\x0f.sluice.wire.OpR\x05debit\"^\n" +
+	"\x05debit\x18\x02 \x01(\v2\x0f.sluice.wire.OpR\x05debit\x12\x18\n" +
+	"\aaccount\x18< \x01(\bR\aaccount\x12)\n" +
+	"\x06loaded\x18= \x01(\v2\x11.sluice.wire.BaseR\x06loaded\"^\n" +
 	"\x04Look\x12\x1c\n" +
 	"\tresources\x18\x01 \x03(\tR\tresources\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\"\n" +
 	"\x03try\x18\x03 \x01(\v2\x10.sluice.wire.TryR\x03try\"6\n" +
 	"\x04Post\x12.\n" +
-	"\aposting\x18\x01 \x01(\v2\x14.sluice.wire.PostingR\aposting\"\xc9\x02\n" +
+	"\aposting\x18\x01 \x01(\v2\x14.sluice.wire.PostingR\aposting\"\xad\x03\n" +
 	"\aPosting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12\x16\n" +
@@ -4432,9 +4507,14 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x04tool\x18\b \x01(\tR\x04tool\x12\x1a\n" +
 	"\bcommutes\x18\t \x03(\tR\bcommutes\x12+\n" +
 	"\x06result\x18\n" +
-	" \x01(\v2\x13.sluice.wire.ResultR\x06result\" \n" +
+	" \x01(\v2\x13.sluice.wire.ResultR\x06result\x12\x1f\n" +
+	"\vanswered_at\x18< \x01(\x04R\n" +
+	"answeredAt\x12\x1c\n" +
+	"\texclusive\x18= \x01(\bR\texclusive\x12\x19\n" +
+	"\x05floor\x18> \x01(\x12H\x00R\x05floor\x88\x01\x01B\b\n" +
+	"\x06_floor\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xe3\x02\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xfd\x02\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
@@ -4444,7 +4524,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x04held\x18\x05 \x03(\v2\x11.sluice.wire.HeldR\x04held\x12\x16\n" +
 	"\x06result\x18\x06 \x01(\fR\x06result\x12\x1b\n" +
 	"\tbudget_ms\x18\a \x01(\rR\bbudgetMs\x12\x1a\n" +
-	"\brefusals\x18\b \x03(\x04R\brefusals\x12\"\n" +
+	"\brefusals\x18\b \x03(\x04R\brefusals\x12\x18\n" +
+	"\ayielded\x18< \x01(\bR\ayielded\x12\"\n" +
 	"\x03ask\x18\t \x01(\v2\x10.sluice.wire.AskR\x03ask\"\x85\x01\n" +
 	"\x03Ask\x12,\n" +
 	"\apreview\x18\x01 \x01(\v2\x12.sluice.v1.PreviewR\apreview\x12\x16\n" +
@@ -4593,7 +4674,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x10deadline_wall_ns\x18\v \x01(\x03R\x0edeadlineWallNs\x12+\n" +
 	"\x06parked\x18\f \x01(\v2\x13.sluice.wire.ResultR\x06parked\x12\x16\n" +
 	"\x06grants\x18\r \x01(\rR\x06grants\x12(\n" +
-	"\x05links\x18\x0e \x01(\v2\x12.sluice.wire.LinksR\x05links\"\x97\x03\n" +
+	"\x05links\x18\x0e \x01(\v2\x12.sluice.wire.LinksR\x05links\"\xcc\x03\n" +
 	"\x05Links\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\tR\x05lanes\x12\x1c\n" +
 	"\tfollowers\x18\x02 \x03(\x04R\tfollowers\x12\x1a\n" +
@@ -4611,7 +4692,9 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\tresources\x18\f \x03(\tR\tresources\x12\x10\n" +
 	"\x03try\x18\r \x01(\x04R\x03try\x12\x18\n" +
 	"\aaccount\x18\x0e \x01(\bR\aaccount\x12\x14\n" +
-	"\x05delta\x18\x0f \x01(\x12R\x05delta\"o\n" +
+	"\x05delta\x18\x0f \x01(\x12R\x05delta\x12\x17\n" +
+	"\asent_at\x18< \x01(\x04R\x06sentAt\x12\x1a\n" +
+	"\breissued\x18= \x01(\bR\breissued\"o\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -4805,46 +4888,47 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	11, // 51: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
 	11, // 52: sluice.wire.Read.base:type_name -> sluice.wire.Base
 	21, // 53: sluice.wire.Read.debit:type_name -> sluice.wire.Op
-	9,  // 54: sluice.wire.Look.try:type_name -> sluice.wire.Try
-	16, // 55: sluice.wire.Post.posting:type_name -> sluice.wire.Posting
-	49, // 56: sluice.wire.Posting.result:type_name -> sluice.wire.Result
-	20, // 57: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	14, // 58: sluice.wire.Seal.looks:type_name -> sluice.wire.Look
-	22, // 59: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	19, // 60: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	70, // 61: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	11, // 62: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	21, // 63: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,  // 64: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	62, // 65: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	27, // 66: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	21, // 67: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	49, // 68: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	2,  // 69: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	29, // 70: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	35, // 71: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	34, // 72: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	71, // 73: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	35, // 74: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	36, // 75: sluice.wire.Configuration.duties:type_name -> sluice.wire.Duty
-	72, // 76: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	37, // 77: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	36, // 78: sluice.wire.Settings.duties:type_name -> sluice.wire.Duty
-	43, // 79: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	44, // 80: sluice.wire.Effect.quotes:type_name -> sluice.wire.Quote
-	49, // 81: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	42, // 82: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	41, // 83: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	49, // 84: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	3,  // 85: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	11, // 86: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	14, // 87: sluice.wire.Receipt.look:type_name -> sluice.wire.Look
-	49, // 88: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	89, // [89:89] is the sub-list for method output_type
-	89, // [89:89] is the sub-list for method input_type
-	89, // [89:89] is the sub-list for extension type_name
-	89, // [89:89] is the sub-list for extension extendee
-	0,  // [0:89] is the sub-list for field type_name
+	11, // 54: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	9,  // 55: sluice.wire.Look.try:type_name -> sluice.wire.Try
+	16, // 56: sluice.wire.Post.posting:type_name -> sluice.wire.Posting
+	49, // 57: sluice.wire.Posting.result:type_name -> sluice.wire.Result
+	20, // 58: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	14, // 59: sluice.wire.Seal.looks:type_name -> sluice.wire.Look
+	22, // 60: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	19, // 61: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	70, // 62: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	11, // 63: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	21, // 64: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	1,  // 65: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	62, // 66: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	27, // 67: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	21, // 68: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	49, // 69: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	2,  // 70: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	29, // 71: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	35, // 72: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	34, // 73: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	71, // 74: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	35, // 75: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	36, // 76: sluice.wire.Configuration.duties:type_name -> sluice.wire.Duty
+	72, // 77: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	37, // 78: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	36, // 79: sluice.wire.Settings.duties:type_name -> sluice.wire.Duty
+	43, // 80: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	44, // 81: sluice.wire.Effect.quotes:type_name -> sluice.wire.Quote
+	49, // 82: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	42, // 83: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	41, // 84: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	49, // 85: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	3,  // 86: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	11, // 87: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	14, // 88: sluice.wire.Receipt.look:type_name -> sluice.wire.Look
+	49, // 89: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -4888,6 +4972,7 @@ func file_internal_wire_log_proto_init() {
 		(*Query_Configuration)(nil),
 		(*Query_Approvals)(nil),
 	}
+	file_internal_wire_log_proto_msgTypes[12].OneofWrappers = []any{}
 	file_internal_wire_log_proto_msgTypes[17].OneofWrappers = []any{}
 	file_internal_wire_log_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}

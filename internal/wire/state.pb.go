@@ -1025,14 +1025,14 @@ func (x *PageRow) GetRecords() []byte {
 	return nil
 }
 
-// Reckoning keeps an account's committed balance in step with the ledger's answers: see txn/reconcile.go.
+// Reckoning keeps an account's committed balance in step with the service's answers: see txn/reconcile.go.
 // Each field whose name ends in _at is a position.
 type Reckoning struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Uncommitted       int64                  `protobuf:"zigzag64,1,opt,name=uncommitted,proto3" json:"uncommitted,omitempty"`                                      // the sum of the entries and undos that took effect, less the entries that committed
 	Unanswered        uint32                 `protobuf:"varint,2,opt,name=unanswered,proto3" json:"unanswered,omitempty"`                                          // entries and undos that couriers have got, and
 	UnansweredCredits int64                  `protobuf:"zigzag64,3,opt,name=unanswered_credits,json=unansweredCredits,proto3" json:"unanswered_credits,omitempty"` // the sum of those that would add to the balance
-	Balance           int64                  `protobuf:"zigzag64,4,opt,name=balance,proto3" json:"balance,omitempty"`                                              // in the ledger's newest answer, with
+	Balance           int64                  `protobuf:"zigzag64,4,opt,name=balance,proto3" json:"balance,omitempty"`                                              // in the service's newest answer, with
 	Version           uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	Trusted           bool                   `protobuf:"varint,6,opt,name=trusted,proto3" json:"trusted,omitempty"`                               // that answer includes every entry and undo that has been answered
 	Unreconciled      bool                   `protobuf:"varint,7,opt,name=unreconciled,proto3" json:"unreconciled,omitempty"`                     // no reconciliation has started from it yet
@@ -1333,7 +1333,7 @@ func (x *Unchanged) GetThrough() uint64 {
 type Reading struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	AnsweredAt    uint64                 `protobuf:"varint,2,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"` // when the ledger last answered the try about it; 0 if it must be asked
+	AnsweredAt    uint64                 `protobuf:"varint,2,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"` // when the service last answered the try about it; 0 if it must be asked
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
