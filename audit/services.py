@@ -92,7 +92,7 @@ class Services:
         if service == "bank":
             return 200, self.account(key)
         if op == "lookup":
-            return self.seen.get(key, (404, {}))
+            return self.seen.get(key, (404, {"error": "not seen"}))
         if op == "echo":
             return 200, {"heard": headers["Authorization"]}
         return 200, {"n": self.tallies[key] if op == "tally" else len(self.notes[key])}

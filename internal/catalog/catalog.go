@@ -76,7 +76,12 @@ type Service struct {
 	Postgres Postgres
 	SMTP     SMTP
 	MCP      MCP
-	Secrets  []string // the values that its settings took from the environment
+	Evidence Evidence // the default for its writes
+
+	// Secrets are the values that its settings took from the environment, which no error may quote.
+	// Credentials are those of them, or the parts of them, that no result may hold either.
+	Secrets, Credentials []string
+	public               []string // the variables that are plain settings
 }
 
 // The kinds of service.

@@ -61,9 +61,23 @@ func (c *Catalog) Warnings() (warnings []string) {
 		if tool.Tier == Reversible && tool.Dedupe == DedupeNone {
 			warn(`it is reversible with dedupe = "none", so each unanswered call or undo needs an operator`)
 		}
+		if tool.trustsAnySuccess() {
+			warn(`it declares no sign of "done", so any 2xx counts, even one whose body says "ok": false`)
+		}
 		if tool.Tier != Read && !gjson.Get(tool.schema.source, "properties").Exists() {
 			warn("its schema has no properties, so bad arguments may be found only after the commit")
 		}
 	}
+	for _, records := range inOrder(c.Records) {
+		if records.Load != nil && !records.Account && !records.Load.Absent[0].ReadsBody() {
+			warnings = append(warnings, "records."+records.Name+
+				`: load.absent has no condition on the body, so a proxy's 404 reads as "no such record"`)
+		}
+	}
 	return warnings
+}
+
+func (t *Tool) trustsAnySuccess() bool {
+	return t.Tier != Read && t.Service.Driver == DriverHTTP && t.Request != nil &&
+		(t.Request.Done == nil || t.Undo != nil && t.Undo.Done == nil)
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"net/url"
 	"os"
 	"regexp"
@@ -20,7 +21,13 @@ func expand(t *table, key string, service *Service) (text string, complete bool)
 			t.failf(key, "the environment variable %s is not set", name)
 			complete = false
 		}
+		if slices.Contains(service.public, name) {
+			return value
+		}
 		service.Secrets = append(service.Secrets, value)
+		if key != "url" { // an address is no credential, and results have links that start with it
+			service.Credentials = append(service.Credentials, value)
+		}
 		return value
 	})
 	return text, complete
@@ -32,5 +39,23 @@ func parseURL(t *table, service *Service, schemes ...string) *url.URL {
 	if complete && (err != nil || !slices.Contains(schemes, parsed.Scheme) || parsed.Hostname() == "") {
 		t.failf("url", "must be an %s:// URL", strings.Join(schemes, ":// or ")) // never quoted: it may be a secret
 	}
+	if err == nil {
+		service.Credentials = append(service.Credentials, credentialsIn(parsed, service.Secrets)...)
+	}
 	return parsed
+}
+
+// credentialsIn returns the password and the query's values, as far as they came from the environment.
+func credentialsIn(address *url.URL, secrets []string) []string {
+	password, _ := address.User.Password()
+	parts := []string{cmp.Or(password, address.User.Username())} // a user without a password is a token
+	for _, values := range inOrder(address.Query()) {
+		parts = append(parts, values...)
+	}
+	return slices.DeleteFunc(parts, func(part string) bool {
+		return !slices.ContainsFunc(secrets, func(secret string) bool {
+			unescaped, _ := url.QueryUnescape(secret)
+			return strings.Contains(secret, part) || strings.Contains(unescaped, part)
+		})
+	})
 }

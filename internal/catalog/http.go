@@ -17,7 +17,7 @@ type HTTP struct {
 	Headers map[string]string
 	HTTP2   bool
 
-	// What statuses mean. 2xx is done, and any other leaves the outcome unknown.
+	// What statuses mean, besides those that a request's Evidence names. Any other leaves the outcome unknown.
 	Retry, Refuse, Mismatch []int
 
 	KeyHeader       string   // carries the key for DedupeKey
@@ -31,6 +31,9 @@ type Request struct {
 	Statement *Statement // for PostgreSQL
 	Mail      *Mail      // for SMTP
 	Upstream  *Upstream  // for MCP
+
+	Evidence                 // for HTTP and MCP
+	holes    []template.Hole // of a tool's request: all that its templates have
 
 	// For HTTP.
 	Method  string
@@ -52,8 +55,9 @@ func parseHTTP(t *table, service *Service) {
 		URL:     parseURL(t, service, "http", "https"),
 		Headers: parseHeaders(t.table("headers"), service),
 		HTTP2:   t.flag("http2"),
-		// 409 is in neither list: under a key it means "the first is still running".
-		Retry:           statuses(t, "retry_statuses", 401, 408, 425, 429, 503),
+		// 409 is in neither list: under a key it means "the first is still running". Nor is
+		// 503, which a proxy also sends when it loses the service after passing a request on.
+		Retry:           statuses(t, "retry_statuses", 401, 408, 425, 429),
 		Refuse:          statuses(t, "refuse_statuses", 400, 402, 403, 404, 405, 410, 413, 415, 422),
 		Mismatch:        statuses(t, "mismatch_statuses", 409, 412),
 		KeyHeader:       headerName(t, "key_header", t.text("key_header", "Idempotency-Key")),
@@ -66,8 +70,9 @@ func parseHTTP(t *table, service *Service) {
 		}
 	}
 	if t.table("lookup").values != nil {
-		service.HTTP.Lookup = parseHTTPRequest(t, "lookup", "GET", nil, scope{runtime: []string{"@key"}})
+		service.HTTP.Lookup = parseLookup(t)
 	}
+	service.Evidence = parseEvidence(t, Evidence{})
 	service.Dedupe, service.RemembersRefusals = parseDedupe(t, service), t.flag("remembers_refusals")
 }
 
@@ -107,9 +112,15 @@ var pathPattern = regexp.MustCompile(`^/[\w/.~%!$&'()*+,;=:@-]*$`)
 
 // parseHTTPRequest reads the required table under key. body is the default for the
 // methods that usually have one.
-func parseHTTPRequest(parent *table, key, method string, body any, in scope) *Request {
+func parseHTTPRequest(parent *table, key, method string, body any, in scope, inherited Evidence) *Request {
 	t := parent.table(key)
 	defer t.finish()
+	request := parseHTTPFields(t, method, body, in)
+	request.Evidence = parseEvidence(t, inherited)
+	return request
+}
+
+func parseHTTPFields(t *table, method string, body any, in scope) *Request {
 	t.require("path")
 	request := &Request{
 		Method:  t.choice("method", method, "GET", "POST", "PUT", "PATCH", "DELETE"),

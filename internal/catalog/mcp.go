@@ -6,8 +6,6 @@ import "sluice/internal/template"
 type MCP struct {
 	Command []string
 	Env     []string // NAME=value; may hold secrets
-	// ErrorsRefuse says that a tool which reports an error has had no effect.
-	ErrorsRefuse bool
 }
 
 // Upstream is the template of a call to an MCP server's tool.
@@ -18,7 +16,13 @@ type Upstream struct {
 
 func parseMCP(t *table, service *Service) {
 	service.Dedupe, service.RemembersRefusals = parseDedupe(t, service), t.flag("remembers_refusals")
-	service.MCP = MCP{Command: list[string](t, "command", nil, "a list of strings"), ErrorsRefuse: t.flag("errors_refuse")}
+	service.Evidence = parseEvidence(t, Evidence{})
+	service.MCP = MCP{Command: list[string](t, "command", nil, "a list of strings")}
+	if t.has("errors_refuse") {
+		t.read["errors_refuse"] = true
+		t.failf("errors_refuse", `is no longer accepted, because a server also reports an error after a tool has taken effect; `+
+			`describe its refusals instead, as in refused = { contains = "declined" }`)
+	}
 	if len(service.MCP.Command) == 0 {
 		service.HTTP = HTTP{URL: parseURL(t, service, "http", "https"), Headers: parseHeaders(t.table("headers"), service)}
 		return
@@ -30,10 +34,11 @@ func parseMCP(t *table, service *Service) {
 	}
 }
 
-func parseUpstream(t *table, name string, in scope) *Upstream {
+func parseUpstream(t *table, name string, in scope, inherited Evidence) *Request {
 	defer t.finish()
 	if t.path == "tools."+name+".undo" {
 		t.require("tool") // the default would make the call again
 	}
-	return &Upstream{Tool: t.text("tool", name), Arguments: t.document("arguments", "{@arguments}", in)}
+	upstream := &Upstream{Tool: t.text("tool", name), Arguments: t.document("arguments", "{@arguments}", in)}
+	return &Request{Upstream: upstream, Evidence: parseEvidence(t, inherited)}
 }

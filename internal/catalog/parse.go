@@ -100,6 +100,7 @@ func parseService(name string, t *table) *Service {
 		KeyLifetime:  t.duration("key_lifetime", day, time.Second, 3650*day),
 		ClockError:   t.duration("clock_error", time.Second, 0, time.Hour),
 	}
+	service.public = list[string](t, "public", nil, "a list of names of environment variables")
 	if least := 2 * (service.Timeout + service.ClockError); service.KeyLifetime <= least {
 		t.failf("key_lifetime", "must be more than twice timeout + clock_error, which is %s", least)
 	}
@@ -143,7 +144,7 @@ func (c *Catalog) parseRecords(name string, t *table) *Records {
 		t.failf("service", "must have the driver %q or %q to hold records", DriverHTTP, DriverPostgres)
 	}
 	records.Account = t.flag("account")
-	records.Load = parseHTTPRequest(t, "load", "GET", nil, scope{runtime: []string{"@record"}})
+	records.Load = parseLoad(t)
 	records.VersionPath = t.text("version_path", "version")
 	if records.Account {
 		records.ValuePath = t.text("balance_path", "balance")
@@ -154,7 +155,8 @@ func (c *Catalog) parseRecords(name string, t *table) *Records {
 	}
 	records.KeyPath = t.text("key_path", "key")
 	records.ValuePath = t.text("value_path", "value")
-	records.Store = parseHTTPRequest(t, "store", "POST", map[string]any{"writes": "{@writes}"}, scope{runtime: []string{"@writes"}})
+	records.Store = parseHTTPRequest(t, "store", "POST", map[string]any{"writes": "{@writes}"},
+		scope{runtime: []string{"@writes"}}, records.Service.Evidence)
 	records.Gather = t.duration("gather", 10*time.Millisecond, 0, time.Second)
 	records.Write = t.document("write",
 		map[string]any{"key": "{@record}", "version": "{@version}", "value": "{@value}"},

@@ -12,6 +12,7 @@ import (
 const base = `
 [services.s]
 url = "http://service"
+done.has = ["id"]
 [records.rows]
 service = "s"
 load = { path = "/rows/{@record}" }
@@ -45,7 +46,7 @@ func parse(t *testing.T, text string) *Catalog {
 }
 
 var mistakes = map[string]string{
-	"[runtime":                         "test.toml:8:",
+	"[runtime":                         "test.toml:9:",
 	"[runtim]":                         "runtim: unknown key",
 	"[runtime]\nlease = '1ms'":         `runtime.lease: must be a duration from "500ms" to "1h0m0s", not "1ms"`,
 	"[runtime]\nlease = 3":             "runtime.lease: must be a duration",
@@ -56,6 +57,12 @@ var mistakes = map[string]string{
 
 	opaque("x", "approval = true"):                "tools.x.approval: must be a duration",
 	opaque("x", "tier = 'read'\napproval = '1h'"): "tools.x.approval: is for tools that change something",
+
+	"[services.s.lookup]\npath = '/'":                                                   "services.s.lookup.found: is required",
+	"[services.s.lookup]\npath = '/'\nfound.has = ['id']\nnot_seen.status = [404]":      "services.s.lookup.not_seen: needs a condition on the body",
+	"[services.m]\ndriver = 'mcp'\ncommand = ['m']\nerrors_refuse = true":               "services.m.errors_refuse: is no longer accepted",
+	"[services.s.refused]\nstatus = 404":                                                "services.s.refused.status: must be a list",
+	opaque("x", "tier = 'reversible'\nundo = { path = '/', done.status = [204, 404] }"): "tools.x.undo.done: a status outside 2xx needs",
 
 	"[services.b]":                                           "services.b.url: must be an http",
 	"[services.'a/b']\nurl = 'http://b'":                     "services.a/b: a name must be",
@@ -141,9 +148,11 @@ func TestHeldToolsAreOrderedUnlessTheyCommute(t *testing.T) {
 
 func TestWarnings(t *testing.T) {
 	const described = "schema.properties = {}\n"
-	c := parse(t, opaque("blind", "tier = 'read'")+opaque("careful", described+"resources = ['a']")+
+	const trusting = "[services.u]\nurl = 'http://u'\n[tools.trusting]\nservice = 'u'\nrequest.path = '/'\n" + described
+	c := parse(t, trusting+opaque("blind", "tier = 'read'")+opaque("careful", described+"resources = ['a']")+
 		opaque("loose", "resources = ['a']")+opaque("risky", reversible+described+"resources = ['a']")+opaque("unseen", described))
-	want := []string{"tools.blind: it has no resources", "tools.loose: its schema", "tools.risky: it is reversible", "tools.unseen: it has no resources"}
+	want := []string{"tools.blind: it has no resources", "tools.loose: its schema", "tools.risky: it is reversible",
+		"tools.trusting: it declares no sign", "tools.unseen: it has no resources", "records.rows: load.absent"}
 	if got := c.Warnings(); !slices.EqualFunc(got, want, strings.HasPrefix) {
 		t.Errorf("got %q", got)
 	}

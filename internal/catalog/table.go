@@ -129,8 +129,9 @@ func (t *table) duration(key string, fallback, low, high time.Duration) time.Dur
 
 // scope is the names that a template's holes may use.
 type scope struct {
-	arguments *schema  // nil where there are none
-	runtime   []string // such as "@key"
+	arguments *schema          // nil where there are none
+	runtime   []string         // such as "@key"
+	used      *[]template.Hole // collects the holes, unless it is nil
 }
 
 // template compiles source, which was found under key.
@@ -159,6 +160,9 @@ func (t *table) document(key string, fallback any, in scope) *template.JSON {
 }
 
 func (t *table) checkHoles(key string, holes []template.Hole, in scope) {
+	if in.used != nil {
+		*in.used = append(*in.used, holes...)
+	}
 	for _, hole := range holes {
 		switch {
 		case slices.Contains(in.runtime, hole.Name):

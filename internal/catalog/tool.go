@@ -122,19 +122,26 @@ func parseReversible(tool *Tool, t *table, runtime ...string) {
 
 // parseRequest reads the table under key in the terms of the tool's driver.
 func (t *Tool) parseRequest(parent *table, key string, runtime ...string) *Request {
-	in := scope{t.schema, runtime}
+	var holes []template.Hole
+	request := t.parseForDriver(parent, key, scope{t.schema, runtime, &holes})
+	request.holes = holes
+	return request
+}
+
+func (t *Tool) parseForDriver(parent *table, key string, in scope) *Request {
+	method, inherited := "POST", t.Service.Evidence
+	if t.Tier == Read { // the service's signs describe the answers to writes
+		method, inherited = "GET", Evidence{}
+	}
 	switch t.Service.Driver {
 	case DriverPostgres:
 		return &Request{Statement: parseStatement(parent.table(key), in)}
 	case DriverSMTP:
 		return &Request{Mail: parseMail(parent.table(key), in)}
 	case DriverMCP:
-		return &Request{Upstream: parseUpstream(parent.table(key), t.Name, in)}
+		return parseUpstream(parent.table(key), t.Name, in, inherited)
 	}
-	if t.Tier == Read {
-		return parseHTTPRequest(parent, key, "GET", "{@arguments}", in)
-	}
-	return parseHTTPRequest(parent, key, "POST", "{@arguments}", in)
+	return parseHTTPRequest(parent, key, method, "{@arguments}", in, inherited)
 }
 
 // parseTier reads a tier, of which the first allowed is the default.

@@ -80,7 +80,10 @@ func (c *Courier) callOf(effect *wire.Effect) (*driver.Call, error) {
 	if effect.Undo && len(effect.Quotes) > 0 {
 		call.Result = effect.Quotes[0].Result
 	}
-	var err error
+	err := tool.CheckResults(call.Undo, call.Hold, call.Result)
+	if err != nil {
+		return nil, err
+	}
 	if tool.Records != nil {
 		call.Account, call.Amount, err = tool.Entry(call.Arguments)
 	} else if tool.Held() {
@@ -112,10 +115,14 @@ func (d *delivery) underKey(ctx context.Context, copyAbroad bool) (*wire.Result,
 	}
 }
 
-// remembered reports whether a refusal binds every copy under the key. One of an
-// entry that has no balance came from something in front of the account's service.
+// remembered reports whether a refusal binds every copy under the key, as only one from the service
+// itself does. If a charge's reply is lost and an ingress answers the resend with 404, the charge stands.
+// The service's own refusal has an account's balance, or else a body that the configuration describes.
 func (d *delivery) remembered(refusal driver.Answer) bool {
-	return d.service.RemembersRefusals && (d.call.Tool.Records == nil || refusal.Balance != nil)
+	if d.call.Tool.Records != nil {
+		return d.service.RemembersRefusals && refusal.Balance != nil
+	}
+	return d.service.RemembersRefusals && !refusal.StatusOnly
 }
 
 // forgottenBy reports whether the service may have forgotten the key by then.
@@ -123,10 +130,11 @@ func (d *delivery) forgottenBy(then time.Time) bool {
 	return then.Add(d.service.ClockError).Sub(d.firstGiven) > d.service.KeyLifetime
 }
 
-// withLookup logs an attempt only when every earlier one is known to be dead.
+// withLookup logs an attempt only when every earlier one is known to be dead. It asks the
+// service even after an answer that says "no effect", which a proxy may have given after the effect.
 func (d *delivery) withLookup(ctx context.Context) (*wire.Result, error) {
-	for unresolved := d.attempts > 0; ; {
-		if unresolved {
+	for {
+		if d.attempts > 0 {
 			if result, err := d.resolve(ctx); result != nil || err != nil {
 				return result, err
 			}
@@ -138,7 +146,6 @@ func (d *delivery) withLookup(ctx context.Context) (*wire.Result, error) {
 		if answered(answer) {
 			return resultOf(answer), nil
 		}
-		unresolved = answer.Kind == driver.NoAnswer
 	}
 }
 

@@ -22,7 +22,7 @@ timeout = "2s"
 key_lifetime = "1h"
 dedupe = %q
 remembers_refusals = %t
-lookup = { path = "/lookup/{@key}" }
+lookup = { path = "/lookup/{@key}", found = { has = ["id"] }, not_seen = { status = [404], has = ["error"] } }
 
 [records.rows]
 service = "s"

@@ -129,6 +129,12 @@ type Answer struct {
 	Version uint64
 	Balance *int64 // of an account, also in a refusal
 
+	// StatusOnly says that a refusal was read from a status alone, which a proxy could have sent.
+	StatusOnly bool
+	// Particular says that the service is up, and that a Retry or a NoAnswer is its reply to this
+	// very request, such as a mail server's 450 for one recipient. Other failures may be an outage.
+	Particular bool
+
 	RetryAfter  time.Duration // 0 if the service gave no hint
 	ServiceTime time.Duration // as the service reported it, or 0
 	// ServiceClock is, for NotSeen, a time that the service's clock had reached

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"sluice/internal/placeholder"
 	"sluice/internal/template"
 )
 
@@ -63,11 +64,17 @@ func NewRedactor(secrets []string) *Redactor {
 	return r
 }
 
-// Redact takes and returns compact JSON.
-func (r *Redactor) Redact(value []byte) []byte {
+// Redact takes the secrets out of a result, which is compact JSON. It leaves a mark that
+// no request may hold, so that what is left of a value is never sent in place of the value.
+func (r *Redactor) Redact(value []byte) []byte { return r.replace(value, placeholder.Secret) }
+
+// Hide takes the secrets out of compact JSON that is only shown, such as an error's.
+func (r *Redactor) Hide(value []byte) []byte { return r.replace(value, "[secret]") }
+
+func (r *Redactor) replace(value []byte, mark string) []byte {
 	for _, secret := range r.spellings {
 		if bytes.Contains(value, secret) {
-			value = bytes.ReplaceAll(value, secret, []byte("[secret]"))
+			value = bytes.ReplaceAll(value, secret, []byte(mark))
 			if !gjson.ValidBytes(value) { // it was a number
 				value = template.AppendString(nil, string(value))
 			}
@@ -78,5 +85,5 @@ func (r *Redactor) Redact(value []byte) []byte {
 
 // Quote returns the start of a service's own words, as a JSON string without secrets.
 func (r *Redactor) Quote(words string) string {
-	return fmt.Sprintf("%.300s", r.Redact(template.AppendString(nil, words)))
+	return fmt.Sprintf("%.300s", r.Hide(template.AppendString(nil, words)))
 }

@@ -161,6 +161,10 @@ func (t *Try) evaluateHeld(c *Call) (*api.Answer, need) {
 		if answer, n = t.evaluatePosting(c); answer.GetKind() != api.Answer_OK {
 			return answer, n
 		}
+		// Now the workflow can still be told. After the commit the effect could only be parked.
+		if err := c.Tool.CheckResults(false, t.posting(c).Result.Value, nil); err != nil {
+			return failed(api.Errorf(api.Error_SERVICE_FAILED, "%v", err)), needNothing
+		}
 		answer.Tag = uint64(okTag)
 	}
 	answer.Kind, answer.ValueJson = api.Answer_HELD, `"`+placeholder.For(t.placeholderPrefix(), c.index)+`"`

@@ -198,6 +198,16 @@ func (h Hole) fault(err error) error {
 // Runtime reports whether the runtime supplies the value, rather than the caller.
 func (h Hole) Runtime() bool { return h.Name[0] == '@' }
 
+// Within returns what the hole takes from the JSON value that it names.
+func (h Hole) Within(named []byte) gjson.Result {
+	if h.Whole() {
+		return gjson.ParseBytes(named)
+	}
+	return gjson.GetBytes(named, h.path)
+}
+
+func (h Hole) String() string { return "{" + strings.TrimSuffix(h.Name+"."+h.path, ".") + "}" }
+
 // Whole reports whether the hole takes all of its value, rather than a part.
 func (h Hole) Whole() bool { return h.path == "" }
 

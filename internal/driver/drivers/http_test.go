@@ -63,7 +63,9 @@ func (s *tally) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case r.Method == "GET":
 		if !s.keys[r.URL.Query().Get("key")] {
-			w.WriteHeader(http.StatusNotFound)
+			http.Error(w, "no", http.StatusNotFound)
+		} else {
+			fmt.Fprint(w, "yes")
 		}
 	case strings.HasPrefix(body.Name, "unknown"):
 		http.Error(w, body.Name, http.StatusUnprocessableEntity)
@@ -89,7 +91,7 @@ func TestHTTPConforms(t *testing.T) {
 		act = { records = "rows", op = "put", key = "{name}", value = "row" }`
 	for name, settings := range map[string]string{
 		"key":     `dedupe = "key"` + "\n" + call,
-		"lookup":  `dedupe = "lookup"` + "\ntimeout = '2s'\nclock_error = '0s'\nlookup = { path = '/', query.key = '{@key}' }\n" + call,
+		"lookup":  `dedupe = "lookup"` + "\ntimeout = '2s'\nclock_error = '0s'\nlookup = { path = '/', query.key = '{@key}', found.contains = 'yes', not_seen = { status = [404], contains = 'no' } }\n" + call,
 		"none":    "timeout = '1m'\n" + call,
 		"records": write,
 	} {

@@ -68,7 +68,7 @@ const mcpConfig = `
 	url = "http://ADDRESS"
 	headers.Authorization = "${SLUICE_TEST_SECRET}"
 	timeout = "1m"
-	errors_refuse = true
+	refused.contains = "unknown"
 	[tools.act]
 	service = "s"
 `
@@ -117,7 +117,8 @@ func TestAnMCPServerOnStdio(t *testing.T) {
 	send("crash", driver.NoAnswer, "no answer")
 	send("a", driver.Done, "")
 	sender(t, stdioConfig("tier = 'read'"))("unknown", driver.Refused, "reported an error")
-	sender(t, stdioConfig("request.tool = 'absent'"))("a", driver.Refused, "absent")
+	sender(t, stdioConfig("request.tool = 'absent'"))("a", driver.NoAnswer, "absent") // its code can also follow an effect
+	sender(t, stdioConfig("request = { tool = 'absent', refused.contains = 'unknown tool' }"))("a", driver.Refused, "absent")
 }
 
 func TestAReversibleMCPToolIsUndone(t *testing.T) {

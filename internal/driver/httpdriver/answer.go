@@ -1,6 +1,7 @@
 package httpdriver
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"slices"
@@ -18,28 +19,57 @@ import (
 
 var null = []byte("null")
 
-func (d *Driver) classify(r response) driver.Answer {
+// classify reads a request's fate from the signs that its answer shows.
+func (d *Driver) classify(evidence *catalog.Evidence, r response) driver.Answer {
 	answer := driver.Answer{ServiceTime: serviceTime(r.serverTiming)}
+	done, refusal := evidence.Done.Match(r.status, r.body) != nil, evidence.Refused.Match(r.status, r.body)
+	absent := evidence.Absent.Match(r.status, r.body) != nil
 	switch {
-	case r.status/100 == 2:
+	case done && (refusal != nil || absent): // the signs contradict each other
+		answer.Particular = true
+	case absent:
+		answer.Kind = driver.NotSeen
+	case refusal != nil:
+		answer.Kind, answer.StatusOnly = driver.Refused, !refusal.ReadsBody()
+	case done, evidence.Done == nil && r.status/100 == 2 && (evidence.Refused == nil || isWhole(r)):
 		answer.Kind = driver.Done
 		return answer
 	case slices.Contains(d.service.HTTP.Retry, r.status):
 		answer.Kind = driver.Retry
-	case slices.Contains(d.service.HTTP.Refuse, r.status):
-		answer.Kind = driver.Refused
+	case evidence.Refused == nil && slices.Contains(d.service.HTTP.Refuse, r.status):
+		answer.Kind, answer.StatusOnly = driver.Refused, true
+	default:
+		answer.Particular = r.status < 500
 	}
 	answer.RetryAfter = retryAfter(r)
 	answer.Reason = fmt.Sprintf("service %s answered %d", d.service.Name, r.status)
 	if len(r.body) > 0 {
-		answer.Reason += fmt.Sprintf(": %.200s", d.result(r))
+		answer.Reason += fmt.Sprintf(": %.200s", d.shown(r))
 	}
 	return answer
 }
 
-// result turns a body into compact JSON without secrets: null if it is empty,
-// a string if it is not JSON, and nothing if it is too long.
-func (d *Driver) result(r response) []byte {
+// isWhole reports whether a body could have shown a sign. One that is too long, or cut short, may have been a refusal.
+func isWhole(r response) bool {
+	body := bytes.TrimSpace(r.body)
+	return !r.tooLong && (len(body) == 0 || body[0] != '{' && body[0] != '[' || gjson.ValidBytes(body))
+}
+
+// result returns the body of a success as compact JSON without credentials.
+func (d *Driver) result(r response) []byte { return d.bounded(d.credentials.Redact(compact(r))) }
+
+// shown returns the body of a failure as compact JSON without any secret.
+func (d *Driver) shown(r response) []byte { return d.bounded(d.secrets.Hide(compact(r))) }
+
+func (d *Driver) bounded(value []byte) []byte {
+	if len(value) > d.service.MaxAnswer {
+		return nil
+	}
+	return value
+}
+
+// compact returns null for an empty body, a string for one that is not JSON, and nothing for one that is too long.
+func compact(r response) []byte {
 	switch {
 	case r.tooLong:
 		return nil
@@ -48,10 +78,7 @@ func (d *Driver) result(r response) []byte {
 	}
 	value, err := jsontext.AppendFormat(nil, r.body)
 	if err != nil {
-		value = template.AppendString(nil, string(r.body))
-	}
-	if value = d.redactor.Redact(value); len(value) > d.service.MaxAnswer {
-		return nil
+		return template.AppendString(nil, string(r.body))
 	}
 	return value
 }

@@ -283,9 +283,7 @@ func readResponse(reader *bufio.Reader, maxBody int) (got response, reusable boo
 	}
 	got.status = parsed.StatusCode()
 	got.serverTiming = string(parsed.Header.Peek("Server-Timing"))
-	if got.status/100 != 2 {
-		got.retryAfter, got.date = string(parsed.Header.Peek("Retry-After")), string(parsed.Header.Peek("Date"))
-	}
+	got.retryAfter, got.date = string(parsed.Header.Peek("Retry-After")), string(parsed.Header.Peek("Date"))
 	if !got.tooLong {
 		got.body = slices.Clone(parsed.Body())
 	}

@@ -30,7 +30,8 @@ type Driver struct {
 	transport transport
 	prefix    string   // the path of the service's URL
 	headers   []header // on every request
-	redactor  *driver.Redactor
+
+	secrets, credentials *driver.Redactor
 }
 
 var _ driver.Driver = (*Driver)(nil)
@@ -38,17 +39,19 @@ var _ driver.Driver = (*Driver)(nil)
 // New returns a driver that connects when it is first used.
 func New(service *catalog.Service) *Driver {
 	d := &Driver{
-		service:  service,
-		prefix:   strings.TrimSuffix(service.HTTP.URL.EscapedPath(), "/"),
-		headers:  []header{{"User-Agent", "sluice"}, {"Accept", "application/json"}},
-		redactor: driver.NewRedactor(service.Secrets),
+		service: service,
+		prefix:  strings.TrimSuffix(service.HTTP.URL.EscapedPath(), "/"),
+		headers: []header{{"User-Agent", "sluice"}, {"Accept", "application/json"}},
 	}
+	var login []string
 	if user := service.HTTP.URL.User; user != nil {
 		password, _ := user.Password()
 		credentials := base64.StdEncoding.EncodeToString([]byte(user.Username() + ":" + password))
 		d.headers = append(d.headers, header{"Authorization", "Basic " + credentials})
-		d.redactor = driver.NewRedactor(append([]string{credentials, password}, service.Secrets...))
+		login = []string{credentials, password}
 	}
+	d.credentials = driver.NewRedactor(slices.Concat(login, service.Credentials))
+	d.secrets = driver.NewRedactor(slices.Concat(login, service.Credentials, service.Secrets))
 	for _, name := range slices.Sorted(maps.Keys(service.HTTP.Headers)) {
 		d.headers = append(d.headers, header{name, service.HTTP.Headers[name]})
 	}
@@ -79,7 +82,9 @@ func (d *Driver) Check(ctx context.Context, _ *catalog.Catalog) []string {
 func (d *Driver) Load(ctx context.Context, deadline time.Time, records *catalog.Records, key string) driver.Answer {
 	answer, response := d.exchange(ctx, deadline, records.Load, &template.Values{Record: key})
 	switch {
-	case response.status == http.StatusNotFound && !records.Account:
+	case answer.Kind == driver.NotSeen && records.Account:
+		answer.Kind = driver.Refused
+	case answer.Kind == driver.NotSeen:
 		// A deleted record may still have a version, which its next write must name.
 		answer.Kind, answer.Reason = driver.Done, ""
 		answer.Version = gjson.GetBytes(response.body, records.VersionPath).Uint()
@@ -117,11 +122,16 @@ func (d *Driver) Store(ctx context.Context, deadline time.Time, records *catalog
 // Send implements driver.Driver.
 func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
 	answer, response := d.exchange(ctx, deadline, call.Request(), call.Values(), d.dedupeHeaders(call, deadline)...)
-	if answer.Kind == driver.Done || answer.Kind == driver.Refused {
+	switch answer.Kind {
+	case driver.Done:
 		answer.Value = d.result(response)
-		if call.Tool.Records != nil {
-			readRecord(&answer, call.Tool.Records, response.body)
-		}
+	case driver.Refused:
+		answer.Value = d.shown(response)
+	default:
+		return answer
+	}
+	if call.Tool.Records != nil {
+		readRecord(&answer, call.Tool.Records, response.body)
 	}
 	return answer
 }
@@ -142,16 +152,21 @@ func (d *Driver) dedupeHeaders(call *driver.Call, deadline time.Time) []header {
 // Lookup implements driver.Driver.
 func (d *Driver) Lookup(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
 	answer, response := d.exchange(ctx, deadline, d.service.HTTP.Lookup, &template.Values{Key: call.Key})
-	if response.status == http.StatusNotFound {
-		answer.Kind = driver.NotSeen
+	switch path := d.service.HTTP.Lookup.ResultPath; answer.Kind {
+	case driver.NotSeen:
 		answer.ServiceClock, _ = http.ParseTime(response.date) // zero if there is none
-	} else if answer.Kind == driver.Done {
+	case driver.Done:
+		if path != "" {
+			response.body = []byte(gjson.GetBytes(response.body, path).Raw)
+		}
 		answer.Value = d.result(response)
+	case driver.Refused: // by a status alone, perhaps an ingress's during a deployment: ask again
+		answer.Kind, answer.Particular = driver.NoAnswer, true
 	}
 	return answer
 }
 
-// exchange makes one request, and reads its fate from the status. The response
+// exchange makes one request, and reads its fate from the answer. The response
 // is zero if there was none.
 func (d *Driver) exchange(ctx context.Context, deadline time.Time, pattern *catalog.Request, values *template.Values, extra ...header) (driver.Answer, response) {
 	request, err := d.render(pattern, values)
@@ -166,7 +181,7 @@ func (d *Driver) exchange(ctx context.Context, deadline time.Time, pattern *cata
 	case err != nil:
 		return driver.Answer{Kind: driver.NoAnswer, Reason: "no answer: " + driver.Describe(err)}, response{}
 	}
-	return d.classify(got), got
+	return d.classify(&pattern.Evidence, got), got
 }
 
 func (d *Driver) render(pattern *catalog.Request, values *template.Values) (*request, error) {

@@ -27,7 +27,8 @@ max_answer = 2000
 dedupe = "key"
 remembers_refusals = true
 headers.Authorization = "Bearer ${TOKEN}"
-lookup = { path = "/lookup/{@key}" }
+retry_statuses = [503]
+lookup = { path = "/lookup/{@key}", found = { contains = "made" }, not_seen = { status = [404], contains = "never" } }
 
 [records.rows]
 service = "s"
@@ -202,7 +203,7 @@ func TestLookup(t *testing.T) {
 		r.received(`POST /base/act/a%3Fb%23?q=x%26y%3Dz&v=2 {"id":"a?b#","q":"x&y=z"} Reference=k Deadline=9000000000000 Note=x&y=z`)
 		r.expect(r.Lookup(r.Context(), never, call), driver.Done, `"made it"`, 0)
 		r.received(`GET /base/lookup/k?v=2 `)
-		r.reply(404, ``, "Date", "Sun, 09 Sep 2001 01:46:40 GMT")
+		r.reply(404, `never seen`, "Date", "Sun, 09 Sep 2001 01:46:40 GMT")
 		if answer := r.Lookup(r.Context(), never, call); answer.Kind != driver.NotSeen || answer.ServiceClock.Unix() != 1e9 {
 			r.Errorf("got %+v", answer)
 		}

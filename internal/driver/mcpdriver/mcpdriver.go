@@ -6,13 +6,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"reflect"
+	"net/http"
 	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
+	"github.com/tidwall/gjson"
 
 	"sluice/internal/catalog"
 	"sluice/internal/driver"
@@ -22,12 +23,16 @@ import (
 type Driver struct {
 	driver.Unsupported
 	*sessions
-	redactor *driver.Redactor
+	secrets, credentials *driver.Redactor
 }
 
 // New returns a driver that connects, or starts its server, when it is first used.
 func New(service *catalog.Service) *Driver {
-	return &Driver{sessions: newSessions(service), redactor: driver.NewRedactor(service.Secrets)}
+	return &Driver{
+		sessions:    newSessions(service),
+		secrets:     driver.NewRedactor(slices.Concat(service.Credentials, service.Secrets)),
+		credentials: driver.NewRedactor(service.Credentials),
+	}
 }
 
 // Send implements driver.Driver.
@@ -42,7 +47,7 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 	ctx, post := watchPost(ctx)
 	result, err := s.call(ctx, &mcp.CallToolParams{Name: upstream.Tool, Arguments: json.RawMessage(upstream.Arguments.Append(nil, call.Values()))})
 	if err == nil {
-		return d.answer(call, result)
+		return d.answer(call, result, valueOf(post.raw()))
 	}
 	if ctx.Err() == nil && replyIn(err) == nil {
 		d.drop(s)
@@ -65,58 +70,73 @@ func replyIn(err error) *jsonrpc.Error {
 	return reply
 }
 
+// failed reads a protocol error, which refuses a write only if it shows a declared sign. Its code alone
+// proves nothing: the official TypeScript server has sent "invalid params" after running a tool whose result was malformed.
 func (d *Driver) failed(call *driver.Call, err error) driver.Answer {
 	reply := replyIn(err)
 	if reply == nil {
 		return driver.Answer{Reason: "no answer: " + driver.Describe(err)}
 	}
-	answer := driver.Answer{Reason: fmt.Sprintf("service %s answered %d: %s", d.service.Name, reply.Code, d.redactor.Quote(reply.Message))}
-	if reply.Code == jsonrpc.CodeInvalidParams || reply.Code == jsonrpc.CodeMethodNotFound || call.Tool.Tier == catalog.Read {
+	answer := driver.Answer{
+		Reason:     fmt.Sprintf("service %s answered %d: %s", d.service.Name, reply.Code, d.secrets.Quote(reply.Message)),
+		Particular: true,
+	}
+	body, _ := json.Marshal(reply) // it has just been decoded
+	if call.Tool.Tier == catalog.Read || call.Request().Refused.Match(http.StatusOK, body) != nil {
 		answer.Kind = driver.Refused
 	}
 	return answer
 }
 
-func (d *Driver) answer(call *driver.Call, result *mcp.CallToolResult) driver.Answer {
-	value := d.redactor.Redact(valueOf(result))
-	answer := driver.Answer{Kind: driver.Done}
-	if len(value) <= d.service.MaxAnswer {
-		answer.Value = value
-	}
+// answer reads a tool's result. An error refuses a write only if it shows a declared sign: the
+// official servers also report an error when the tool has run to its end and returned a malformed result.
+func (d *Driver) answer(call *driver.Call, result *mcp.CallToolResult, value []byte) driver.Answer {
+	evidence := call.Request().Evidence
+	done, refused := evidence.Done.Match(http.StatusOK, value) != nil, evidence.Refused.Match(http.StatusOK, value) != nil
+	failed, what := result.IsError || result.NeedsInput(), "reported an error"
+	refused = refused || failed && !done && call.Tool.Tier == catalog.Read
+	var answer driver.Answer
 	switch {
 	case result.NeedsInput():
-		answer.Kind, answer.Reason = driver.NoAnswer, fmt.Sprintf("service %s asked for input, which Sluice cannot give", d.service.Name)
-	case result.IsError:
-		answer.Kind, answer.Reason = driver.NoAnswer, fmt.Sprintf("service %s reported an error: %.300s", d.service.Name, value)
-	default:
-		return answer
+		what = "asked for input, which Sluice cannot give"
+	case !refused && (done || evidence.Done == nil && !failed && (value != nil || evidence.Refused == nil)):
+		return driver.Answer{Kind: driver.Done, Value: d.bounded(d.credentials.Redact(value))}
+	case !failed:
+		what = "answered"
 	}
-	if call.Tool.Tier == catalog.Read || d.service.MCP.ErrorsRefuse {
+	if refused && !done {
 		answer.Kind = driver.Refused
 	}
+	value = d.secrets.Hide(value)
+	answer.Value, answer.Particular = d.bounded(value), true
+	answer.Reason = fmt.Sprintf("service %s %s: %.300s", d.service.Name, what, value)
 	return answer
 }
 
-// valueOf prefers a text that says the same as the structured content, because the
-// library has read the latter's numbers as floats, which spoils a long id.
-func valueOf(result *mcp.CallToolResult) []byte {
-	var value any = result.Content
-	if len(result.Content) == 1 {
-		if content, ok := result.Content[0].(*mcp.TextContent); ok {
-			var parsed any
-			exact, err := jsontext.AppendFormat(nil, []byte(content.Text))
-			if err == nil && json.Unmarshal(exact, &parsed) == nil && (result.StructuredContent == nil || reflect.DeepEqual(parsed, result.StructuredContent)) {
-				return exact
+func (d *Driver) bounded(value []byte) []byte {
+	if len(value) > d.service.MaxAnswer {
+		return nil
+	}
+	return value
+}
+
+// valueOf returns a result's structured content; or else its one text, as JSON if it is that; or else its whole content.
+func valueOf(result []byte) []byte {
+	value := gjson.GetBytes(result, "structuredContent")
+	if value.Type == gjson.Null {
+		value = gjson.GetBytes(result, "content")
+		if parts := value.Array(); len(parts) == 1 && parts[0].Get("type").Str == "text" {
+			value = parts[0].Get("text")
+			if parsed, err := jsontext.AppendFormat(nil, value.Str); err == nil {
+				return parsed
 			}
-			value = content.Text
 		}
 	}
-	if result.StructuredContent != nil {
-		value = result.StructuredContent
+	compact, err := jsontext.AppendFormat(nil, value.Raw) // one spelling, in which a secret can be found
+	if err != nil {
+		return nil
 	}
-	encoded, _ := json.Marshal(value)                // it has just been decoded
-	encoded, _ = jsontext.AppendFormat(nil, encoded) // one spelling, in which a secret can be found
-	return encoded
+	return compact
 }
 
 // Tools lists the server's tools.

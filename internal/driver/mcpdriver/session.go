@@ -141,11 +141,12 @@ func (p *sessions) transport(alive context.Context) mcp.Transport {
 		}
 	}
 	command.Env = append(command.Env, config.Env...) // its stderr is dropped, as it may echo these
-	return &mcp.CommandTransport{Command: command}
+	return recordingTransport{&mcp.CommandTransport{Command: command}}
 }
 
-// post is what HTTP knows of a call that the library does not pass on.
+// post is what is known of a call that the library does not pass on.
 type post struct {
+	recording
 	begun      atomic.Bool
 	turnedAway atomic.Pointer[string] // why it is known to have had no effect
 }
@@ -172,10 +173,17 @@ func (p *poster) RoundTrip(request *http.Request) (*http.Response, error) {
 		request.Header.Set(name, value)
 	}
 	watched, _ := request.Context().Value(postKey{}).(*post)
-	if watched == nil || watched.begun.Swap(true) {
+	if watched == nil {
 		return p.next.RoundTrip(request)
 	}
+	resumed := watched.begun.Swap(true)
 	response, err := p.next.RoundTrip(request)
+	if err == nil {
+		response.Body = watched.tee(response.Body)
+	}
+	if resumed {
+		return response, err
+	}
 	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
 		watched.turnedAway.Store(new("cannot connect: " + driver.Describe(err)))
 	} else if err == nil && slices.Contains(turnAway, response.StatusCode) {

@@ -129,15 +129,17 @@ func begin(client *smtp.Client, message *catalog.Message, content []byte) (*smtp
 	return body, err
 }
 
-const authenticationRequired = 530
+const closingDown, authenticationRequired = 421, 530
 
 // failed takes the fate from the server's reply, and is told what silence would mean.
 func (d *Driver) failed(ctx context.Context, err error, silence driver.Kind) driver.Answer {
 	answer := driver.Answer{Kind: silence, Reason: d.reason(ctx, err)}
 	switch reply, ok := errors.AsType[*smtp.SMTPError](err); {
 	case !ok:
-	case reply.Code/100 == 4, reply.Code == authenticationRequired:
+	case reply.Code == closingDown, reply.Code == authenticationRequired:
 		answer.Kind = driver.Retry
+	case reply.Code/100 == 4: // the server has let us in, and turns this message away
+		answer.Kind, answer.Particular = driver.Retry, true
 	case reply.Code/100 == 5:
 		answer.Kind = driver.Refused
 	}

@@ -46,7 +46,7 @@ var mutants = []mutant{
 		{"copyAbroad = true", `copyAbroad, d.call.Key = true, d.call.Key+"1"`},
 	}},
 	{name: "resend-without-a-lookup", file: "internal/courier/send.go", edits: []edit{
-		{"unresolved = answer.Kind == driver.NoAnswer", "unresolved = false"},
+		{"for {\n\t\tif d.attempts > 0 {", "for inherited := d.attempts; ; {\nif d.attempts > 0 && d.attempts == inherited {"},
 	}},
 	{name: "no-fencing-of-couriers", file: "internal/outbox/jobs.go", edits: []edit{
 		{"job == nil || job.Grant != a.Grant {", "job == nil {"},

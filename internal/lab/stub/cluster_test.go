@@ -49,7 +49,8 @@ func startCluster(t *testing.T, services, changes string) *cluster {
 	}
 	var config, changed map[string]any
 	c.must(toml.Unmarshal(Config(load, c.urls, "lazy"), &config))
-	c.must(toml.Unmarshal([]byte(strings.ReplaceAll(changes, "CARRIER", c.urls[workload.Carrier])), &changed))
+	_, port, _ := strings.Cut(strings.TrimPrefix(c.urls[workload.Carrier], "http://"), ":")
+	c.must(toml.Unmarshal([]byte(strings.ReplaceAll(changes, "CARRIER_PORT", port)), &changed))
 	merge(config, changed)
 	// Long leases, so that a busy machine does not replace a courier.
 	merge(config, map[string]any{"runtime": map[string]any{"lease": "1m", "courier_lease": "1m"}})
@@ -62,6 +63,8 @@ func startCluster(t *testing.T, services, changes string) *cluster {
 	c.admin = api.NewAdminClient(conn)
 	return c
 }
+
+const anyAnswerIsDone = "services.carrier.done = 'REMOVE'\n"
 
 // merge takes the value "REMOVE" to remove a key.
 func merge(into, from map[string]any) {
@@ -149,6 +152,12 @@ func (c *cluster) awaitParked(tool, reason string) (parked *api.Parked) {
 		c.t.Fatalf("it is parked because %q, and not %q", parked.Reason, reason)
 	}
 	return parked
+}
+
+func (c *cluster) resolve(parked *api.Parked, action api.ResolveRequest_Action) {
+	c.t.Helper()
+	_, err := c.admin.Resolve(c.t.Context(), &api.ResolveRequest{Effect: parked.Effect, Round: parked.Round, Action: action})
+	c.must(err)
 }
 
 // agent makes one workflow's calls, and keeps the first error.

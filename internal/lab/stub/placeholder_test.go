@@ -42,7 +42,7 @@ func TestAQuoteThatCannotBeFilledIsNotSent(t *testing.T) {
 		"it is absent":          {`{}`, "did not return"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, "", `tools.email.schema.properties.body.pattern = '^[^@,]+@ours[.]example$'`)
+			c := startCluster(t, "", anyAnswerIsDone+`tools.email.schema.properties.body.pattern = '^[^@,]+@ours[.]example$'`)
 			c.misbehave(workload.Carrier, Habit{Path: "/bookings", TakesEffect: true, Status: 200, Body: test.result})
 			c.must(c.run(func(a *agent) { a.mail("a", a.book("a").Ref("reference")+"@ours.example") }))
 			if c.awaitParked("email", test.reason).InDoubt {
@@ -54,7 +54,7 @@ func TestAQuoteThatCannotBeFilledIsNotSent(t *testing.T) {
 }
 
 func TestAQuotedNumberBecomesTextWhereTheSchemaWantsAString(t *testing.T) {
-	c := startCluster(t, "", "")
+	c := startCluster(t, "", anyAnswerIsDone)
 	c.misbehave(workload.Carrier, Habit{Path: "/bookings", Status: 200, Body: `{"id":1790112233445566771}`})
 	c.must(c.run(func(a *agent) { a.mail("a", a.book("a").Ref("id")) }))
 	c.Drain(t)

@@ -1,0 +1,48 @@
+package catalog
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"sluice/internal/placeholder"
+	"sluice/internal/template"
+)
+
+// CheckResults returns an error if the tool's request, or its undo, takes a value from
+// {@hold} or {@result} that is not there. A template leaves a missing argument out, since the
+// caller chose to give none. A missing result is different: "DELETE /orders?id={@result.id}"
+// would go out as "DELETE /orders".
+func (t *Tool) CheckResults(undo bool, hold, result []byte) error {
+	request, name, source := t.Request, "@hold", hold
+	switch {
+	case undo:
+		request, name, source = t.Undo, "@result", result
+	case t.Hold == nil:
+		return nil // one template may serve with a hold and without
+	}
+	for _, hole := range request.holes {
+		if hole.Name != name {
+			continue
+		}
+		switch value := hole.Within(source); {
+		case value.Type == gjson.Null, value.Raw == `""`, value.Raw == "[]" && request.queries(hole):
+			return fmt.Errorf("tool %s needs %s, which its service's answer did not have, or which was lost", t.Name, hole)
+		case strings.Contains(value.Raw, placeholder.Secret):
+			return fmt.Errorf("tool %s needs %s, which held a credential. If that is no secret, name its variable under public",
+				t.Name, hole)
+		}
+	}
+	return nil
+}
+
+// queries reports whether a hole fills a query parameter, which an empty list would leave out.
+func (r *Request) queries(hole template.Hole) bool {
+	for _, parameter := range r.Query {
+		if holes := parameter.Value.Holes(); len(holes) == 1 && holes[0] == hole {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,168 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/tidwall/gjson"
+)
+
+// Evidence is how to read the answers to one request. An answer that shows
+// none of its signs, or shows two, leaves the request in doubt.
+type Evidence struct {
+	Done    Signs // if none is declared, any success that shows no other sign
+	Refused Signs // if none is declared, the service's refuse_statuses
+	Absent  Signs // of a lookup or a load: the service has no such thing
+	// ResultPath is where a lookup's answer has the call's result, or is empty for all of it.
+	ResultPath string
+}
+
+// Signs are alternatives: an answer must match one of them.
+type Signs []Sign
+
+// Sign describes an answer. Every condition that it has must hold.
+type Sign struct {
+	statuses []int // none for any 2xx
+	equals   []field
+	has      []string // paths that exist and are not null
+	contains string
+}
+
+// field is a path in a body, and the value that must be there.
+type field struct {
+	path  string
+	value gjson.Result
+}
+
+// Match returns the first sign that an answer shows, or nil. An MCP answer has the status 200.
+func (signs Signs) Match(status int, body []byte) *Sign {
+	for i := range signs {
+		if signs[i].matches(status, body) {
+			return &signs[i]
+		}
+	}
+	return nil
+}
+
+func (s *Sign) matches(status int, body []byte) bool {
+	if len(s.statuses) == 0 && status/100 != 2 || len(s.statuses) > 0 && !slices.Contains(s.statuses, status) {
+		return false
+	}
+	if len(s.equals)+len(s.has) > 0 && !gjson.ValidBytes(body) {
+		return false // the start of a body that was cut short proves nothing
+	}
+	differs := func(f field) bool {
+		got := gjson.GetBytes(body, f.path)
+		return got.Type != f.value.Type || got.String() != f.value.String()
+	}
+	lacks := func(path string) bool { return gjson.GetBytes(body, path).Type == gjson.Null }
+	return !slices.ContainsFunc(s.equals, differs) && !slices.ContainsFunc(s.has, lacks) && bytes.Contains(body, []byte(s.contains))
+}
+
+// ReadsBody reports whether the sign looks at more than a status, which a proxy could have sent.
+func (s *Sign) ReadsBody() bool { return len(s.equals)+len(s.has)+len(s.contains) > 0 }
+
+func (s Sign) allowsFailure() bool {
+	return slices.ContainsFunc(s.statuses, func(status int) bool { return status/100 != 2 })
+}
+
+// parseEvidence reads the signs done and refused of a service or a request. Those of inherited are the defaults.
+func parseEvidence(t *table, inherited Evidence) Evidence {
+	if done := parseDone(t, "done"); done != nil {
+		inherited.Done = done
+	}
+	if refused := parseSigns(t, "refused"); refused != nil {
+		inherited.Refused = refused
+	}
+	return inherited
+}
+
+// parseDone lets a failure mean success, as "already cancelled" does for an undo, but not by
+// its status alone. Otherwise an ingress that answers 404 during a deployment would skip a refund.
+func parseDone(t *table, key string) Signs {
+	signs := parseSigns(t, key)
+	if slices.ContainsFunc(signs, func(s Sign) bool { return s.allowsFailure() && !s.ReadsBody() }) {
+		t.failf(key, "a status outside 2xx %s", needsBody)
+	}
+	return signs
+}
+
+const needsBody = `needs a condition on the body too, such as body = { error = "not_found" }, because a proxy can send any status`
+
+// parseSigns reads a table, or a list of tables.
+func parseSigns(parent *table, key string) (signs Signs) {
+	written := get[any](parent, key, nil, "a value")
+	alternatives, isList := written.([]any)
+	if !isList && written != nil {
+		alternatives = []any{written}
+	}
+	for _, alternative := range alternatives {
+		values, _ := alternative.(map[string]any)
+		if len(values) == 0 {
+			parent.failf(key, "must be a table with status, body, has or contains, or a list of such tables")
+		}
+		signs = append(signs, parseSign(&table{parent.field(key), values, map[string]bool{}, parent.mistakes}))
+	}
+	return signs
+}
+
+func parseSign(t *table) Sign {
+	defer t.finish()
+	sign := Sign{has: list[string](t, "has", nil, "a list of paths"), contains: t.text("contains", "")}
+	for _, status := range list[int64](t, "status", nil, "a list of statuses") {
+		if status < 200 || status > 599 {
+			t.failf("status", "must be a list of statuses from 200 to 599, not %d", status)
+		}
+		sign.statuses = append(sign.statuses, int(status))
+	}
+	sign.equals = parseFields(t.table("body"), "")
+	return sign
+}
+
+// parseFields takes body.error.code = 7 and body."error.code" = 7 to mean the same.
+func parseFields(t *table, prefix string) (fields []field) {
+	for _, name := range t.keys() {
+		switch value := t.values[name].(type) {
+		case map[string]any:
+			fields = append(fields, parseFields(t.table(name), fmt.Sprint(prefix, name, "."))...)
+		case string, bool, int64:
+			encoded, _ := json.Marshal(value)
+			fields = append(fields, field{prefix + name, gjson.ParseBytes(encoded)})
+		default:
+			t.failf(name, "must be a string, an integer or a boolean")
+		}
+	}
+	return fields
+}
+
+// parseLookup reads how to ask a service what became of a call. Both signs must be declared. If any 404
+// meant "not seen", an ingress's would have a call made twice. If any 200 meant "found", {"data":[]} would drop it.
+func parseLookup(service *table) *Request {
+	t := service.table("lookup")
+	defer t.finish()
+	request := parseHTTPFields(t, "GET", nil, scope{runtime: []string{"@key"}})
+	t.require("found", "not_seen")
+	request.Done, request.Absent, request.ResultPath = parseSigns(t, "found"), parseSigns(t, "not_seen"), t.text("result_path", "")
+	requireBody(t, "found", request.Done)
+	requireBody(t, "not_seen", request.Absent)
+	return request
+}
+
+func requireBody(t *table, key string, signs Signs) {
+	if slices.ContainsFunc(signs, func(s Sign) bool { return !s.ReadsBody() }) {
+		t.failf(key, needsBody)
+	}
+}
+
+// parseLoad reads the request that loads a record. Unless it says otherwise, any 404 means that there is none.
+func parseLoad(records *table) *Request {
+	t := records.table("load")
+	defer t.finish()
+	request := parseHTTPFields(t, "GET", nil, scope{runtime: []string{"@record"}})
+	if request.Absent = parseSigns(t, "absent"); request.Absent == nil {
+		request.Absent = Signs{{statuses: []int{404}}}
+	}
+	return request
+}
