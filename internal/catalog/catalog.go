@@ -109,7 +109,7 @@ type Records struct {
 	Service *Service
 	// Account says that they are balances, changed by reversible entries.
 	Account bool
-	terms   uint64 // as in Tool
+	Terms   uint64 // as in Tool
 
 	Table *SQLTable // for PostgreSQL, in place of all that follows
 

@@ -54,6 +54,7 @@ func TestSettingsHaveDefaultsAndAnOrder(t *testing.T) {
 		{Name: "tools.email", Service: "email"},
 		{Name: "tools.hold", Service: "carrier"},
 		{Name: "records.inventory", Service: "inventory"},
+		{Name: "records.ledger", Service: "ledger"},
 	}
 	got := example(t).Settings()
 	for _, duty := range got.Duties {

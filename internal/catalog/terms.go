@@ -30,7 +30,9 @@ func (c *Catalog) digestTerms(file *table) {
 		c.Services[name].Definition, c.Services[name].terms = digest(t.values), digest(name, dedupe)
 	})
 	file.each("records", func(name string, t *table) {
-		c.Records[name].terms = digest(t.values, c.Records[name].Service.terms)
+		terms := maps.Clone(t.values)
+		delete(terms, "gather") // which only says how long a write waits
+		c.Records[name].Terms = digest(terms, c.Records[name].Service.terms)
 	})
 	own := map[*Tool]uint64{}
 	file.each("tools", func(name string, t *table) {
@@ -41,7 +43,7 @@ func (c *Catalog) digestTerms(file *table) {
 	for tool, terms := range own {
 		tool.Terms = digest(terms, own[tool.Hold])
 		if tool.Records != nil {
-			tool.Terms = digest(terms, tool.Records.terms)
+			tool.Terms = digest(terms, tool.Records.Terms)
 		}
 	}
 }
@@ -57,9 +59,7 @@ func (c *Catalog) duties() (duties []*wire.Duty) {
 		}
 	}
 	for _, records := range inOrder(c.Records) {
-		if !records.Account {
-			duties = append(duties, &wire.Duty{Name: wire.RecordsDuty(records.Name), Service: records.Service.Name, Terms: records.terms})
-		}
+		duties = append(duties, &wire.Duty{Name: wire.RecordsDuty(records.Name), Service: records.Service.Name, Terms: records.Terms})
 	}
 	return duties
 }

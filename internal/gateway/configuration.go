@@ -111,10 +111,18 @@ func (t *Try) rebind() (version uint64) {
 			t.bind(&rebound, tools)
 			rebound.named = false
 			t.calls[i] = &rebound
+			if c.invalid == nil && c.Op != nil && !sameRecords(c.Tool.Records, tools) {
+				delete(t.bases, c.Resources[0])
+			}
 			t.forgetNamesAfter(i)
 		}
 	}
 	return tools.Version
+}
+
+func sameRecords(old *catalog.Records, tools *catalog.Catalog) bool {
+	now := tools.Records[old.Name]
+	return now != nil && now.Terms == old.Terms
 }
 
 func (t *Try) awaitConfiguration(ctx context.Context, version uint64) (err error) {

@@ -3,13 +3,24 @@ package node_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"regexp"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"sluice/api"
+	"sluice/client"
 	"sluice/internal/gateway"
 	"sluice/internal/node"
+	"sluice/internal/replica"
+	"sluice/internal/replica/core"
 )
 
 // apply gives the running cluster its first text with changes, which are pairs of old and
@@ -85,4 +96,110 @@ func TestAGatewayWithAFileThatTheClusterNeverHadChangesNothingAndIsRefused(t *te
 	for _, i := range []int{2, 3} {
 		c.curlAt(i, "ListTools", "{}").has("tools.#(name==jot).name", "jot", "tools.#(name==note).name", "")
 	}
+}
+
+func TestAnOwedEffectFollowsItsServiceToANewAddress(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	c.shop.fail("/mail", http.StatusTooManyRequests)
+	c.once("mailed", "mail", "{'key':'1'}")
+	old, moved := regexp.MustCompile(`http://[\d.:]+`).FindString(c.text), newShop()
+	server := httptest.NewServer(moved)
+	t.Cleanup(server.Close)
+	must(t, c.apply(false, old, server.URL))
+	c.shop = moved
+	c.delivered("mail 1")
+}
+
+// The first copy has landed unanswered, at a service that takes no keys. Under "key" it would be resent.
+func TestAStrandedEffectIsParkedAndNeverSentOnTheNewTerms(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	arrived, release := c.shop.stall("/page")
+	defer release()
+	c.once("paged", "page", "{'key':'1'}")
+	<-arrived
+	c.once("queued", "page", "{'key':'2'}")
+	must(t, c.apply(true, `dedupe = "none"`, `dedupe = "key"`))
+	c.stops[0]()
+	release()
+	for _, action := range []string{"DONE", "RETRY"} {
+		c.await("it is parked", func() bool { return c.status().Get("parked").Int() == 1 })
+		parked := c.curlAt(1, "ListParked", "{}").has("parked.0.in_doubt", fmt.Sprint(action == "DONE"))
+		c.curlAt(1, "Resolve", "{'round':1,'action':'"+action+"','effect':"+parked.Get("parked.0.effect").Raw+"}")
+	}
+	c.delivered("page 1", "page 2")
+}
+
+func TestChangesUnderLoadFailNoWorkflowAndRepeatNoEffect(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	var working sync.WaitGroup
+	var count atomic.Int64
+	var done atomic.Bool
+	for i := range 8 {
+		worker := c.dial(c.gateways[i%2])
+		working.Go(func() {
+			for !done.Load() {
+				id := fmt.Sprint(count.Add(1))
+				_, err := client.Run(t.Context(), worker, client.Workflow{ID: id}, func(ctx context.Context, tx *client.Tx) (any, error) {
+					if _, err := client.Call[any](ctx, tx, "sit", client.Args{"key": id}); err != nil {
+						return nil, err
+					}
+					return client.Call[any](ctx, tx, "note", client.Args{"key": id})
+				})
+				if err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	for i := range 6 {
+		before := count.Load()
+		c.await("there is load", func() bool { return count.Load() > before+20 })
+		if err := c.apply(false, "[services.shop]", fmt.Sprintf("[services.shop]\nconcurrency = %d", 100+i)); err != nil {
+			t.Error(err)
+		}
+	}
+	done.Store(true)
+	working.Wait()
+	var want []string
+	for id := range count.Load() {
+		want = append(want, fmt.Sprint("sit ", id+1), fmt.Sprint("note ", id+1))
+	}
+	c.delivered(want...)
+	c.status().has("aborted", "0")
+}
+
+func TestTheLogHasAVariablesNameAndNotItsValue(t *testing.T) {
+	t.Setenv("SHOP_KEY", "hunter2")
+	c, limits := prepare(t), core.DefaultLimits()
+	limits.CheckpointTime = 100 * time.Millisecond
+	c.launch(replica.Config{Found: true, Limits: limits}, vfs.NewMem())
+	header := func(value string) []string {
+		return []string{"[services.shop]", "[services.shop]\nheaders = { Authorization = '" + value + "' }"}
+	}
+	for _, value := range []string{"hunter2", "${UNSET_SHOP_KEY}"} {
+		if c.apply(false, header(value)...) == nil {
+			t.Errorf("%s is accepted", value)
+		}
+	}
+	must(t, c.apply(false, header("${SHOP_KEY}")...))
+	if state := string(c.backUp()); strings.Contains(state, "hunter2") || !strings.Contains(state, "${SHOP_KEY}") {
+		t.Errorf("the state is %q", state)
+	}
+}
+
+func TestTheSecondOfTwoOperatorsRetriesIsRefused(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	c.shop.fail("/page", http.StatusInternalServerError)
+	c.once("paged", "page", "{'key':'1'}")
+	round := func() int64 { return c.curl("ListParked", "{}").Get("parked.0.round").Int() }
+	c.await("it is parked", func() bool { return round() == 1 })
+	retry := "'action':'RETRY','effect':" + c.curl("ListParked", "{}").Get("parked.0.effect").Raw
+	c.curl("Resolve", "{'round':1,"+retry+"}").has("code", "")
+	c.await("it is parked again", func() bool { return round() == 2 })
+	c.curl("Resolve", "{'round':1,"+retry+"}").fails(http.StatusNotFound, "NOT_FOUND", "retried")
+	c.curl("Resolve", "{"+retry+"}").fails(http.StatusBadRequest, "INVALID", "round")
 }

@@ -43,9 +43,13 @@ func (m *Machine) configure(command uint64, c *wire.Configure) *wire.Reply {
 	case row.Refused == command: // the operator may have been told so, and then it must not take effect
 		return failure(api.Error_INVALID, "this change has just been refused: try it again to see why")
 	}
-	if err := m.checkNothingOwed(m.changedDuties(c.Settings), r.Strand); err != nil {
+	changed := m.changedDuties(c.Settings)
+	if err := m.checkUnused(changed, r.Strand); err != nil {
 		row.Refused = command
 		return &wire.Reply{Error: err}
+	}
+	if len(collections(changed)) > 0 {
+		m.cluster.Horizon = m.next() // whatever open workflows have loaded from services must be loaded again
 	}
 	row.Version++
 	m.install(row, r.Text, c.Settings, r.By)
@@ -87,12 +91,56 @@ func (m *Machine) changedDuties(next *wire.Settings) map[string]*wire.Duty {
 	return changed
 }
 
-// checkNothingOwed refuses to change duties that an effect or an undo may still need.
-// A seal that waits needs none, since it will be sent back.
-func (m *Machine) checkNothingOwed(changed map[string]*wire.Duty, strand bool) *api.Error {
+// collections returns the names of the collections among some duties.
+func collections(duties map[string]*wire.Duty) map[string]bool {
+	names := map[string]bool{}
+	for duty := range duties {
+		if name, ok := strings.CutPrefix(duty, wire.RecordsDuty("")); ok {
+			names[name] = true
+		}
+	}
+	return names
+}
+
+func (m *Machine) checkUnused(changed map[string]*wire.Duty, strand bool) *api.Error {
 	if strand || len(changed) == 0 {
 		return nil
 	}
+	if err := m.checkNothingOwed(changed); err != nil {
+		return err
+	}
+	return m.checkNothingRemembered(collections(changed))
+}
+
+// checkNothingRemembered refuses to change a collection while the log knows values of it.
+// They came from where it was, and would be read in place of what its new table holds.
+func (m *Machine) checkNothingRemembered(changed map[string]bool) *api.Error {
+	if len(changed) == 0 {
+		return nil
+	}
+	remembered := map[string]bool{}
+	for r := range m.resources.All() {
+		remembered[root(r.Name)] = true
+	}
+	for _, page := range m.shelf.pages {
+		for rest := page.Records; len(rest) > 0; {
+			var name []byte
+			name, _, rest = unshelve(rest)
+			remembered[root(string(name))] = true
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(changed)) {
+		if remembered[name] {
+			return api.Errorf(api.Error_INVALID, "this configuration drops or changes records.%s, which was written within "+
+				"record_memory; set retired = true on the tools that write it, and wait that long", name)
+		}
+	}
+	return nil
+}
+
+// checkNothingOwed refuses to change duties that an effect or an undo may still need.
+// A seal that waits needs none, since it will be sent back.
+func (m *Machine) checkNothingOwed(changed map[string]*wire.Duty) *api.Error {
 	var owedByThem, owedByAll uint64
 	for _, duty := range changed {
 		owedByThem += m.outbox.Owed(duty.Service)

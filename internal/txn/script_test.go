@@ -72,6 +72,10 @@ func (w *world) stepCluster(verb string, a arguments) bool {
 		w.tainted = true
 	case "limit":
 		w.limit(a)
+	case "configure":
+		w.configure(a)
+	case "hear-configuration":
+		w.version = w.machine.configurationVersion()
 	case "tick":
 		w.tick(w.duration(a.words[0]))
 	case "start-gateway":

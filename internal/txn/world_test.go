@@ -28,6 +28,7 @@ type world struct {
 	twin      *Machine
 	twinStore table.Memory
 	settings  *wire.Settings
+	version   uint64 // of the configuration that its gateways have heard of
 	out       strings.Builder
 
 	commands uint64
@@ -87,6 +88,12 @@ func (w *world) join(gateway uint64) {
 
 // log applies a new command. handle gets its first reply, whenever that comes.
 func (w *world) log(gateway uint64, command *wire.Command, handle func(*wire.Reply)) {
+	if seal := command.GetSeal(); seal != nil {
+		seal.ConfigurationVersion = w.version
+	}
+	if posting := command.GetPost().GetPosting(); posting != nil {
+		posting.ConfigurationVersion = w.version
+	}
 	w.commands++
 	command.Id, w.handlers[w.commands] = w.commands, handle
 	w.send(gateway, command)

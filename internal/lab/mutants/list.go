@@ -37,6 +37,18 @@ var mutants = []mutant{
 	{name: "vote-after-a-rollback", file: "internal/replica/core/recovery.go", edits: []edit{
 		{"if n.counts(p) && n.log.last().Before(p.floor) {", "if false {"},
 	}},
+	{name: "blank-majority-joins", file: "internal/replica/core/recovery.go", edits: []edit{
+		{"if n.blank && n.majorityLostData() {", "if false {"},
+	}},
+	{name: "forked-history-reuses-keys", file: "internal/courier/terms.go", edits: []edit{
+		{"if e.Leadership == 0 {", "if true {"},
+	}},
+	{name: "seal-under-an-old-configuration", file: "internal/txn/gate.go", edits: []edit{
+		{"seal.ConfigurationVersion == m.configurationVersion()", "true"},
+	}},
+	{name: "effect-sent-on-new-terms", file: "internal/courier/terms.go", edits: []edit{
+		{"if effect.ConfigurationVersion < tools.Version &&", "if false &&"},
+	}},
 	{name: "losing-branch-stays-open", file: "internal/txn/commit.go", edits: []edit{
 		{"m.end(branch, outcome)", "if branch == t { m.end(branch, outcome) }"},
 	}},

@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"sluice/api"
+	"sluice/internal/catalog"
+	"sluice/internal/driver"
+	"sluice/internal/table"
+	"sluice/internal/txn"
+	"sluice/internal/wire"
+)
+
+const mailShop = `
+[services.shop]
+url = "http://shop.invalid"
+dedupe = "key"
+[tools.mail]
+service = "shop"
+request = { path = "/mail" }
+`
+
+// laggingWorld has a gateway that loads a new configuration only once it waits for one.
+type laggingWorld struct {
+	*slowWorld
+	gateway *Gateway
+	loading bool
+	seals   []*wire.Seal
+}
+
+func (w *laggingWorld) Do(ctx context.Context, c *wire.Command) (*wire.Reply, error) {
+	if seal := c.GetSeal(); seal != nil {
+		w.seals = append(w.seals, seal)
+	}
+	reply, _ := w.slowWorld.Do(ctx, c)
+	if reply == nil {
+		return nil, errors.New("the seal waits")
+	}
+	return reply, nil
+}
+
+func (w *laggingWorld) Sleep(ctx context.Context, _ time.Duration) error {
+	if !w.loading {
+		w.loading = true
+		w.gateway.configured.heard.Store(1)
+		once, loaded := context.WithCancel(ctx)
+		defer loaded()
+		_ = w.gateway.FollowConfiguration(once, func(*catalog.Catalog) { loaded() })
+	}
+	return ctx.Err()
+}
+
+// sealBehind makes a call, has the cluster's configuration gain a line, and commits on a gateway that has not heard of that.
+func sealBehind(t *testing.T, line string) (*laggingWorld, *api.CommitResponse) {
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	before, err := catalog.Parse("before", []byte(mailShop))
+	must(err)
+	after, err := catalog.Parse("after", []byte(mailShop+line))
+	must(err)
+	w := &laggingWorld{slowWorld: &slowWorld{machine: txn.Load(table.Memory{})}}
+	w.gateway, err = Join(t.Context(), Config{
+		ID: 1, Catalog: before, Drivers: map[string]driver.Driver{"shop": slowService{}},
+		Uplink: w, Clock: w, Identity: &wire.Identity{Secret: []byte("s")},
+	})
+	must(err)
+	try, _, err := w.gateway.Begin(t.Context(), &api.BeginRequest{Workflow: "w", Try: 1}, nil)
+	must(err)
+	call, err := try.Accept(&api.CallRequest{Tool: "mail", ArgumentsJson: "{}"})
+	must(err)
+	_, err = try.Answer(t.Context(), call)
+	must(err)
+	change := &wire.Configure{Request: &api.ConfigureRequest{Text: after.Text}, Settings: after.Settings()}
+	w.apply(&wire.Command{Body: &wire.Command_Configure{Configure: change}}, 0)
+	response, _ := try.Commit(t.Context(), &api.CommitRequest{})
+	return w, response
+}
+
+func TestAGatewayThatIsBehindSkipsNoApproval(t *testing.T) {
+	w, response := sealBehind(t, `approval = "1h"`)
+	if last := w.seals[len(w.seals)-1]; response != nil || last.Ask == nil {
+		t.Errorf("got %v from the seal %v", response, last)
+	}
+}
+
+func TestAGatewayThatIsBehindCommitsInTheNewOrderWithNoRepair(t *testing.T) {
+	w, response := sealBehind(t, `order = "all"`)
+	if last := w.seals[len(w.seals)-1]; response.GetOutcome().GetState() != api.Outcome_COMMITTED || last.Held[0].Lane == "" {
+		t.Errorf("got %v from the seal %v", response, last)
+	}
+}
+
+func TestAGatewayThatIsBehindCommitsNoCallOfARetiredTool(t *testing.T) {
+	if _, response := sealBehind(t, "retired = true"); response.GetRepair() == nil {
+		t.Errorf("got %v", response)
+	}
+}

@@ -1,0 +1,158 @@
+package node_test
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"sluice/api"
+	"sluice/internal/node"
+	"sluice/internal/replica"
+	"sluice/internal/replica/core"
+	"sluice/internal/uplink"
+)
+
+// alone starts a cluster of one replica on a disk, and two gateways.
+func (c *cluster) alone(disk vfs.FS) (stop func()) {
+	listener := c.listen()
+	c.config.Replicas, c.gateways, c.stops = map[uint64]string{1: listener.Addr().String()}, nil, nil
+	config := replica.Config{ID: 1, Peers: c.config.Replicas, Listener: listener, Found: true, FS: disk, Dir: "data", CacheBytes: 1 << 20}
+	stopReplica := c.serve(func(ctx context.Context) error { return node.RunReplica(ctx, config) })
+	c.addGateway()
+	c.addGateway()
+	return func() { stopAll(c.stops, []func(){stopReplica}) }
+}
+
+func stopAll(stops ...[]func()) {
+	for _, stop := range slices.Concat(stops...) {
+		stop()
+	}
+}
+
+// Two copies of a log count the same positions, so a key that they could share has only those to differ in.
+func TestACopyOfADiskSharesNoKeyWithItsOriginal(t *testing.T) {
+	t.Parallel()
+	c, original, clone := prepare(t), vfs.NewMem(), vfs.NewMem()
+	stop := c.alone(original)
+	c.status()
+	stop()
+	_, err := vfs.Clone(original, clone, "data", "data")
+	must(t, err)
+	for _, disk := range []vfs.FS{original, clone} {
+		stop := c.alone(disk)
+		c.once("new", "mail", "{'key':'1'}")
+		c.drain()
+		stop()
+	}
+	var starts []string
+	for key := range c.shop.answers {
+		parts := strings.Split(key, "-")
+		starts = append(starts, strings.Join(parts[:len(parts)-2], "-")) // without the position and the generation
+	}
+	if len(starts) != 2 || starts[0] == starts[1] {
+		t.Errorf("the keys start with %q", starts)
+	}
+}
+
+func TestAReplicaIsRefusedUnderAnotherNameOrWithOtherMembers(t *testing.T) {
+	t.Parallel()
+	c, disk := prepare(t), vfs.NewMem()
+	c.config.Cluster = "prod"
+	stopReplicas := c.launch(replica.Config{Cluster: "prod", Found: true}, disk)
+	c.once("w", "mail", "{'key':'1'}")
+	stopAll(c.stops, stopReplicas)
+	for _, config := range []replica.Config{{Cluster: "prod"}, {Cluster: "staging", Peers: c.config.Replicas}} {
+		config.ID, config.FS, config.Dir, config.Listener = 1, disk, "data", c.listen()
+		ctx, cancel := context.WithTimeout(t.Context(), patience/4)
+		if err := node.RunReplica(ctx, config); err == nil || !strings.Contains(err.Error(), `belongs to cluster "prod" with replicas [1 2 3]`) {
+			t.Errorf("as %s with the peers %v: %v", config.Cluster, config.Peers, err)
+		}
+		cancel()
+	}
+}
+
+func TestEveryReplicaRefusesAnotherClustersGateway(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	c.status()
+	for _, config := range []uplink.Config{
+		{Cluster: "staging", Replicas: c.config.Replicas},
+		{Replicas: map[uint64]string{1: c.config.Replicas[1]}},
+	} {
+		config.Gateway = 1
+		link := uplink.Dial(config)
+		c.await("all refuse it", func() bool {
+			return !slices.ContainsFunc(link.Replicas(t.Context()), func(r *api.Replica) bool { return r.State != api.Replica_FOREIGN })
+		})
+		link.Close()
+	}
+}
+
+func TestAnEmptyDiskIsNotTrusted(t *testing.T) {
+	c := prepare(t)
+	ctx, cancel := context.WithTimeout(t.Context(), patience/4)
+	defer cancel()
+	peers := map[uint64]string{2: "127.0.0.1:1", 3: "127.0.0.1:1"}
+	config := replica.Config{ID: 1, Peers: peers, TrustDisk: true, FS: vfs.NewMem(), Dir: "data", Listener: c.listen()}
+	if err := node.RunReplica(ctx, config); err == nil || !strings.Contains(err.Error(), "empty") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestALoneSurvivorIsRecoveredWithItsWholeLogAndRepeatsNoEffect(t *testing.T) {
+	t.Parallel()
+	c, disk, limits := prepare(t), vfs.NewMem(), core.DefaultLimits()
+	limits.CheckpointTime = time.Hour // so that all of it is in the log alone
+	stopReplicas := c.launch(replica.Config{Found: true, Limits: limits}, disk)
+	c.once("early", "put", "{'key':'a','n':1}")
+	c.drain()
+	c.shop.fail("/mail", http.StatusTooManyRequests)
+	c.once("owed", "mail", "{'key':'1'}")
+	open := c.begin("open")
+	open.call("sit", "{'key':'1'}")
+	var applied uint64
+	for _, address := range c.config.Replicas {
+		status, _ := replica.Ask(t.Context(), address, nil)
+		applied = max(applied, status.Applied)
+	}
+	c.await("the survivor has all that", func() bool {
+		status, _ := replica.Ask(t.Context(), c.config.Replicas[1], nil)
+		return status.Applied > applied+1
+	})
+	survivor := replica.Config{ID: 1, Dir: "data", FS: vfs.NewMem(), Peers: c.config.Replicas, CacheBytes: 1 << 20}
+	_, err := vfs.Clone(disk, survivor.FS, "data", "data")
+	must(t, err)
+	if _, err := node.Recover(t.Context(), survivor, true); err == nil || !strings.Contains(err.Error(), "is running") {
+		t.Fatalf("beside a live majority: %v", err)
+	}
+
+	// The future that the survivor does not have.
+	c.shop.fail("/mail", 0)
+	open.commit().has("outcome.state", "COMMITTED")
+	c.once("lost", "note", "{'key':'2'}")
+	before := c.delivered("a=1", "mail 1", "sit 1", "note 2")
+	stopAll(c.stops, stopReplicas)
+
+	for _, acceptLoss := range []bool{false, true} {
+		found, err := node.Recover(t.Context(), survivor, acceptLoss)
+		must(t, err)
+		if found.Status.Committed != 2 || found.Status.Open != 1 || time.Since(found.Written) > time.Hour {
+			t.Fatalf("it found %v", found)
+		}
+	}
+	c.launch(replica.Config{}, survivor.FS)
+	for workflow, state := range map[string]string{"early": "COMMITTED", "owed": "COMMITTED", "open": "ABORTED", "lost": "UNKNOWN"} {
+		c.curl("GetOutcome", "{'workflow':'"+workflow+"'}").has("state", state)
+	}
+	c.await("the mail and the undo are parked", func() bool { return c.status().Get("parked").Int() == 2 })
+	for _, parked := range c.curl("ListParked", "{}").has("parked.#.in_doubt", "[true,true]").Get("parked").Array() {
+		c.curl("Resolve", "{'round':1,'action':'GIVE_UP','effect':"+parked.Get("effect").Raw+"}")
+	}
+	c.once("new", "note", "{'key':'3'}")
+	c.delivered(append(before, "note 3")...)
+}

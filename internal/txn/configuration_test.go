@@ -1,0 +1,82 @@
+package txn
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"sluice/api"
+	"sluice/internal/wire"
+)
+
+// configure plays "configure [strand] [replaces=N] DUTY=TERMS...", in which a collection is on the service of its own name.
+func (w *world) configure(a arguments) {
+	w.log(1, w.configureCommand(a), func(r *wire.Reply) {
+		if r.Error != nil {
+			w.printf("refused: %s", r.Error.Message)
+		} else {
+			w.printf("version %d is in force", r.Configuration.Version)
+		}
+	})
+}
+
+func (w *world) configureCommand(a arguments) *wire.Command {
+	settings := proto.CloneOf(w.settings)
+	for _, name := range slices.Sorted(maps.Keys(a.named)) {
+		if name != "replaces" {
+			service, _, _ := strings.Cut(strings.TrimPrefix(name, "records."), ".")
+			settings.Duties = append(settings.Duties, &wire.Duty{Name: name, Service: service, Terms: uint64(w.number(a.named[name]))})
+		}
+	}
+	request := &api.ConfigureRequest{
+		Text: fmt.Sprint(a.named), Strand: slices.Contains(a.words, "strand"),
+		Replaces: cmp.Or(uint64(w.number(a.named["replaces"])), w.machine.configurationVersion()),
+	}
+	return &wire.Command{Body: &wire.Command_Configure{Configure: &wire.Configure{Request: request, Settings: settings}}}
+}
+
+// post logs a reversible call of a tool, and returns the error.
+func (w *world) post(workflow, tool string) (refusal *api.Error) {
+	payload, _ := (&wire.Payload{Tool: tool}).MarshalVT()
+	posting := &wire.Posting{Service: "shop", Payload: payload, Tool: tool}
+	command := &wire.Command{Try: &wire.Try{Workflow: workflow, Try: 1, DeadlineUs: 1 << 60}, Body: &wire.Command_Post{Post: &wire.Post{Posting: posting}}}
+	w.log(1, command, func(r *wire.Reply) { refusal = r.Error })
+	return refusal
+}
+
+func TestAReversibleCallFromAGatewayThatIsBehindIsLoggedOnlyIfItsTermsStand(t *testing.T) {
+	w := newWorld(t)
+	w.step("configure tools.hold=1 tools.tag=1 tools.gone=1")
+	w.step("hear-configuration")
+	w.step("configure tools.hold=2 tools.tag=1")
+	for tool, refused := range map[string]bool{"hold": true, "gone": true, "tag": false} {
+		if err := w.post(tool, tool); (err != nil) != refused || refused && !err.Retryable {
+			t.Errorf("%s: got %v", tool, err)
+		}
+	}
+}
+
+func TestARefusedChangeDoesNotTakeEffectWhenItIsResent(t *testing.T) {
+	w := newWorld(t)
+	w.step("configure records.stock=1")
+	w.step("hear-configuration")
+	w.step("a: put stock/1 1")
+	w.step("a: seal")
+	change := w.configureCommand(arguments{named: map[string]string{"records.stock": "2"}})
+	w.log(1, change, nil)
+	w.drain()
+	w.step("tick 1m")
+	w.send(1, change)
+	if got := w.machine.configurationVersion(); got != 1 {
+		t.Errorf("the resend made version %d", got)
+	}
+	w.step("configure records.stock=2")
+	if got := w.machine.configurationVersion(); got != 2 {
+		t.Errorf("a new request left version %d: %s", got, &w.out)
+	}
+}
