@@ -53,7 +53,8 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	addGroup(root, "Try it:", demoCommand(), devCommand())
-	addGroup(root, "Run a cluster:", serveCommand(), mcpCommand(), certsCommand(), tokenCommand(), replicaCommand(), backupCommand(), restoreCommand(), recoverCommand())
+	addGroup(root, "Run a cluster:", serveCommand(), mcpCommand(), certsCommand(), tokenCommand(),
+		foundCommand(), replicaCommand(), backupCommand(), restoreCommand(), recoverCommand())
 	addGroup(root, "See and steer it:", adminCommands()...)
 	addGroup(root, "Measure and check it:", benchCommand(), checkCommand(), simCommand(), ageCommand())
 	addGroup(root, "The parts of a bench, for separate machines:", workerCommand(), stubCommand(), stubDoorCommand(), stubConfigCommand(), settleCommand())

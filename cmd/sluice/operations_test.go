@@ -133,7 +133,8 @@ func (d *deployment) found() {
 	for i := 0; d.apart && i < len(d.gateways); i++ {
 		d.must(group.Add(fmt.Sprint("gateway-", i+1), cluster.Gateway, append(d.serve(), d.gatewayFlags(i)...)...).Start())
 	}
-	d.startAll("--found")
+	d.run("found", "--id", "1", "--data", d.data(0))
+	d.startAll()
 }
 
 func (d *deployment) freeAddr() string {
@@ -330,4 +331,81 @@ func TestARollingRestartAndANewDiskFailNoWorkflowAndABackupRestores(t *testing.T
 		t.Errorf("after the restore: %s", got)
 	}
 	d.await("what it owed is parked or delivered", func() bool { return d.status("services.0.in_flight") == 0 })
+}
+
+func (d *deployment) awaitWaiting(i int, reason string) {
+	d.await("a replica waits "+reason, func() bool {
+		_, err := sluice(d.t.Context(), "replica", d.replicas[i], "--certs", d.certs)
+		return err != nil && strings.Contains(err.Error(), reason)
+	})
+}
+
+func TestLostDisksNeedAnOperatorsCommandAndRecoverSaysWhatItCosts(t *testing.T) {
+	service := newDesk(t)
+	d := newDeployment(t, service.URL)
+	d.found()
+	stop := d.work()
+	service.awaitLoad(d)
+	service.checkAllOnce(d, stop())
+	restart := func(wiped ...int) {
+		for i, node := range d.nodes {
+			if node.Kill(); slices.Contains(wiped, i) {
+				d.must(os.RemoveAll(d.data(i)))
+			}
+		}
+		for _, node := range d.nodes {
+			d.must(node.Start())
+		}
+	}
+
+	restart(0, 1)
+	d.awaitWaiting(0, "sluice recover")
+	d.awaitWaiting(1, "sluice recover")
+	for _, node := range d.nodes {
+		node.Kill()
+	}
+	command := []string{"recover", "--id", "3", "--data", d.data(2), "--replicas", "@" + d.roster(), "--certs", d.certs}
+	if said, err := sluice(t.Context(), command...); err == nil || !strings.Contains(said, "committed later is lost") {
+		t.Fatalf("without --accept-loss: %s, %v", said, err)
+	}
+	d.run(append(command, "--accept-loss")...)
+	d.startAll()
+	if got := d.run("outcome", "agents:1", "--gateway", d.gateways[0]); !strings.Contains(got, "committed") {
+		t.Errorf("after the recovery: %s", got)
+	}
+
+	restart(0, 1, 2)
+	d.awaitWaiting(0, "for a cluster to be founded")
+}
+
+func TestAGatewayThatLacksAVariableStopsServingAndItsReplicaGoesOn(t *testing.T) {
+	d := newDeployment(t, "http://127.0.0.1:1")
+	d.found()
+	t.Setenv("NEW_DESK", "http://127.0.0.1:2")
+	d.nodes[0].Stop()
+	d.must(d.nodes[0].Start()) // only this one has the variable
+	d.awaitReady(0)
+	first, changed := d.run("config", "--gateway", d.gateways[0]), filepath.Join(d.dir, "changed.toml")
+	d.must(os.WriteFile(changed, []byte(strings.ReplaceAll(first, "${DESK}", "${NEW_DESK}")), 0o644))
+	d.run("config", "apply", changed, "--gateway", d.gateways[0])
+	d.await("the other gateways have stopped", func() bool { return d.status("connected.#") == 1 })
+
+	d.run("config", "apply", "testdata/operations.toml", "--gateway", d.gateways[0]) // which needs their replicas
+	for _, gateway := range d.gateways {
+		d.await("a gateway is back", func() bool {
+			history, _ := sluice(t.Context(), "config", "history", "--json", "--gateway", gateway)
+			return gjson.Get(history, "version").Int() == 2
+		})
+	}
+}
+
+func TestAGatewayOfAnotherClusterExits(t *testing.T) {
+	d := newDeployment(t, "http://127.0.0.1:1")
+	d.found()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := sluice(ctx, append(d.serve(), "--cluster", "staging", "--config", "testdata/operations.toml", "--listen", d.freeAddr())...)
+	if err == nil || !strings.Contains(err.Error(), `cluster "staging"`) {
+		t.Errorf("got %v", err)
+	}
 }

@@ -66,6 +66,30 @@ func replaceFile(path string, write func(*os.File) error) error {
 	return errors.Join(os.Rename(file.Name(), path), wal.SyncDir(vfs.Default, filepath.Dir(path)))
 }
 
+func foundCommand() *cobra.Command {
+	var config replica.Config
+	cmd := &cobra.Command{
+		Use:   "found",
+		Short: "Make the first replica's disk of a new cluster. Start it beside empty ones",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			err := node.Found(config)
+			if err == nil {
+				fmt.Fprintln(cmd.OutOrStdout(), "Founded a cluster that knows no workflow. An id that an earlier cluster ran would repeat its effects.")
+			}
+			return err
+		},
+	}
+	newDiskFlags(cmd, &config)
+	return cmd
+}
+
+func newDiskFlags(cmd *cobra.Command, config *replica.Config) {
+	cmd.Flags().Uint64Var(&config.ID, "id", 0, "the replica's id")
+	cmd.Flags().StringVar(&config.Dir, "data", "", "its `directory`, which must have no data")
+	requireFlags(cmd, "id", "data")
+}
+
 func restoreCommand() *cobra.Command {
 	var config replica.Config
 	cmd := &cobra.Command{
@@ -83,8 +107,6 @@ func restoreCommand() *cobra.Command {
 			return node.Restore(config, file)
 		},
 	}
-	cmd.Flags().Uint64Var(&config.ID, "id", 0, "the replica's id")
-	cmd.Flags().StringVar(&config.Dir, "data", "", "its `directory`, which must have no data")
-	requireFlags(cmd, "id", "data")
+	newDiskFlags(cmd, &config)
 	return cmd
 }

@@ -38,7 +38,7 @@ func serveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run a replica (--id, --data), a gateway (--config or --gateway), or both",
-		Example: "  sluice serve --cluster prod --replicas 1=a:7421,2=b:7421,3=c:7421 --id 1 --data /var/lib/sluice --found\n" +
+		Example: "  sluice serve --cluster prod --replicas 1=a:7421,2=b:7421,3=c:7421 --id 1 --data /var/lib/sluice\n" +
 			"  sluice serve --cluster prod --replicas 1=a:7421,2=b:7421,3=c:7421 --config sluice.toml",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.serve(cmd.Context()) },
@@ -49,7 +49,7 @@ func serveCommand() *cobra.Command {
 	flags.Uint64Var(&f.replica.ID, "id", 0, "be the replica with this id")
 	flags.StringVar(&f.replica.Dir, "data", "", "the replica's directory")
 	flags.StringVar(&f.replica.Listen, "peer-listen", "", "where the replica listens (default: its entry in --replicas)")
-	flags.BoolVar(&f.replica.Found, "found", false, "start a new cluster if all the replicas are empty")
+	flags.BoolVar(&f.replica.Found, "found", false, "for a throwaway cluster: found one whenever all the replicas are empty. Otherwise use sluice found")
 	flags.BoolVar(&f.replica.TrustDisk, "trust-disk", false, "start while another replica is dead, on your word that this disk is not an old copy")
 	flags.Uint32Var(&f.cacheMiB, "cache-mib", replica.DefaultCacheBytes>>20, "memory for reading the replica's data")
 	flags.Uint32Var(&f.copyMiB, "copy-mib", replica.DefaultCopyRate>>20, "how much a second the replica may send to a blank one, or to a backup")

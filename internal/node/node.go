@@ -2,6 +2,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -15,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sluice/api"
 	"sluice/internal/access"
 	"sluice/internal/activity"
 	"sluice/internal/catalog"
@@ -32,9 +34,17 @@ import (
 
 // RunReplica serves as a replica until ctx ends.
 func RunReplica(ctx context.Context, config replica.Config) error {
-	config.Load = func(store replica.Store) replica.Machine { return txn.Load(store) }
+	config.Load = loadMachine
 	return replica.Run(ctx, config)
 }
+
+// Found makes the first disk of a new cluster.
+func Found(config replica.Config) error {
+	config.Load = loadMachine
+	return replica.Found(config)
+}
+
+func loadMachine(store replica.Store) replica.Machine { return txn.Load(store) }
 
 // Restore makes a backup the data of one replica of a new cluster. See docs/operations.md for what that means.
 func Restore(config replica.Config, backup io.Reader) error {
@@ -61,7 +71,8 @@ type GatewayConfig struct {
 // RunGateway serves workers and delivers effects until stop ends and it has drained.
 func RunGateway(stop context.Context, config GatewayConfig) error {
 	defer config.Listener.Close()
-	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
+	ctx, giveUp := context.WithCancelCause(context.WithoutCancel(stop))
+	cancel := func() { giveUp(nil) }
 	defer cancel()
 	startServing := context.AfterFunc(stop, cancel) // until then there is nothing to drain
 	if config.Catalog != nil {
@@ -76,14 +87,18 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	link := dial(id, config, jobs)
 	defer link.Close()
 
-	slow := time.AfterFunc(explainAfter, func() { explainWait(ctx, link) })
+	slow := time.AfterFunc(explainAfter, func() {
+		if err := explainWait(ctx, link); err != nil {
+			giveUp(err)
+		}
+	})
 	defer slow.Stop()
 	identity := &wire.Identity{Cluster: "sluice-" + rand.Text()[:12], Secret: random(32)}
 	g, err := gateway.Join(ctx, gateway.Config{ID: id, Catalog: config.Catalog, Open: services.Open, Uplink: link, Identity: identity})
 	if !startServing() {
 		return nil // stop ended while it waited for a leader
 	} else if err != nil {
-		return fmt.Errorf("joining the cluster: %w", err)
+		return fmt.Errorf("joining the cluster: %w", cmp.Or(context.Cause(ctx), err))
 	}
 	slow.Stop()
 	watch := front.Watch{Recorder: activity.New(g.Catalog()), Replicas: link.Replicas}
@@ -129,10 +144,19 @@ func dial(id uint64, config GatewayConfig, jobs *jobFeed) *uplink.Link {
 const explainAfter = 5 * time.Second
 
 // explainWait logs what each replica says, since a wrong certificate looks just like no leader.
-func explainWait(ctx context.Context, link *uplink.Link) {
-	for _, r := range link.Replicas(ctx) {
+// It fails if a majority say that the gateway is another cluster's, which no waiting will change.
+func explainWait(ctx context.Context, link *uplink.Link) error {
+	replicas, foreign := link.Replicas(ctx), 0
+	for _, r := range replicas {
 		slog.Warn("the gateway has not joined yet", "replica", r.Id, "state", r.State, "reason", r.Reason)
+		if r.State == api.Replica_FOREIGN {
+			foreign++
+		}
+		if foreign > len(replicas)/2 {
+			return fmt.Errorf("check --cluster and --replicas: %s", r.Reason)
+		}
 	}
+	return nil
 }
 
 // jobFeed passes the leader's jobs to the pool. Those that are pushed before there

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -95,6 +96,16 @@ func Restore(cfg Config, from io.Reader, amend func(rows Store, taken time.Time)
 		return err
 	}
 	return rename(cfg, cfg.FS.PathJoin(restoring, "data"), "data")
+}
+
+// Found makes cfg.Dir the first disk of a new cluster, which replicas with empty disks can join.
+// Unlike Config.Found it acts once, so it cannot found a second cluster when every disk has been lost.
+func Found(cfg Config) error {
+	var empty bytes.Buffer
+	if err := errors.Join(BeginBackup(&empty), link.WriteFrame(&empty, link.End, nil)); err != nil {
+		return err
+	}
+	return Restore(cfg, &empty, func(rows Store, _ time.Time) Machine { return cfg.Load(rows) })
 }
 
 // restoring is where new data is built, so that a restore that fails leaves nothing that could be started.

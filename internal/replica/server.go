@@ -64,8 +64,8 @@ func serve(ctx context.Context, cfg Config, sockets <-chan net.Conn) error {
 		return errors.Join(err, d.close())
 	}
 	if cfg.Found {
-		cfg.Logger.Warn("--found is set. Take it out once the cluster runs: with it, replicas that have all lost their disks " +
-			"found a new cluster, in which every workflow id is new and would repeat its effects")
+		cfg.Logger.Warn("--found is for throwaway clusters, so use `sluice found` for others: with it, replicas that have " +
+			"all lost their disks found a new cluster, in which every workflow id is new and would repeat its effects")
 	}
 	s, err := newServer(cfg, d)
 	if err != nil {
