@@ -276,22 +276,21 @@ class Operations(Probes):
             self.c.net.cut.clear()
         return seen[0] == 200 and seen[1] not in (200, None), seen
 
-    async def with_page(self, line, *flags):
-        """Restarts both gateways with another declaration of the tool `page`."""
-        self.c.kill(*set(GATEWAYS) & set(self.c.processes))
-        self.c.edit((PAGE, f"#<\n{line}#>\n"))
+    async def configure(self, old, new, strand=False):
+        """Applies the file with one change, and waits until both gateways have had time to load it."""
+        text, ops = (self.c.folder / "sluice.toml").read_text(), self.by["ops"]
+        assert old in text, old
+        version = (await ops.insist("GetConfiguration"))["version"]
         try:
-            for name in GATEWAYS:
-                self.c.start(name, *flags)
-            ready = create_task(self.ready())
-            while not ready.done() and any(self.c.processes[g].poll() is None for g in GATEWAYS):
-                await sleep(0.05)
-            if ready.done():
-                return "started"
-            ready.cancel()
-            return "refused" if all([await self.c.exited(g, 1) for g in GATEWAYS]) else "ended"
-        finally:
-            self.c.edit((f"#<\n{line}#>\n", PAGE))
+            await ops.ask(0, "Configure", text=text.replace(old, new), replaces=version, strand=strand)
+        except Rejected:
+            return "refused"
+        await sleep(1)
+        return "applied"
+
+    async def with_page(self, line, strand=False):
+        """Gives the cluster another declaration of the tool `page`."""
+        return await self.configure(PAGE, line, strand)
 
     async def probe_an_owed_tool_is_retired_but_not_changed(self):
         await self.c.services(down=["pager"])
@@ -303,17 +302,17 @@ class Operations(Probes):
         await self.c.services(down=[])
         seen.append(await self.landed("owed"))
         await self.with_page(PAGE)
-        return seen == ["COMMITTED"] + 4 * ["refused"] + ["started", False, ["owed"]], seen
+        return seen == ["COMMITTED"] + 4 * ["refused"] + ["applied", False, ["owed"]], seen
 
     async def probe_a_stranded_effect_is_parked_and_kept(self):
         await self.c.services(down=["pager"])
-        seen = [await self.once("page", memo="stranded"), await self.with_page("", "--strand")]
+        seen = [await self.once("page", memo="stranded"), await self.with_page("", strand=True)]
         parked = (await self.all_parked(1))[0]
         await self.c.services(down=[])
         seen.append(await self.with_page(PAGE))
         await self.by["ops"].ask(0, "Resolve", effect=parked["effect"], round=parked["round"], action="RETRY")
         seen.append(await self.landed("stranded"))
-        return seen == ["COMMITTED", "started", "started", ["stranded"]], seen
+        return seen == ["COMMITTED", "applied", "applied", ["stranded"]], seen
 
     async def stored(self, key, value):
         while (await self.c.services())["items"].get(key) != value:
@@ -365,8 +364,7 @@ class Operations(Probes):
 
     async def probe_a_backup_is_taken_while_effects_are_owed(self):
         """Sets the scene for the next probe. No record write is owed, but the backup remembers a record's old value."""
-        self.c.kill(*GATEWAYS)
-        self.c.edit(('record_memory = "2s"', 'record_memory = "10m"'))
+        await self.configure('record_memory = "2s"', 'record_memory = "10m"')
         await self.tidy()
         await self.once("put", key="backup", value=0)
         await self.stored("backup", 0)

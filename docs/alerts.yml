@@ -18,6 +18,10 @@ groups:
         expr: sluice_leader == 0
         for: 30s
         annotations: { summary: "{{ $labels.instance }} reaches no leader, and commits nothing. See `sluice status`." }
+      - alert: SluiceTwoLeaders
+        expr: max(sluice_leaders) > 1
+        for: 30s
+        annotations: { summary: "Two replicas say that they lead. Stop the workers, and see `sluice status`." }
       - alert: SluiceReplicaOut
         expr: max by (replica) (sluice_replica_caught_up) == 0
         for: 2m

@@ -42,5 +42,6 @@ measurement or a counter-example overturned it, the entry says so.
 
 | the edges | |
 | --- | --- |
+| [configuration](configuration.md), [cluster-identity](cluster-identity.md) | changing the tools of a running cluster; wrong files, copied disks and lost majorities |
 | [approval](approval.md) | waiting for a person |
 | [sdk](sdk.md), [agent-frameworks](agent-frameworks.md), [mcp](mcp.md), [postgres](postgres.md) | clients and services |
