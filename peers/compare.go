@@ -45,6 +45,9 @@ func (c comparison) validate() error {
 	if w.Duration() <= w.Warmup {
 		return fmt.Errorf("--for must be longer than the workload's warm-up of %v", w.Warmup)
 	}
+	if !bench.RunsInParts(w) {
+		return errors.New("the peers cannot run a workload with PostgreSQL or outsiders")
+	}
 	return saga.Supports(w)
 }
 

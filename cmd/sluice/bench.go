@@ -31,6 +31,7 @@ func benchCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.Uint64Var(&options.Seed, "seed", 0, "the seed of every random draw (default: a new one)")
 	sizeFlags(cmd, &options.Setup)
+	inventoryFlag(cmd, &options.Inventory)
 	claimsFlag(cmd, &options.Claims)
 	flags.StringVar(&options.Report, "report", "", "also write the figures to this `file`, as JSON")
 	flags.StringVar(&options.HTML, "html", "", "also write the figures to this `file`, as one page with plots and the faults marked")

@@ -10,7 +10,6 @@ import (
 	"sluice/internal/lab/check"
 	"sluice/internal/lab/figures"
 	"sluice/internal/lab/history"
-	"sluice/internal/lab/workload"
 )
 
 func checkCommand() *cobra.Command {
@@ -47,7 +46,7 @@ func checkCommand() *cobra.Command {
 }
 
 func secondOpinion(cmd *cobra.Command, dir string, timeout time.Duration) error {
-	file, err := workload.Load(history.WorkloadPath(dir))
+	file, err := history.ReadWorkload(dir)
 	if err != nil {
 		return err
 	}

@@ -48,6 +48,7 @@ func workerCommand() *cobra.Command {
 		},
 	}
 	runFlags(cmd, &setup, &options.Gateways, &start)
+	inventoryFlag(cmd, &setup.Inventory)
 	flags := cmd.Flags()
 	flags.StringVar(&part, "part", "1/1", "run the i-th of n equal shares of the workers, written `i/n`")
 	flags.IntSliceVar(&options.Workers, "workers", nil, "run exactly these workers, counted from 0")
@@ -62,8 +63,8 @@ func workerCommand() *cobra.Command {
 }
 
 func stubCommand() *cobra.Command {
-	var file, listen, out string
-	var seed uint64
+	var listen, out string
+	setup := bench.Setup{Scale: 1}
 	cmd := &cobra.Command{
 		Use:   "stub " + strings.Join(workload.ServiceNames, "|"),
 		Short: "Run one stub service, as a workload file describes it",
@@ -72,7 +73,7 @@ func stubCommand() *cobra.Command {
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		ValidArgs: workload.ServiceNames,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			w, err := workload.Load(file)
+			w, _, err := setup.Load()
 			if err != nil {
 				return err
 			}
@@ -81,7 +82,7 @@ func stubCommand() *cobra.Command {
 				return err
 			}
 			defer listener.Close()
-			server, err := stub.NewServer(args[0], w, seed, out)
+			server, err := stub.NewServer(args[0], w, setup.Seed, out)
 			if err != nil {
 				return err
 			}
@@ -89,8 +90,9 @@ func stubCommand() *cobra.Command {
 			return server.Serve(cmd.Context(), listener)
 		},
 	}
-	cmd.Flags().StringVar(&file, "workload", "", "the workload `file`")
-	cmd.Flags().Uint64Var(&seed, "seed", 0, "the run's seed")
+	inventoryFlag(cmd, &setup.Inventory)
+	cmd.Flags().StringVar(&setup.File, "workload", "", "the workload `file`")
+	cmd.Flags().Uint64Var(&setup.Seed, "seed", 0, "the run's seed")
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "the `address` to serve on")
 	cmd.Flags().StringVar(&out, "out", "", "the run `directory`")
 	requireFlags(cmd, "workload", "out")
@@ -182,6 +184,10 @@ func runFlags(cmd *cobra.Command, setup *bench.Setup, gateways *[]string, start 
 	flags.Float64Var(start, "start", 0, "when the load starts, in Unix `seconds`")
 	sizeFlags(cmd, setup)
 	requireFlags(cmd, "workload", "seed", "gateways", "start")
+}
+
+func inventoryFlag(cmd *cobra.Command, store *workload.Store) {
+	cmd.Flags().StringVar((*string)(store), "inventory", "", "what keeps the records: stub or postgres (default: as the file says)")
 }
 
 func sizeFlags(cmd *cobra.Command, setup *bench.Setup) {

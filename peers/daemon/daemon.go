@@ -4,47 +4,34 @@ package daemon
 import (
 	"context"
 	"fmt"
-	"os"
 	"os/exec"
-	"runtime"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"sluice/internal/lab/cluster"
 )
 
 // Daemon is a running server.
 type Daemon struct {
 	cmd    *exec.Cmd
-	exited chan struct{}
+	exited <-chan struct{}
 }
 
 // Start runs cmd with its output in the file logPath. It dies when this process does.
 // The context that Start returns ends when the server exits.
 func Start(ctx context.Context, cmd *exec.Cmd, logPath string) (*Daemon, context.Context, error) {
-	log, err := os.Create(logPath)
+	exited, err := cluster.StartServer(cmd, logPath)
 	if err != nil {
 		return nil, nil, err
 	}
-	defer log.Close()
-	if cmd.SysProcAttr == nil {
-		cmd.SysProcAttr = new(syscall.SysProcAttr)
-	}
-	cmd.Stdout, cmd.Stderr = log, log
-	cmd.SysProcAttr.Pdeathsig, cmd.SysProcAttr.Setpgid = syscall.SIGQUIT, true
-
 	ctx, fail := context.WithCancelCause(ctx)
-	d, started := &Daemon{cmd: cmd, exited: make(chan struct{})}, make(chan error)
 	go func() {
-		runtime.LockOSThread() // Linux signals the child when the thread that forked it ends.
-		defer close(d.exited)
-		err := cmd.Start()
-		if started <- err; err == nil {
-			err = cmd.Wait()
-		}
-		fail(fmt.Errorf("%s exited (%v): see %s", cmd.Path, err, logPath))
+		<-exited
+		fail(fmt.Errorf("%s exited (%v): see %s", cmd.Path, cmd.ProcessState, logPath))
 	}()
-	return d, ctx, <-started
+	return &Daemon{cmd: cmd, exited: exited}, ctx, nil
 }
 
 // Stop ends the server without a clean shutdown, since its data is thrown away.

@@ -17,10 +17,15 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"sluice/internal/lab/cluster"
 	"sluice/internal/lab/fault"
 	"sluice/internal/lab/figures"
 	"sluice/internal/lab/history"
+	"sluice/internal/lab/outsider"
+	"sluice/internal/lab/postgres"
+	"sluice/internal/lab/stub"
 	"sluice/internal/lab/workload"
 )
 
@@ -61,13 +66,14 @@ type run struct {
 	dir      string
 	display  *display
 
-	group   *cluster.Group
-	network *cluster.Network
-	stubs   Stubs
-	cluster *cluster.Cluster
-	admin   *cluster.Admin
-	exposed map[int]*cluster.Process // the workers that have a process of their own
-	start   time.Time                // of the load
+	group    *cluster.Group
+	network  *cluster.Network
+	stubs    Stubs
+	database *postgres.Server // nil if the inventory is a stub
+	cluster  *cluster.Cluster
+	admin    *cluster.Admin
+	exposed  map[int]*cluster.Process // the workers that have a process of their own
+	start    time.Time                // of the load
 }
 
 // inDirectory calls do with a run whose directory holds its workload.
@@ -131,7 +137,10 @@ func (r *run) record(ctx context.Context) (manifest history.Manifest, err error)
 	if r.group, ctx, err = cluster.NewGroup(ctx, r.Binary, filepath.Join(r.dir, "logs")); err != nil {
 		return manifest, err
 	}
-	defer r.group.Close()
+	defer func() {
+		r.group.Close()
+		err = errors.Join(err, r.closeDatabase())
+	}()
 	r.group.Pins = r.Pins
 	r.network = cluster.NewNetwork()
 	defer r.network.Close()
@@ -151,8 +160,12 @@ func (r *run) startServers(ctx context.Context) (err error) {
 	if r.schedule.Isolates(workload.Leader, workload.Follower, workload.Replicas, workload.Gateway) {
 		options.Network = r.network
 	}
-	r.display.say(fmt.Sprintf("%s, seed %d: starting 3 replicas, %d gateways, 4 stubs and %d workers",
-		r.workload.Name, r.Seed, options.Gateways, r.workload.Workers))
+	services := map[workload.Store]string{workload.Stub: "4 stubs", workload.Postgres: "PostgreSQL, 3 stubs"}
+	r.display.say(fmt.Sprintf("%s, seed %d: starting 3 replicas, %d gateways, %s and %d workers",
+		r.workload.Name, r.Seed, options.Gateways, services[r.workload.Store], r.workload.Workers))
+	if err = r.startDatabase(ctx); err != nil {
+		return err
+	}
 	if options.Config, err = r.startStubs(ctx); err != nil {
 		return err
 	}
@@ -168,12 +181,8 @@ func (r *run) startStubs(ctx context.Context) (path string, err error) {
 	if r.stubs, err = StartStubs(ctx, r.group, r.Setup, r.dir); err != nil {
 		return "", err
 	}
-	config, err := r.stubs.Config(r.workload, r.Claims)
-	if err != nil {
-		return "", err
-	}
 	path = filepath.Join(r.dir, "sluice.toml")
-	return path, os.WriteFile(path, config, 0o644)
+	return path, os.WriteFile(path, stub.Config(r.workload, r.urls(), r.Claims), 0o644)
 }
 
 func (r *run) play(ctx context.Context) (history.Manifest, error) {
@@ -194,16 +203,27 @@ func (r *run) play(ctx context.Context) (history.Manifest, error) {
 	watching.Wait()
 	r.display.say("")
 	manifest.Samples = samples
+	if err == nil && r.database != nil { // after the last sample, since this costs the database CPU time
+		err = r.database.Finish(ctx, r.workload, r.dir)
+	}
 	return manifest, err
 }
 
 func (r *run) loadAndSettle(ctx context.Context, manifest *history.Manifest) error {
 	injector := &fault.Injector{
 		Schedule: r.schedule, Start: r.start, Cluster: r.cluster, Network: r.network, Admin: r.admin,
-		Workers: r.exposed, Outage: r.stubs.outage, Say: r.announce,
+		Workers: r.exposed, Unfinished: r.unfinished, Database: r.database, Outage: r.outage, Say: r.announce,
 	}
-	record, err := injector.Run(ctx)
-	if err != nil {
+	var record fault.Record
+	playing, beside := errgroup.WithContext(ctx)
+	playing.Go(func() (err error) {
+		record, err = injector.Run(beside)
+		return err
+	})
+	playing.Go(func() error {
+		return outsider.Run(beside, outsider.Options{Workload: r.workload, Seed: r.Seed, Start: r.start, URLs: r.urls(), Dir: r.dir})
+	})
+	if err := playing.Wait(); err != nil {
 		return err
 	}
 	manifest.Faults, manifest.Stuck = record.Faults, record.Stuck

@@ -23,6 +23,9 @@ func (r *run) sample(ctx context.Context) []history.Sample {
 	for next := r.start; ; next = next.Add(time.Second) {
 		last := cluster.Sleep(ctx, time.Until(next)) != nil
 		sample := sampleProcesses(r.group.Processes())
+		if r.database != nil {
+			sample.Processes = append(sample.Processes, history.ProcessSample{Name: "postgres", Role: "database", CPU: r.database.CPU()})
+		}
 		status := r.status(ctx)
 		sample.HeldEffects, sample.Commands = status.GetHeldEffects(), status.GetCommands()
 		samples = append(samples, sample)

@@ -43,6 +43,9 @@ func Settle(ctx context.Context, s Settlement) error {
 	if err != nil {
 		return err
 	}
+	if !RunsInParts(w) {
+		return ErrLocalOnly
+	}
 	if err := errors.Join(s.Stubs.validate(), checkClaims(s.Claims), history.WriteWorkload(s.Dir, content)); err != nil {
 		return err
 	}
@@ -62,7 +65,7 @@ func Settle(ctx context.Context, s Settlement) error {
 
 func newManifest(setup Setup, w *workload.Workload, claims string, start time.Time) history.Manifest {
 	m := history.Manifest{
-		Workload: w.Name, Seed: setup.Seed, Scale: setup.Scale, For: setup.For,
+		Workload: w.Name, Seed: setup.Seed, Scale: setup.Scale, For: setup.For, Inventory: w.Store,
 		Cores: runtime.NumCPU(), Claims: claims, Start: history.At(start),
 	}
 	if setup.For > 0 {

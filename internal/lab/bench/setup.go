@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"time"
 
 	"sluice/internal/lab/workload"
@@ -17,6 +16,8 @@ type Setup struct {
 	Seed  uint64
 	Scale float64
 	For   time.Duration // if not 0, the load is cut short after this long
+	// Inventory, unless it is empty, replaces the file's choice.
+	Inventory workload.Store
 }
 
 // Load reads the workload, scaled and cut. It also returns the file's content.
@@ -31,35 +32,19 @@ func (s Setup) Load() (*workload.Workload, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	w, err := workload.Parse(s.File, content)
+	w, err := workload.ParseOn(s.Inventory, s.File, content)
 	if err != nil {
 		return nil, nil, err
 	}
-	if w.Store != workload.Stub || len(w.Outsiders) > 0 {
-		return nil, nil, fmt.Errorf("%s: PostgreSQL and outsiders cannot be run yet", s.File)
-	}
-	w = w.Scale(s.Scale)
-	if s.For > 0 {
-		w.Load = cut(w.Load, s.For)
-	}
-	return w, content, nil
-}
-
-func cut(phases []workload.Phase, left time.Duration) []workload.Phase {
-	phases = slices.Clone(phases)
-	for i := range phases {
-		if phases[i].For >= left {
-			phases[i].For = left
-			return phases[:i+1]
-		}
-		left -= phases[i].For
-	}
-	return phases
+	return w.Scale(s.Scale).Cut(s.For), content, nil
 }
 
 // flags gives the setup to a worker process.
 func (s Setup) flags() []string {
-	return []string{"--workload", s.File, "--seed", fmt.Sprint(s.Seed), "--scale", fmt.Sprint(s.Scale), "--for", s.For.String()}
+	return []string{
+		"--workload", s.File, "--seed", fmt.Sprint(s.Seed), "--scale", fmt.Sprint(s.Scale), "--for", s.For.String(),
+		"--inventory", string(s.Inventory),
+	}
 }
 
 // NewSeed returns a fresh seed that is short enough to type, and that JSON keeps exactly.

@@ -19,6 +19,9 @@ type Stubs map[string]string
 
 // Config returns the gateways' configuration for these stubs.
 func (s Stubs) Config(w *workload.Workload, claims string) ([]byte, error) {
+	if !RunsInParts(w) {
+		return nil, ErrLocalOnly
+	}
 	if err := errors.Join(s.validate(), checkClaims(claims)); err != nil {
 		return nil, err
 	}
@@ -42,15 +45,24 @@ func (s Stubs) validate() error {
 }
 
 // StartStubs runs each service as a process that logs to the run directory.
+// It leaves out the inventory if that is PostgreSQL.
 func StartStubs(ctx context.Context, group *cluster.Group, setup Setup, dir string) (Stubs, error) {
+	w, _, err := setup.Load()
+	if err != nil {
+		return nil, err
+	}
 	stubs := Stubs{}
 	for _, name := range workload.ServiceNames {
+		if name == workload.Inventory && w.Store == workload.Postgres {
+			continue
+		}
 		addr, err := group.FreeAddr()
 		if err != nil {
 			return nil, err
 		}
 		stubs[name] = "http://" + addr
-		p := group.Add(name, cluster.Stub, "stub", name, "--workload", setup.File, "--seed", fmt.Sprint(setup.Seed), "--listen", addr, "--out", dir)
+		p := group.Add(name, cluster.Stub, "stub", name, "--workload", setup.File, "--seed", fmt.Sprint(setup.Seed),
+			"--inventory", string(setup.Inventory), "--listen", addr, "--out", dir)
 		if err := p.Start(); err != nil {
 			return nil, err
 		}

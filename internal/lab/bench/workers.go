@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sluice/internal/lab/cluster"
+	"sluice/internal/lab/history"
 	"sluice/internal/lab/load"
 	"sluice/internal/lab/workload"
 )
@@ -29,7 +30,7 @@ func (r *run) startWorkers() error {
 	}
 	r.exposed = map[int]*cluster.Process{}
 	for _, worker := range exposed {
-		name := fmt.Sprint("worker-", worker)
+		name := history.WorkerName(worker)
 		gateways, err := r.gatewaysFor(name)
 		if err != nil {
 			return err
@@ -74,4 +75,12 @@ func (r *run) awaitWorkers(ctx context.Context) error {
 		}
 	}
 	return context.Cause(ctx)
+}
+
+func (r *run) unfinished(process string) (ids []string, err error) {
+	workflows, err := history.UnfinishedOn(r.dir, process)
+	for _, workflow := range workflows {
+		ids = append(ids, load.WorkflowID(r.Seed, workflow))
+	}
+	return ids, err
 }

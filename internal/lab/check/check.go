@@ -63,6 +63,7 @@ type checker struct {
 func Check(h *history.History, file *workload.Workload) *Verdict {
 	c := newChecker(h, file)
 	c.readWorkflows()
+	c.readOutsiders()
 	c.order()
 	c.replay()
 	c.checkUncommittedRuns()

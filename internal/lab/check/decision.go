@@ -41,7 +41,8 @@ func (c *checker) checkStatus(committed bool) {
 	if status != history.Lost && status != history.Failed && committed != (status == history.Committed) {
 		c.blame(Disagreement, "its worker counted it as %v, but was it told of a commit: %t", status, committed)
 	}
-	if status == history.Declined && !slices.ContainsFunc(c.w.Runs, func(r history.Run) bool { return r.Ending == history.Refused }) {
+	refused := slices.ContainsFunc(c.w.Runs, func(r history.Run) bool { return r.Ending == history.Refused })
+	if status == history.Declined && !refused && !slices.ContainsFunc(c.w.Outcomes, refusedAtCommit) {
 		c.blame(FalseRefusal, "it was declined, but no run ended in a refusal")
 	}
 }

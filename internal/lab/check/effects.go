@@ -15,6 +15,7 @@ func (c *checker) checkEffects(number int, winner *history.Run) {
 		}
 	}
 	c.checkReversibles(winner)
+	c.checkMadeAtCall()
 	c.checkNothingStray(winner)
 	c.checkCarrierRefusals()
 	if winner != nil {
@@ -124,6 +125,35 @@ func (c *checker) checkLeftover(winner *history.Run, r reversible) {
 	default:
 		c.blame(NotCompensated, "the entry %v of %d on %s is not committed, and was not reversed", r.memo, r.amount, r.key)
 	}
+}
+
+// checkMadeAtCall sees that each entry and hold had taken effect when its step was answered. A repair
+// may keep the one that an earlier run made. A step that never took effect is reported as missing.
+func (c *checker) checkMadeAtCall() {
+	for r := range c.w.Runs {
+		run := &c.w.Runs[r]
+		for i, s := range run.Steps {
+			if s.Refused || !isEntry(s.Verb) && s.Verb != history.Book {
+				continue
+			}
+			if made := c.firstMade(run.Memo(i), s); made != nil && c.before(s.Answered, made.Applied) {
+				c.blame(DeferredCall, "run %v: %s was answered at %s, but its %v took effect only at %s",
+					run.RunID, describe(i, s), c.since(s.Answered), made.Kind, c.since(made.Applied))
+			}
+		}
+	}
+}
+
+// firstMade returns the first entry or hold with a step's content, or nil.
+func (c *checker) firstMade(memo history.Memo, s history.Step) *history.Effect {
+	amount, _ := perform(s, 0)
+	for i := range c.w.Effects {
+		e := &c.w.Effects[i]
+		if (e.Kind == history.Hold || e.Kind == history.Entry && e.Amount == amount) && parseMemo(e.Memo) == memo {
+			return e
+		}
+	}
+	return nil
 }
 
 // checkNothingStray sees that only the committed run's bookings and mails were released.

@@ -72,7 +72,7 @@ func (g *generator) run(plan workload.Plan, id history.RunID) (history.Run, []hi
 	var changes []history.Effect
 	for i, step := range plan.Shape.Steps {
 		s := history.Step{Verb: history.ParseVerb(string(step.Verb)), Key: plan.Key(step),
-			Sent: run.BeginAcked + history.Time(i)*3*ms, Answered: run.BeginAcked + history.Time(i+1)*3*ms}
+			Sent: g.now - 2*ms, Answered: g.now - ms/2}
 		s.Amount, _ = amountOf(s, run.Steps, plan.Qty, plan.Shape.Priced)
 		changes = g.call(&s, run.Memo(i), changes)
 		if run.Steps = append(run.Steps, s); s.Refused && !step.Optional {

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -36,6 +37,7 @@ func Porcupine(h *history.History, file *workload.Workload, timeout time.Duratio
 	for number := range h.Len() {
 		s.addWorkflow(number)
 	}
+	s.addOutsiders()
 	if len(h.Manifest.Parked) == 0 {
 		s.addFinalState()
 	}
@@ -100,11 +102,30 @@ type search struct {
 func (s *search) addWorkflow(number int) {
 	s.history.ReadWorker(number, &s.w)
 	if decided, committed := s.decision(number); committed {
-		s.add(s.w.Runs[decided.run].Steps, false, decided.requested, decided.acked)
+		from := decided.requested
+		if len(s.workload.Outsiders) > 0 { // An outside entry may come between a read and the commit.
+			from = decided.begun
+		}
+		s.add(s.w.Runs[decided.run].Steps, false, from, decided.acked)
 	}
 	for _, run := range s.w.Runs {
 		if refusedByValue(&run) {
 			s.add(run.Steps, true, run.BeginSent, run.At)
+		}
+	}
+}
+
+// addOutsiders adds each outside change that took effect. The runtime cannot keep an
+// outsider from overdrawing an account, so a charge counts as a credit of the opposite amount.
+func (s *search) addOutsiders() {
+	s.readOutsiders()
+	for _, k := range slices.Collect(maps.Values(s.keys)) {
+		for _, o := range k.outside {
+			step := o.Step
+			if step.Verb == history.Charge {
+				step.Verb, step.Amount = history.Credit, -step.Amount
+			}
+			s.add([]history.Step{step}, false, o.Sent, o.over())
 		}
 	}
 }

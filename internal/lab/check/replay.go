@@ -1,6 +1,8 @@
 package check
 
 import (
+	"iter"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -13,7 +15,14 @@ import (
 type key struct {
 	written history.Time // when the last of its applied writes took effect
 	initial int64
-	writes  []write // each write of each commit, in order
+	writes  []write // each write of each commit and, for a record, of each outsider, in order
+	own     int     // how many of those are commits'
+
+	outside []outside // in the service's order
+	placed  int       // how many of them the replay has placed
+	// offset is the sum of an account's placed outside entries, which its writes leave out.
+	offset int64
+
 	// youngest is, by mode, the commit so far whose try began last.
 	youngest [modes]*commit
 
@@ -25,9 +34,13 @@ type key struct {
 }
 
 type write struct {
-	place int32 // of its commit
+	place int32 // of its commit, or byOutsider
 	value int64
+	// It became the committed value between these moments. After the replay both rise from write to write.
+	earliest, latest history.Time
 }
+
+const byOutsider = -1
 
 // key finds or adds a key. One outside every keyspace starts at 0.
 func (c *checker) key(name string) *key {
@@ -50,9 +63,18 @@ func (k *key) after(n int) int64 {
 	return k.writes[n-1].value
 }
 
-// writesBefore counts the writes by the commits before a place.
-func (k *key) writesBefore(place int) int {
-	return sort.Search(len(k.writes), func(i int) bool { return int(k.writes[i].place) >= place })
+// current is the key's value at this point of the replay.
+func (k *key) current() int64 { return k.after(len(k.writes)) + k.offset }
+
+// finish places the last outside changes, and narrows each write's moments by its neighbours'.
+func (k *key) finish() {
+	k.place(len(k.unplaced()))
+	for i := 1; i < len(k.writes); i++ {
+		k.writes[i].earliest = max(k.writes[i].earliest, k.writes[i-1].earliest)
+	}
+	for i := len(k.writes) - 2; i >= 0; i-- {
+		k.writes[i].latest = min(k.writes[i].latest, k.writes[i+1].latest)
+	}
 }
 
 // replay runs the committed workflows one at a time, in epoch order. After a wrong
@@ -68,6 +90,10 @@ func (c *checker) replay() {
 				continue
 			}
 			k := c.key(s.Key)
+			firstUse := !slices.ContainsFunc(run.Steps[:i], func(e history.Step) bool { return e.Key == s.Key && hasValue(e.Verb) })
+			if len(k.unplaced()) > 0 && firstUse {
+				c.placeOutside(this, run, s.Key, k)
+			}
 			c.replayStep(place, i, s, k)
 			c.checkNotOvertaken(this, run, i, k)
 			if k.hasHolders {
@@ -76,18 +102,34 @@ func (c *checker) replay() {
 		}
 		c.noteUses(this, run)
 	}
+	for _, k := range c.keys {
+		k.finish()
+	}
 }
 
 func (c *checker) replayStep(place, i int, s history.Step, k *key) {
-	value := k.after(len(k.writes))
+	this, value := &c.commits[place], k.current()
 	after, truthful := perform(s, value)
 	if !truthful {
-		c.blame(NotSerial, "at epoch %d, %s, but it held %d %s", c.commits[place].epoch, describe(i, s), value, c.origin(k))
+		c.blame(NotSerial, "at epoch %d, %s, but it held %d %s", this.epoch, describe(i, s), value, c.origin(k))
 	}
-	if writes(s) {
-		k.writes = append(k.writes, write{int32(place), after})
+	if !writes(s) {
+		return
 	}
+	if space := c.workload.KeyspaceOf(s.Key); space.Exceeds(after) {
+		c.blame(NotSerial, "at epoch %d, %s makes %d, but the maximum is %d", this.epoch, describe(i, s), after, *space.Max)
+	}
+	made := write{place: int32(place), value: after - k.offset, earliest: this.earliest, latest: this.latest}
+	if c.inDatabase(k) {
+		// The row changes before the epoch is assigned. A workflow that does not use the database
+		// may ask to commit after that, and still have a lower epoch.
+		made.earliest = this.requested
+	}
+	k.writes, k.own = append(k.writes, made), k.own+1
 }
+
+// inDatabase says whether a key is a row of PostgreSQL, which decides the workflows that write it.
+func (c *checker) inDatabase(k *key) bool { return k.isRecord && c.workload.Store == workload.Postgres }
 
 func (c *checker) noteUses(this *commit, run *history.Run) {
 	for _, s := range run.Steps {
@@ -102,16 +144,28 @@ func (c *checker) noteUses(this *commit, run *history.Run) {
 
 // origin says where a key's latest value came from.
 func (c *checker) origin(k *key) string {
-	if len(k.writes) == 0 {
-		return "from the start"
+	origin := "from the start"
+	if len(k.writes) > 0 {
+		origin = "after " + c.author(k.writes[len(k.writes)-1])
 	}
-	return "after " + c.commits[k.writes[len(k.writes)-1].place].String()
+	if k.placed > 0 {
+		origin += ", counting all up to " + k.outside[k.placed-1].String()
+	}
+	return origin
+}
+
+func (c *checker) author(w write) string {
+	if w.place == byOutsider {
+		return "an outsider"
+	}
+	return c.commits[w.place].String()
 }
 
 // checkUncommittedRuns checks what was told to the runs that are not in the replay.
 func (c *checker) checkUncommittedRuns() {
 	for _, number := range c.uncommitted {
 		c.history.ReadWorker(int(number), &c.w)
+		c.checkConstraintRefusals()
 		for r := range c.w.Runs {
 			if place := c.places[number]; place >= 0 && int(c.commits[place].run) == r {
 				continue
@@ -125,25 +179,45 @@ func (c *checker) checkUncommittedRuns() {
 	}
 }
 
-// possiblyDecided counts the commits that may have been decided by t.
-func (c *checker) possiblyDecided(t history.Time) int {
-	return sort.Search(len(c.commits), func(i int) bool { return c.before(t, c.commits[i].earliest) })
+// possiblyWritten counts the writes that may have been committed by t.
+func (c *checker) possiblyWritten(k *key, t history.Time) int {
+	return sort.Search(len(k.writes), func(i int) bool { return c.before(t, k.writes[i].earliest) })
 }
 
-// surelyDecided counts the commits that had been decided by t.
-func (c *checker) surelyDecided(t history.Time) int {
-	return sort.Search(len(c.commits), func(i int) bool { return !c.before(c.commits[i].latest, t) })
+// surelyWritten counts the writes that had been committed by t.
+func (c *checker) surelyWritten(k *key, t history.Time) int {
+	return sort.Search(len(k.writes), func(i int) bool { return !c.before(k.writes[i].latest, t) })
 }
 
-// explains says whether the run's i-th step was told the truth, had its key held
-// value before the run's own writes.
-func explains(run *history.Run, i int, value int64) bool {
+// statesBetween yields each value that may have been a key's committed one at some moment
+// of a span. An account's values leave out the outsiders' entries.
+func (c *checker) statesBetween(k *key, since, until history.Time) iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		from := c.surelyWritten(k, since)
+		to := max(from, c.possiblyWritten(k, until))
+		for n := from; n <= to; n++ {
+			halfACommit := n > from && n < to && k.writes[n].place != byOutsider && k.writes[n].place == k.writes[n-1].place
+			if !halfACommit && !yield(k.after(n)) {
+				return
+			}
+		}
+	}
+}
+
+// ownValue is what the key of the run's i-th step holds after the run's earlier steps, had it held value.
+func ownValue(run *history.Run, i int, value int64) int64 {
 	for _, s := range run.Steps[:i] {
 		if s.Key == run.Steps[i].Key {
 			value, _ = perform(s, value)
 		}
 	}
-	_, truthful := perform(run.Steps[i], value)
+	return value
+}
+
+// explains says whether the run's i-th step was told the truth, had its key held
+// value before the run's own writes.
+func explains(run *history.Run, i int, value int64) bool {
+	_, truthful := perform(run.Steps[i], ownValue(run, i, value))
 	return truthful
 }
 
@@ -155,7 +229,7 @@ func (c *checker) checkReads(run *history.Run) {
 			continue
 		}
 		k := c.key(s.Key)
-		n := k.writesBefore(c.possiblyDecided(run.At))
+		n := c.possiblyWritten(k, run.At)
 		for n >= 0 && !explains(run, i, k.after(n)) {
 			n--
 		}
@@ -170,17 +244,12 @@ func (c *checker) checkReads(run *history.Run) {
 func (c *checker) checkRefusal(run *history.Run) {
 	i := len(run.Steps) - 1
 	k := c.key(run.Steps[i].Key)
-	from := k.writesBefore(c.surelyDecided(run.BeginSent))
-	to := max(from, k.writesBefore(c.possiblyDecided(run.At)))
-	lowest := k.after(from)
-	for n := from; n <= to; n++ {
-		if n > from && n < to && k.writes[n-1].place == k.writes[n].place {
-			continue // half a commit is not a state
-		}
-		if explains(run, i, k.after(n)) {
+	offset, lowest := c.lowestOffset(k, run.BeginSent, run.At), int64(math.MaxInt64)
+	for value := range c.statesBetween(k, run.BeginSent, run.At) {
+		if explains(run, i, value+offset) {
 			return
 		}
-		lowest = min(lowest, k.after(n))
+		lowest = min(lowest, value+offset)
 	}
 	c.blame(FalseRefusal, "run %v: %s, but from %s to %s the committed value was never below %d",
 		run.RunID, describe(i, run.Steps[i]), c.since(run.BeginSent), c.since(run.At), lowest)
@@ -189,8 +258,7 @@ func (c *checker) checkRefusal(run *history.Run) {
 func (c *checker) findBusiest() {
 	var busiest *key
 	for name, k := range c.keys {
-		if k.isRecord && len(k.writes) > 0 && (busiest == nil || len(k.writes) > len(busiest.writes) ||
-			len(k.writes) == len(busiest.writes) && name < c.Busiest.Key) {
+		if k.isRecord && k.own > 0 && (busiest == nil || k.own > busiest.own || k.own == busiest.own && name < c.Busiest.Key) {
 			busiest, c.Busiest.Key = k, name
 		}
 	}
@@ -198,6 +266,8 @@ func (c *checker) findBusiest() {
 		return
 	}
 	for _, w := range slices.CompactFunc(slices.Clone(busiest.writes), func(a, b write) bool { return a.place == b.place }) {
-		c.Busiest.Commits = append(c.Busiest.Commits, c.commits[w.place].acked)
+		if w.place != byOutsider {
+			c.Busiest.Commits = append(c.Busiest.Commits, c.commits[w.place].acked)
+		}
 	}
 }

@@ -52,27 +52,44 @@ func (c *checker) checkInventory() {
 // what went wrong with one that does not match can only be guessed from its value.
 func (c *checker) checkWrite(k *key, e history.Effect) bool {
 	n := int(k.applied)
-	if n == len(k.writes) || k.writes[n].value != e.Value {
+	if n == len(k.writes) || k.writes[n].value != e.Value || (k.writes[n].place == byOutsider) != (e.Memo != "") {
 		c.reportWrite(k, e)
 		return false
 	}
 	k.applied++
+	if e.Memo != "" {
+		return true
+	}
 	this := &c.commits[k.writes[n].place]
 	c.Deliveries[this.number].Last = max(c.Deliveries[this.number].Last, e.Applied)
 	c.checkPrompt(this.id, &e, max(this.latest, k.written))
 	k.written = e.Applied
-	if c.before(e.Reached, this.earliest) {
+	if earliest := k.writes[n].earliest; c.before(e.Reached, earliest) {
 		c.report(EarlyEffect, "%v: its write to %s reached the inventory at %s, but cannot have been decided before %s",
-			this, e.Key, c.since(e.Reached), c.since(this.earliest))
+			this, e.Key, c.since(e.Reached), c.since(earliest))
+	}
+	if c.inDatabase(k) {
+		c.checkAccepted(this, e)
 	}
 	return true
+}
+
+// checkAccepted sees that nothing came of a commit before the database had accepted its write.
+func (c *checker) checkAccepted(this *commit, e history.Effect) {
+	const evidence = "%v %s at %s, but the database accepted its write to %s only at %s"
+	if c.before(this.acked, e.Applied) {
+		c.report(RealTime, evidence, this, "was acknowledged", c.since(this.acked), e.Key, c.since(e.Applied))
+	}
+	if c.before(this.released, e.Applied) {
+		c.report(EarlyEffect, evidence, this, "had an irreversible effect reach its stub", c.since(this.released), e.Key, c.since(e.Applied))
+	}
 }
 
 func (c *checker) reportWrite(k *key, e history.Effect) {
 	n := int(k.applied)
 	kind, expected := StrayEffect, "the replay has no more"
 	if n < len(k.writes) {
-		kind, expected = WrongContent, fmt.Sprintf("%v wrote %d", c.commits[k.writes[n].place], k.writes[n].value)
+		kind, expected = WrongContent, fmt.Sprintf("%v wrote %d", c.author(k.writes[n]), k.writes[n].value)
 	}
 	if n > 0 && k.after(n) == e.Value {
 		kind = DuplicateEffect
@@ -84,16 +101,17 @@ func (c *checker) reportWrite(k *key, e history.Effect) {
 func (c *checker) checkUnwritten(name string, k *key) {
 	missing := k.writes[k.applied:]
 	for _, w := range missing {
-		c.Deliveries[c.commits[w.place].number].Incomplete = true
+		if w.place != byOutsider {
+			c.Deliveries[c.commits[w.place].number].Incomplete = true
+		}
 	}
 	if parked := c.parked.records[name]; parked > 0 {
 		c.InDoubt += max(len(missing)-parked, 0)
 		k.writes = k.writes[:k.applied]
 		return
 	}
-	this := c.commits[missing[0].place]
 	c.report(MissingEffect, "%v: its write of %d to %s never took effect, nor did the %d after it",
-		this, missing[0].value, name, len(missing)-1)
+		c.author(missing[0]), missing[0].value, name, len(missing)-1)
 }
 
 // checkFinalState compares what the services hold at the end with the replay.
@@ -115,7 +133,7 @@ func (c *checker) checkFinalState() {
 }
 
 func (c *checker) checkFinalValue(name string, k *key, value int64) {
-	if want := k.after(len(k.writes)) + c.leftovers[name]; value != want {
+	if want := k.current() + c.leftovers[name]; value != want {
 		c.report(FinalState, "%s ends at %d, but should hold %d %s", name, value, want, c.origin(k))
 	}
 }

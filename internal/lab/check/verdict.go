@@ -27,7 +27,8 @@ const (
 	Unfenced Kind = "unfenced"
 	// SharedEpoch: two workflows committed at one epoch.
 	SharedEpoch Kind = "shared epoch"
-	// RealTime: a commit was acknowledged before one with a lower epoch was requested.
+	// RealTime: a commit was acknowledged before one with a lower epoch was requested,
+	// or before the database had accepted it.
 	RealTime Kind = "real-time order"
 	// DeclaredOrder: a workflow was decided ahead of a conflicting one that had begun
 	// earlier and held a claim.
@@ -37,8 +38,8 @@ const (
 	NotSerial Kind = "not serial"
 	// DirtyRead: a run that did not commit read a value that no commit had written.
 	DirtyRead Kind = "dirty read"
-	// FalseRefusal: a refusal that ended a try was never true while the try ran, or a
-	// carrier's refusal did not come from the carrier.
+	// FalseRefusal: a refusal that ended a try, the database's included, was never true
+	// while the try ran, or a carrier's refusal did not come from the carrier.
 	FalseRefusal Kind = "false refusal"
 	// MissingEffect: a committed effect is not at its stub, nor parked, nor behind a parked one.
 	MissingEffect Kind = "missing effect"
@@ -49,11 +50,17 @@ const (
 	// StrayEffect: a write, booking or mail that no committed run made reached a stub.
 	StrayEffect Kind = "stray effect"
 	// EarlyEffect: an effect reached its stub before its own commit was requested, or
-	// before that of a workflow with a lower epoch.
+	// before that of a workflow with a lower epoch, or before the database had accepted
+	// its workflow.
 	EarlyEffect Kind = "early effect"
 	// LateEffect: a write, booking, mail or compensation reached its stub later than the
 	// stubs' settings, the faults and what it had to follow can explain.
 	LateEffect Kind = "late effect"
+	// DeferredCall: a charge, credit or hold was answered before it had taken effect.
+	DeferredCall Kind = "deferred call"
+	// OutsideChange: an outsider's log and its service's log disagree. A change that a
+	// workflow overwrote or ignored is NotSerial or WrongContent.
+	OutsideChange Kind = "outside change"
 	// EffectOrder: a workflow's irreversible effects, or the mails about one subject,
 	// were applied out of order.
 	EffectOrder Kind = "effect order"
@@ -63,6 +70,13 @@ const (
 	WrongCompensation Kind = "wrong compensation"
 	// FinalState: a service's final state is not the replay's.
 	FinalState Kind = "final state"
+
+	// These two are found by [Measurements].
+
+	// WrongSchedule: the workflows in the logs are not the ones that the seed gives.
+	WrongSchedule Kind = "wrong schedule"
+	// FalseWait: a workflow leaves more out of its added wait than the stubs' logs bear out.
+	FalseWait Kind = "false wait"
 
 	// These two are seen while a run goes on, and not in its logs.
 
@@ -85,6 +99,7 @@ type Violation struct {
 type Verdict struct {
 	Workflows int
 	Committed int          // by the runtime's word, so a lost workflow may be among them
+	Outside   int          // the outsiders' changes that took effect
 	Counts    map[Kind]int // of all violations
 	Examples  []Violation  // the first few of each kind
 	InDoubt   int          // parked effects, and those behind them
@@ -101,6 +116,8 @@ type Verdict struct {
 type Delivery struct {
 	Last       history.Time // when the last took effect; 0 if none did
 	Incomplete bool         // one that it committed never did
+	// Unconfirmed is the part of its StubWait that the stubs' logs do not bear out.
+	Unconfirmed time.Duration
 }
 
 // Busiest is the record that most commits wrote.
@@ -123,6 +140,9 @@ func (v *Verdict) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "checked %d workflows, %d committed: %d violations, %d effects in doubt\n",
 		v.Workflows, v.Committed, v.Violations(), v.InDoubt)
+	if v.Outside > 0 {
+		fmt.Fprintf(&b, "the serial order includes %d changes by outsiders\n", v.Outside)
+	}
 	for _, kind := range slices.Sorted(maps.Keys(v.Counts)) {
 		fmt.Fprintf(&b, "%s: %d\n", kind, v.Counts[kind])
 		for _, example := range v.Examples {

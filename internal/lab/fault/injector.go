@@ -12,6 +12,7 @@ import (
 
 	"sluice/internal/lab/cluster"
 	"sluice/internal/lab/history"
+	"sluice/internal/lab/postgres"
 	"sluice/internal/lab/workload"
 )
 
@@ -30,10 +31,16 @@ type Injector struct {
 	Admin    *cluster.Admin
 	// Workers holds the process of each of Schedule.Exposed.
 	Workers map[int]*cluster.Process
+	// Database is the inventory, if that is PostgreSQL.
+	Database *postgres.Server
+	// Unfinished lists the ids of the workflows that the named worker process has not finished.
+	Unfinished func(process string) ([]string, error)
 	// Outage makes a service answer nothing for a while, and returns at once.
 	Outage func(ctx context.Context, service string, length time.Duration) error
 	// Say is told of each fault and its undoing as they happen.
 	Say func(string)
+
+	databaseDown sync.Mutex // held from a kill of the database until it is back
 
 	mu     sync.Mutex
 	hit    map[*cluster.Process]Event // the fault that has each process now
@@ -72,6 +79,9 @@ func (in *Injector) sleepUntil(ctx context.Context, at time.Duration) error {
 func (in *Injector) play(ctx context.Context, index int, event Event) error {
 	if event.Do == workload.Outage {
 		return in.playOutage(ctx, event)
+	}
+	if event.Target == workload.Inventory {
+		return in.killDatabase(ctx, event)
 	}
 	aim := in.aim
 	if event.Do == workload.Rollback && onReplicas(event) {
@@ -137,8 +147,14 @@ func (in *Injector) land(ctx context.Context, b blow) error {
 	in.Say(b.String())
 	in.do(b)
 	var watching sync.WaitGroup
+	var watchErr error
 	if b.Target == workload.Worker {
-		watching.Go(func() { fault.LeaseExpired = in.watchLease(ctx, b) })
+		watching.Go(func() {
+			fault.LeaseExpired = in.watchLease(ctx, b)
+			if fault.LeaseExpired != 0 && in.Database != nil {
+				fault.Outlived, watchErr = in.watchTries(ctx, b, fault.At)
+			}
+		})
 	}
 	err := cluster.Sleep(ctx, b.For)
 	if err == nil {
@@ -151,7 +167,7 @@ func (in *Injector) land(ctx context.Context, b blow) error {
 	in.release(b)
 	watching.Wait()
 	in.write(func(r *Record) { r.Faults = append(r.Faults, fault) })
-	return err
+	return cmp.Or(err, watchErr)
 }
 
 func (in *Injector) do(b blow) {

@@ -18,11 +18,7 @@ const deadLeaseLimit = 30 * time.Second
 // or 0 if it was not before the worker could renew it. It asks every gateway
 // separately, so that one that is down does not delay the news.
 func (in *Injector) watchLease(ctx context.Context, b blow) (expired history.Time) {
-	limit := b.For
-	if b.kills() {
-		limit += deadLeaseLimit
-	}
-	ctx, stop := context.WithTimeout(ctx, limit)
+	ctx, stop := context.WithTimeout(ctx, b.watchLimit())
 	defer stop()
 
 	name := LeaseName(b.worker, in.Schedule.Born(b.worker, b.At))
@@ -41,4 +37,52 @@ func (in *Injector) watchLease(ctx context.Context, b blow) (expired history.Tim
 	}
 	polling.Wait()
 	return expired
+}
+
+// watchTries follows the workflows that a stalled worker had open, once its lease is gone. For
+// each that is still open then, it returns when that workflow was seen to be over. A paused
+// worker tries its workflows again when it resumes, so the watch ends at that moment.
+func (in *Injector) watchTries(ctx context.Context, b blow, stalled history.Time) (outlived []history.Time, err error) {
+	workflows, err := in.Unfinished(b.process.Name)
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithTimeout(ctx, stalled.Add(b.watchLimit()).Sub(history.Now()))
+	defer stop()
+
+	var mu sync.Mutex
+	var watching sync.WaitGroup
+	for _, workflow := range workflows {
+		watching.Go(func() {
+			if in.awaitOutcome(ctx, workflow) {
+				mu.Lock()
+				defer mu.Unlock()
+				outlived = append(outlived, history.Now())
+			}
+		})
+	}
+	watching.Wait()
+	return outlived, nil
+}
+
+// awaitOutcome waits until a workflow is not open or ctx ends, and reports whether it was seen open.
+func (in *Injector) awaitOutcome(ctx context.Context, workflow string) (wasOpen bool) {
+	for {
+		outcome, err := in.Admin.Outcome(ctx, workflow)
+		if err == nil && outcome.State != api.Outcome_OPEN {
+			return wasOpen
+		}
+		wasOpen = wasOpen || err == nil
+		if cluster.Sleep(ctx, pollInterval) != nil {
+			return wasOpen
+		}
+	}
+}
+
+// watchLimit is how long after a worker's stall its lease and its tries are watched.
+func (b blow) watchLimit() time.Duration {
+	if b.kills() {
+		return b.For + deadLeaseLimit
+	}
+	return b.For
 }

@@ -97,7 +97,7 @@ func recordStubs(t *testing.T, dir string, withMail bool) {
 func TestEachPhaseOfTheLoadHasItsOwnFigures(t *testing.T) {
 	dir := smallRun(t, true)
 	must(t, history.WriteWorkload(dir, []byte(strings.Replace(file, `{ for = "5s"`, `{ for = "1100ms", rate = 2 }, { for = "3900ms"`, 1))))
-	r, err := Read(dir)
+	r, err := read(dir, check.Check)
 	must(t, err)
 	first, second := r.Phases[0], r.Phases[1]
 	if first.Workflows != (Counts{Arrived: 1, Committed: 1}) || first.AddedWait.P99 != 30 || second.Workflows.Arrived != 3 || second.AddedWait.P50 != infinite {
@@ -106,7 +106,7 @@ func TestEachPhaseOfTheLoadHasItsOwnFigures(t *testing.T) {
 }
 
 func TestReport(t *testing.T) {
-	r, err := Read(smallRun(t, true))
+	r, err := read(smallRun(t, true), check.Check)
 	must(t, err)
 	must(t, r.Err())
 	data, err := json.Marshal(r)
@@ -144,7 +144,7 @@ func TestReport(t *testing.T) {
 }
 
 func TestAViolationFailsTheRun(t *testing.T) {
-	r, err := Read(smallRun(t, false))
+	r, err := read(smallRun(t, false), check.Check)
 	must(t, err)
 	if !errors.Is(r.Err(), ErrViolated) || len(r.Evidence) != 1 || r.EndToEnd.P50 != infinite || r.ReleaseLag.P50 != infinite {
 		t.Errorf("a mail is missing, but:\n%v", r)
@@ -232,7 +232,7 @@ func TestALeaseKeptThroughALongStallIsAViolation(t *testing.T) {
 	must(t, err)
 	m.Faults[0].LeaseExpired, m.Faults[0].Undone = 0, at(12_000)
 	must(t, history.WriteManifest(dir, m))
-	r, err := Read(dir)
+	r, err := read(dir, check.Check)
 	if must(t, err); r.Violations != 1 || r.Evidence[0].Kind != check.LeaseKept {
 		t.Errorf("got:\n%v", r)
 	}

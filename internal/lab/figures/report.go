@@ -39,8 +39,11 @@ type Report struct {
 	// RSSRiseMB is the most that a runtime process grew beyond its peak before the first fault.
 	RSSRiseMB          float64 `json:"rss_rise_mb"`
 	SlowestLeaseExpiry Millis  `json:"slowest_lease_expiry_ms"`
-	SlowestRecovery    Millis  `json:"slowest_recovery_ms"`
-	DrainSeconds       float64 `json:"drain_s"`
+	// WaitedForDatabase counts the stalled workers' workflows that outlived their lease while the database
+	// was down, since only the database can end an intent. SlowestLeaseExpiry leaves them out.
+	WaitedForDatabase int     `json:"waited_for_database"`
+	SlowestRecovery   Millis  `json:"slowest_recovery_ms"`
+	DrainSeconds      float64 `json:"drain_s"`
 	// Overdue is the longest that an effect was due and not at its stub, faults aside. Beyond the limit it is a violation.
 	Overdue      Millis `json:"most_overdue_effect_ms"`
 	OverdueLimit Millis `json:"overdue_limit_ms"`
@@ -154,7 +157,15 @@ func summarize(waits []Millis) Waits {
 // Read checks a run directory and computes its figures. A violation is not an error:
 // see Report.Violations.
 func Read(dir string) (*Report, error) {
-	file, err := workload.Load(history.WorkloadPath(dir))
+	return read(dir, func(h *history.History, file *workload.Workload) *check.Verdict {
+		verdict := check.Check(h, file)
+		check.Measurements(h, file, verdict)
+		return verdict
+	})
+}
+
+func read(dir string, judge func(*history.History, *workload.Workload) *check.Verdict) (*Report, error) {
+	file, err := history.ReadWorkload(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -162,7 +173,7 @@ func Read(dir string) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	report := Compute(h, file, check.Check(h, file))
+	report := Compute(h, file, judge(h, file))
 	return report, h.Close()
 }
 

@@ -114,11 +114,28 @@ func (t *tally) addFault(f history.Fault) {
 	case workload.Worker:
 		kept := t.leaseExpiry(f)
 		t.SlowestLeaseExpiry = max(t.SlowestLeaseExpiry, kept)
+		t.addOutlived(f)
 		if f.LeaseExpired == 0 && kept > 0 {
 			t.Verdict.Add(check.LeaseKept, fmt.Sprintf("%s still had its lease %v ms after its %s", f.Process, kept, f.Do))
 		}
 	case workload.Leader, workload.Follower, workload.Gateway:
 		t.SlowestRecovery = max(t.SlowestRecovery, t.recovery(f.At))
+	}
+}
+
+// addOutlived accounts for the workflows of a stalled worker that were still open when its lease was gone.
+func (t *tally) addOutlived(stall history.Fault) {
+	for _, ended := range stall.Outlived {
+		databaseDown := func(f history.Fault) bool {
+			return f.Target == workload.Inventory && f.At <= ended && f.Undone >= stall.At
+		}
+		if slices.ContainsFunc(t.manifest.Faults, databaseDown) {
+			t.WaitedForDatabase++
+			continue
+		}
+		untilEnded := stall
+		untilEnded.LeaseExpired = ended
+		t.SlowestLeaseExpiry = max(t.SlowestLeaseExpiry, t.leaseExpiry(untilEnded))
 	}
 }
 

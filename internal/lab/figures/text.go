@@ -79,6 +79,9 @@ func (r *Report) writeRun(w io.Writer) {
 		fmt.Fprintf(w, "faults\tslowest lease expiry %v ms, slowest recovery %v ms, %d model steps repeated\n",
 			r.SlowestLeaseExpiry, r.SlowestRecovery, r.RepeatedModelSteps)
 	}
+	if r.WaitedForDatabase > 0 {
+		fmt.Fprintf(w, "intents\t%d outlived their lease while the database was down\n", r.WaitedForDatabase)
+	}
 	for _, code := range slices.Sorted(maps.Keys(r.Failures)) {
 		fmt.Fprintf(w, "failed\t%d with %s\n", r.Failures[code], code)
 	}

@@ -70,7 +70,7 @@ func (t *tally) add(w *history.Workflow, delivery check.Delivery) {
 		t.commits = append(t.commits, w.End.At)
 		t.second(w.End.At).Commits++
 	}
-	wait, waited := addedWait(w)
+	wait, waited := addedWait(w, delivery)
 	waited = waited && !faulted
 	second := t.second(w.Scheduled)
 	second.Arrivals++
@@ -113,10 +113,10 @@ func (t *tally) span(w *history.Workflow) (closed history.Time, faulted bool) {
 }
 
 // addedWait is the wait that the runtime added, for a workflow that counts towards it.
-func addedWait(w *history.Workflow) (wait Millis, counts bool) {
+func addedWait(w *history.Workflow, delivery check.Delivery) (wait Millis, counts bool) {
 	switch w.End.Status {
 	case history.Committed, history.Declined:
-		return millis(w.End.At.Sub(w.Scheduled) - w.End.Think - w.End.StubWait), true
+		return millis(w.End.At.Sub(w.Scheduled) - w.End.Think - w.End.StubWait + delivery.Unconfirmed), true
 	case history.Failed:
 		return infinite, true
 	}

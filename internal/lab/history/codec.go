@@ -16,6 +16,8 @@ const (
 	tagRequest
 	tagState
 	tagFinish
+	tagServed
+	tagChange
 )
 
 // coder writes a record's fields to buf or reads them from it, so that each record
@@ -159,6 +161,23 @@ func (e *End) code(c *coder) {
 	unsigned(c, &e.Rethinks)
 	unsigned(c, &e.RepeatedSteps)
 	c.flag(&e.Faulted)
+	list(c, &e.Waits, (*Wait).code)
+}
+
+func (w *Wait) code(c *coder) {
+	unsigned(c, &w.Verb)
+	c.text(&w.Key)
+	c.time(&w.Sent)
+	c.time(&w.Answered)
+	c.duration(&w.Served)
+	c.duration(&w.Failed)
+}
+
+func (s *Served) code(c *coder) {
+	c.text(&s.Key)
+	c.time(&s.Reached)
+	c.duration(&s.Took)
+	c.flag(&s.Failed)
 }
 
 func (e *Effect) code(c *coder) {

@@ -8,6 +8,7 @@
 //	workload.toml    a copy of the workload file
 //	workers/*.log    one [WorkerLog] per worker process, and one for the bench
 //	stubs/*.log      one [StubLog] per service
+//	outsiders/*.log  an [OutsiderLog], if the workload has outsiders
 //
 // A worker's duties, per workflow:
 //
@@ -22,7 +23,7 @@
 //
 // A stub's duties: write an [Effect] for all that it applies or refuses, in the
 // order it does so, a [Request] for each booking or mail request that reaches it,
-// and at the end its [State], with [StubLog.Finish].
+// a [Served] for each request of any kind, and at the end its [State], with [StubLog.Finish].
 //
 // [Load] reads a directory back. Logs are append-only sequences of checksummed frames.
 // A reader ignores a torn last frame, and reports damage anywhere else.

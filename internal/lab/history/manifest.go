@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"sluice/internal/lab/workload"
 )
 
 const (
@@ -23,6 +25,8 @@ type Manifest struct {
 	Cores    int     `json:"cores"`
 	Claims   string  `json:"claims"`   // "begin" or "lazy"
 	Start    Time    `json:"start_us"` // of the load
+	// Inventory is what kept the records, which a flag may have chosen in place of the file.
+	Inventory workload.Store `json:"inventory"`
 	// For is how soon the load was cut short, or 0.
 	For time.Duration `json:"for_ns"`
 	// ClockError is the most by which the clocks of any two workers or stubs differ.
@@ -48,9 +52,12 @@ type Fault struct {
 	At      Time          `json:"at_us"`
 	Undone  Time          `json:"undone_us"`
 	PutOff  time.Duration `json:"put_off_ns"` // how long it waited, as for a replica to catch up
-	// LeaseExpired is when a killed or paused worker's last lease was seen to be gone,
-	// and with it its open workflows. It is 0 if the worker came back first.
+	// LeaseExpired is when a killed or paused worker's last lease was seen to be gone.
+	// It is 0 if the worker came back first.
 	LeaseExpired Time `json:"lease_expired_us"`
+	// Outlived has, for each try that was still open after that, when it was seen to be over.
+	// Only the database can end a try whose intent has been logged.
+	Outlived []Time `json:"outlived_us,omitempty"`
 }
 
 // Sample is a look at the processes and the cluster, taken about once a second
@@ -70,7 +77,7 @@ type Sample struct {
 // ProcessSample is one process's part of a [Sample].
 type ProcessSample struct {
 	Name     string        `json:"name"`
-	Role     string        `json:"role"`   // replica, gateway, stub or worker
+	Role     string        `json:"role"`   // replica, gateway, stub, database or worker
 	CPU      time.Duration `json:"cpu_ns"` // so far, summed over its restarts
 	RSSBytes uint64        `json:"rss_bytes"`
 }
@@ -113,6 +120,19 @@ func ReadManifest(dir string) (Manifest, error) {
 // WriteWorkload keeps the content of the workload file in a run directory.
 func WriteWorkload(dir string, content []byte) error {
 	return writeFile(dir, workloadFile, content)
+}
+
+// ReadWorkload parses a run directory's workload file, with the inventory that the run had.
+func ReadWorkload(dir string) (*workload.Workload, error) {
+	m, err := ReadManifest(dir)
+	if err != nil {
+		return nil, err
+	}
+	content, err := os.ReadFile(WorkloadPath(dir))
+	if err != nil {
+		return nil, err
+	}
+	return workload.ParseOn(m.Inventory, WorkloadPath(dir), content)
 }
 
 // WorkloadPath is where [WriteWorkload] keeps it.

@@ -18,8 +18,10 @@ import (
 // returns are valid until Close.
 type History struct {
 	Manifest Manifest
-	// Strays are the effects whose memo names no workflow that arrived.
+	// Strays are the effects whose memo names neither an outsider's change nor a workflow that arrived.
 	Strays []Effect
+	// Changes is the outsiders' log.
+	Changes []Change
 
 	files     []file
 	stubs     map[string]*stub
@@ -60,7 +62,7 @@ func Load(dir string) (*History, error) {
 		return nil, err
 	}
 	h := &History{Manifest: manifest, stubs: map[string]*stub{}, numbers: map[ID]int32{}}
-	if err := errors.Join(h.indexWorkers(dir), h.indexStubs(dir)); err != nil {
+	if err := errors.Join(h.indexWorkers(dir), h.indexStubs(dir), h.readChanges(dir)); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
 	return h, nil
@@ -169,7 +171,8 @@ func (h *History) indexStubRecord(s *stub, c *coder, at position) {
 	switch at.tag() {
 	case tagEffect:
 		var e Effect
-		if e.code(c); e.Kind != Write && !h.attach(e.Memo, at) {
+		e.code(c)
+		if _, outside := ParseChangeID(e.Memo); e.Kind != Write && !outside && !h.attach(e.Memo, at) {
 			h.Strays = append(h.Strays, e)
 		}
 	case tagRequest:
@@ -196,8 +199,14 @@ func (h *History) Len() int { return len(h.workflows) }
 // Number finds the workflow that a memo names.
 func (h *History) Number(memo string) (int, bool) {
 	m, err := ParseMemo(memo)
-	number, known := h.numbers[m.Workflow]
-	return int(number), err == nil && known
+	number, known := h.NumberOf(m.Workflow)
+	return number, err == nil && known
+}
+
+// NumberOf finds a workflow, if it arrived.
+func (h *History) NumberOf(id ID) (int, bool) {
+	number, known := h.numbers[id]
+	return int(number), known
 }
 
 // Workflow is all that the logs say of one workflow, each list in the order it was
@@ -239,7 +248,7 @@ func (h *History) Read(number int, w *Workflow) {
 // ReadWorker is Read without the effects and requests, and faster.
 func (h *History) ReadWorker(number int, w *Workflow) {
 	records := h.workflows[number]
-	*w = Workflow{Log: h.files[records[0].file()].name,
+	*w = Workflow{Log: h.files[records[0].file()].name, End: End{Waits: w.End.Waits[:0]},
 		Runs: w.Runs[:0], Outcomes: w.Outcomes[:0], Effects: w.Effects[:0], Requests: w.Requests[:0]}
 	c := new(coder)
 	for _, at := range records {
@@ -276,6 +285,11 @@ func (h *History) Effects(service string) iter.Seq[Effect] {
 	return records(h.files[h.stubs[service].file].data, tagEffect, (*Effect).code)
 }
 
+// Served yields every request that reached a stub.
+func (h *History) Served(service string) iter.Seq[Served] {
+	return records(h.files[h.stubs[service].file].data, tagServed, (*Served).code)
+}
+
 // Final yields a service's final state.
 func (h *History) Final(service string) iter.Seq[State] {
 	return records(h.files[h.stubs[service].file].data, tagState, (*State).code)
@@ -293,6 +307,9 @@ func records[T any](data []byte, want byte, code func(*T, *coder)) iter.Seq[T] {
 		})
 	}
 }
+
+// WorkerName names the process and the log of a worker that has a process to itself.
+func WorkerName(worker int) string { return fmt.Sprint("worker-", worker) }
 
 // Hits says whether the fault was on the worker process with that log, or on an
 // earlier or later process of the same name.

@@ -10,7 +10,7 @@ type Kind uint8
 
 // The kinds of effect, with the fields each sets besides Key, Reached and Applied.
 const (
-	Write        Kind = iota + 1 // inventory, one per write of a request: Value, Version
+	Write        Kind = iota + 1 // inventory, one per write of a request: Value, Version; an outsider's has a Memo
 	Entry                        // ledger: Memo, Amount, Value, Version
 	Reversal                     // ledger: as Entry, with the entry's Memo and the opposite Amount
 	Hold                         // carrier: Memo
@@ -53,6 +53,15 @@ type Request struct {
 	Silent  bool // it never answers this request
 }
 
+// Served is any request to a stub, and the time that the stub took over it. It is the
+// evidence for a [Wait].
+type Served struct {
+	Key     string // the record that it loads, or the account that it is about; else empty
+	Reached Time
+	Took    time.Duration // as the answer reported it, or 0 if there was no answer
+	Failed  bool          // it got a retryable error, or no answer
+}
+
 // State is one line of a stub's final dump: a record's value, an account's balance,
 // or the number of bookings or mails about a subject. Untouched keys may be left out.
 type State struct {
@@ -79,6 +88,9 @@ func (s *StubLog) Effect(e Effect) error { return s.log.write(tagEffect, e.code,
 
 // Request writes r.
 func (s *StubLog) Request(r Request) error { return s.log.write(tagRequest, r.code, false) }
+
+// Served writes r.
+func (s *StubLog) Served(r Served) error { return s.log.write(tagServed, r.code, false) }
 
 // Finish writes the final state, marks the log complete and closes it. The stub
 // must apply nothing afterwards. A run with an unfinished stub log cannot be checked.

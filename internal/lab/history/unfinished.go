@@ -10,8 +10,13 @@ import (
 
 // Unfinished lists the workflows whose fate the worker logs leave open: those that
 // arrived and were lost or failed. Call it once the workers have exited.
-func Unfinished(dir string) ([]ID, error) {
-	paths, err := filepath.Glob(filepath.Join(dir, workersDir, "*.log"))
+func Unfinished(dir string) ([]ID, error) { return unfinished(dir, "*.log") }
+
+// UnfinishedOn is [Unfinished] for one worker process, which must be paused or gone.
+func UnfinishedOn(dir, process string) ([]ID, error) { return unfinished(dir, process+".*log") }
+
+func unfinished(dir, pattern string) ([]ID, error) {
+	paths, err := filepath.Glob(filepath.Join(dir, workersDir, pattern))
 	if err != nil {
 		return nil, err
 	}

@@ -147,6 +147,9 @@ type Outcome struct {
 	At          Time   // after the answer came
 }
 
+// RefusedAtCommit is the [Outcome.Code] of a try whose writes the database refused.
+const RefusedAtCommit = "REFUSED_AT_COMMIT"
+
 // Status is how a workflow counts in the report.
 type Status uint8
 
@@ -179,7 +182,21 @@ type End struct {
 	// Faulted is set if its worker was paused or cut off while it was open.
 	// Workflows open during a [Fault] that names their log need not set it.
 	Faulted bool
+	// Waits are the parts of StubWait.
+	Waits []Wait
 }
+
+// Wait is how long the first run of a step waited for a stub, by the runtime's word.
+type Wait struct {
+	Verb           Verb
+	Key            string
+	Sent, Answered Time          // of the call
+	Served         time.Duration // what the stub reported for the one request that it answered
+	Failed         time.Duration // the failed requests before that one
+}
+
+// Total is what the wait adds to [End.StubWait]. It cannot be longer than its call.
+func (w Wait) Total() time.Duration { return min(w.Served+w.Failed, w.Answered.Sub(w.Sent)) }
 
 // WorkerLog is the file of one worker process, which may hold many workers. It is
 // safe for concurrent use. A record is in the operating system's hands, and so

@@ -51,6 +51,10 @@ type Account struct {
 // defines them. It knows nothing of the system that it drives.
 type Script struct {
 	Account
+	// Waits are the parts of StubWait.
+	Waits []history.Wait
+	// Postgres says that a record is a row, {"n": value}, and that no wait for one is a stub's.
+	Postgres bool
 
 	workflow history.ID
 	plan     workload.Plan
@@ -147,7 +151,7 @@ func (s *Script) call(ctx context.Context, session Session, index int) (history.
 	made.Answered = history.Now()
 	if state := &s.steps[index]; !state.called {
 		state.called = true
-		s.StubWait += min(stubTime(answer.Waits), made.Answered.Sub(made.Sent))
+		s.noteWait(index, made, answer.Waits)
 	}
 	if made.Refused = answer.Refused; err != nil || made.Refused {
 		return made, err
@@ -155,26 +159,36 @@ func (s *Script) call(ctx context.Context, session Session, index int) (history.
 	if made.Verb == history.Book && bytes.HasPrefix(answer.Value, []byte(`"{{`)) {
 		s.steps[index].placeholder = string(bytes.Trim(answer.Value, `"`))
 	}
-	if made.Value, err = valueOf(made.Verb, answer.Value); err != nil {
+	if made.Value, err = s.valueOf(made.Verb, answer.Value); err != nil {
 		return made, fmt.Errorf("%s %s was answered %s: %w", tool, arguments, answer.Value, err)
 	}
 	return made, nil
 }
 
+func (s *Script) noteWait(index int, made history.Step, waits []Wait) {
+	if len(waits) == 0 || s.Postgres && s.plan.Shape.Steps[index].Verb.Service() == workload.Inventory {
+		return
+	}
+	wait := history.Wait{Verb: made.Verb, Key: made.Key, Sent: made.Sent, Answered: made.Answered}
+	wait.Served, wait.Failed = stubTime(waits)
+	s.Waits = append(s.Waits, wait)
+	s.StubWait += wait.Total()
+}
+
 // stubTime is the part of a call's waits that is the stub's doing: one answered
 // request, and the failed ones before it.
-func stubTime(waits []Wait) (total time.Duration) {
+func stubTime(waits []Wait) (served, failed time.Duration) {
 	for _, wait := range waits {
 		switch {
 		case wait.Answered:
-			return total + wait.Reported
+			return wait.Reported, failed
 		case wait.Reported > 0:
-			total += min(wait.Reported, failedTryCap)
+			failed += min(wait.Reported, failedTryCap)
 		default:
-			total += min(wait.Elapsed, failedTryCap)
+			failed += min(wait.Elapsed, failedTryCap)
 		}
 	}
-	return total
+	return 0, failed
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

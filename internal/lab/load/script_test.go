@@ -140,8 +140,8 @@ func TestStubTime(t *testing.T) {
 		{true, 5 * s, s / 2}, // the same for the answer
 		{false, s, s}, {true, s, s},
 	}
-	if got := stubTime(waits); got != 4*s+s/2 {
-		t.Fatalf("stubTime = %v", got)
+	if served, failed := stubTime(waits); served != s/2 || failed != 4*s {
+		t.Fatalf("stubTime = %v, %v", served, failed)
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/tidwall/gjson"
+
 	"sluice/internal/lab/history"
 	"sluice/internal/lab/workload"
 )
@@ -64,7 +66,7 @@ func (s *Script) request(step history.Step, index int) (tool string, arguments [
 	case history.Check, history.Reserve, history.Restock:
 		o = o.text("key", step.Key).number("qty", step.Amount)
 	case history.Put, history.Rewrite:
-		tool, o = "put", o.text("key", step.Key).number("value", step.Amount)
+		tool, o = "put", s.record(o.text("key", step.Key), step.Amount)
 	case history.Balance:
 		o = o.text("account", step.Key)
 	case history.Charge, history.Credit:
@@ -84,6 +86,14 @@ func (s *Script) reference(step int) string {
 		return strings.TrimSuffix(whole, "}}") + ".reference}}"
 	}
 	return history.Reference(step)
+}
+
+// record adds the value that a put stores.
+func (s *Script) record(o object, value int64) object {
+	if !s.Postgres {
+		return o.number("value", value)
+	}
+	return append(strconv.AppendInt(append(o.field("value"), `{"n":`...), value, 10), '}')
 }
 
 // object is a JSON object that lacks its closing brace.
@@ -124,7 +134,10 @@ var noise = sync.OnceValue(func() []byte {
 })
 
 // valueOf reads the answer to a get, balance or quote. Other answers count as 0.
-func valueOf(verb history.Verb, value []byte) (int64, error) {
+func (s *Script) valueOf(verb history.Verb, value []byte) (int64, error) {
+	if verb == history.Get && s.Postgres {
+		value = []byte(gjson.GetBytes(value, "n").Raw)
+	}
 	switch verb {
 	case history.Get, history.Balance:
 		return strconv.ParseInt(string(value), 10, 64)

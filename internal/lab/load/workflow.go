@@ -58,7 +58,9 @@ func (g *generator) newWorkflow(c *client.Client, arrival workload.Arrival) *wor
 	plans := make([]workload.Plan, shape.Branches)
 	for i := range plans {
 		plans[i] = g.Workload.Plan(g.Seed, arrival.Index, i)
-		w.branches = append(w.branches, branch{script: NewScript(w.id, plans[i])})
+		script := NewScript(w.id, plans[i])
+		script.Postgres = g.Workload.Store == workload.Postgres
+		w.branches = append(w.branches, branch{script: script})
 	}
 	if shape.Declared {
 		w.declared, w.scope = scopeOf(plans)
@@ -103,11 +105,17 @@ func (w *workflow) tryUntilOutOfPatience(ctx context.Context) *branch {
 	}
 }
 
-// curable reports whether the runtime refused or aborted a try for a reason other than a mistake in it.
+// curable reports whether the runtime refused or aborted a try for a reason other than a mistake in it,
+// or the database's refusal.
 func curable(err error) bool {
 	cause, ok := errors.AsType[*api.Error](err)
 	mistakes := []api.Error_Code{api.Error_INVALID, api.Error_UNKNOWN_TOOL, api.Error_TOO_LARGE, api.Error_ID_REUSED}
-	return ok && !slices.Contains(mistakes, cause.Code)
+	return ok && !slices.Contains(mistakes, cause.Code) && !refusedAtCommit(err)
+}
+
+func refusedAtCommit(err error) bool {
+	cause, ok := errors.AsType[*api.Error](err)
+	return ok && cause.Code.String() == history.RefusedAtCommit
 }
 
 // tryOnce returns the branch that committed; else one that failed, since it might
@@ -182,7 +190,7 @@ func OutcomeOf(workflow history.ID, outcome *api.Outcome) history.Outcome {
 func (w *workflow) end(deciding *branch) history.End {
 	end := history.End{
 		Workflow: w.id, Status: statusOf(deciding.err), At: deciding.ended, Tries: w.try,
-		Think: deciding.script.Think, StubWait: deciding.script.StubWait,
+		Think: deciding.script.Think, StubWait: deciding.script.StubWait, Waits: deciding.script.Waits,
 	}
 	for _, b := range w.branches {
 		end.Repairs += b.script.Repairs
@@ -201,7 +209,7 @@ func statusOf(err error) history.Status {
 	switch {
 	case err == nil:
 		return history.Committed
-	case errors.Is(err, errDeclined):
+	case errors.Is(err, errDeclined), refusedAtCommit(err):
 		return history.Declined
 	case errors.Is(err, errWithdrawn):
 		return history.Aborted

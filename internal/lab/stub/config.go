@@ -42,6 +42,9 @@ func configure(w *workload.Workload, urls map[string]string, claims string, door
 			service["remembers_refusals"] = false
 		}
 	}
+	if w.Store == workload.Postgres {
+		usePostgres(config, urls[workload.Inventory])
+	}
 	if w.Services[workload.Carrier].Reject > 0 {
 		section(config, "tools", "book")["hold"] = "hold"
 	}
@@ -50,6 +53,24 @@ func configure(w *workload.Workload, urls map[string]string, claims string, door
 		panic(err)
 	}
 	return data
+}
+
+// usePostgres puts the inventory's tools on the table that package postgres creates. A record is
+// then the object {"n": value}. The configuration says nothing of the table's constraints.
+func usePostgres(config map[string]any, url string) {
+	type table = map[string]any
+	section(config, "services")[workload.Inventory] = table{"driver": "postgres", "url": url}
+	section(config, "records")[workload.Inventory] = table{
+		"service": workload.Inventory, "table": "inventory",
+		"key_columns": []string{"key"}, "columns": []string{"n"},
+	}
+	for _, tool := range []string{"check", "reserve", "restock"} {
+		section(config, "tools", tool)["field"] = "n"
+	}
+	section(config, "tools", "put", "schema", "properties")["value"] = table{
+		"type": "object", "required": []string{"n"}, "additionalProperties": false,
+		"properties": table{"n": table{"type": "integer"}},
+	}
 }
 
 // NeedsHTTP2 reports whether the workload has more requests in flight to a service than HTTP/1.1 has sockets for.

@@ -3,6 +3,7 @@ package stub
 import (
 	"fmt"
 	"io/fs"
+	"maps"
 	"testing"
 	"time"
 
@@ -23,6 +24,10 @@ func TestEveryWorkloadHasAConfiguration(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		urls := maps.Clone(urls)
+		if w.Store == workload.Postgres {
+			urls[workload.Inventory] = "postgres://inventory.test/shop"
+		}
 		c, err := catalog.Parse(file, Config(w, urls, "lazy"))
 		if err != nil {
 			t.Fatal(err)
@@ -31,6 +36,9 @@ func TestEveryWorkloadHasAConfiguration(t *testing.T) {
 		expectText(t, fmt.Sprint(c.Tools["book"].Hold != nil), fmt.Sprint(w.Services[workload.Carrier].Reject > 0))
 		expectText(t, string(c.Tools["book"].Dedupe), string(w.Services[workload.Carrier].Dedupe))
 		for name, s := range c.Services {
+			if name == workload.Inventory && w.Store == workload.Postgres {
+				continue
+			}
 			expectText(t, s.HTTP.URL.String(), urls[name])
 			if s.Timeout <= w.Services[name].Latency.High {
 				t.Errorf("%s: the %s time-out of %v is within its latency", file, name, s.Timeout)

@@ -48,11 +48,11 @@ func (r remembered) answer() Answer {
 func (d *dedupe) guard(req Request, memo string, apply func() Answer) Call {
 	switch {
 	case d.mode == workload.DedupeKey && req.Key != "":
-		return Call{memo, func() Answer { return d.once(req.Key, apply) }}
+		return Call{Memo: memo, Apply: func() Answer { return d.once(req.Key, apply) }}
 	case d.mode == workload.DedupeLookup:
-		return Call{memo, func() Answer { return d.beforeDeadline(req, apply) }}
+		return Call{Memo: memo, Apply: func() Answer { return d.beforeDeadline(req, apply) }}
 	}
-	return Call{memo, apply}
+	return Call{Memo: memo, Apply: apply}
 }
 
 func (d *dedupe) once(key string, apply func() Answer) Answer {

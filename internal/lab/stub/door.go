@@ -68,7 +68,7 @@ func (d door) receive(method string, target *url.URL, field func(name string) st
 			d.fail(fmt.Errorf("the stub behind this door: %w", err))
 			return reply{}
 		}
-		return reply{*answer, reached}
+		return reply{*answer, time.Since(reached)}
 	}
 }
 

@@ -48,7 +48,7 @@ func (w writes) missing() string {
 
 func (inv *inventory) Receive(req Request) Call {
 	if key, ok := req.gets("/records/"); ok {
-		return Call{Apply: func() Answer { return inv.get(key) }}
+		return Call{Key: key, Apply: func() Answer { return inv.get(key) }}
 	}
 	if req.posts("/writes") {
 		return withBody(req, func(req Request, w writes) Call {

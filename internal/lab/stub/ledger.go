@@ -35,7 +35,7 @@ func (e entry) missing() string {
 
 func (l *ledger) Receive(req Request) Call {
 	if name, ok := req.gets("/accounts/"); ok {
-		return Call{Apply: func() Answer { return l.get(name) }}
+		return Call{Key: name, Apply: func() Answer { return l.get(name) }}
 	}
 	if !req.posts("/entries") && !req.posts("/reversals") {
 		return noRoute(req)
@@ -45,7 +45,9 @@ func (l *ledger) Receive(req Request) Call {
 		if req.posts("/reversals") {
 			effect.Kind, effect.Amount = history.Reversal, -effect.Amount
 		}
-		return l.seen.guard(req, "", func() Answer { return l.post(req, effect) })
+		call := l.seen.guard(req, "", func() Answer { return l.post(req, effect) })
+		call.Key = e.Account
+		return call
 	})
 }
 

@@ -151,10 +151,21 @@ func (s *Server) receive(method string, target *url.URL, field func(name string)
 	call, fate := s.habits.distort(req, s.service.Receive(req)), s.nextFate()
 	s.logRequest(call.Memo, req.Reached, fate)
 	return func() reply {
-		if answer := s.play(call, fate, reached); !s.inOutage() {
-			return reply{answer, reached}
+		var r reply
+		if answer := s.play(call, fate, reached); answer.Status != 0 && !s.inOutage() {
+			r = reply{answer, time.Since(reached)}
 		}
-		return reply{}
+		s.logServed(call.Key, history.At(reached), r)
+		return r
+	}
+}
+
+func (s *Server) logServed(key string, reached history.Time, r reply) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if !s.finished {
+		failed := r.Status == 0 || r.Status == http.StatusServiceUnavailable
+		_ = s.log.Served(history.Served{Key: key, Reached: reached, Took: r.took, Failed: failed})
 	}
 }
 
@@ -225,14 +236,14 @@ func (s *Server) apply(call Call) Answer {
 // reply is an Answer on its way out.
 type reply struct {
 	Answer
-	reached time.Time // zero if the request met no fate
+	took time.Duration // since the request arrived; zero if it met no fate
 }
 
 func (r reply) eachField(set func(name, value string)) {
 	now := time.Now()
 	set("Content-Type", "application/json")
-	if !r.reached.IsZero() {
-		set("Server-Timing", "total;dur="+strconv.FormatFloat(now.Sub(r.reached).Seconds()*1000, 'f', 3, 64))
+	if r.took != 0 {
+		set("Server-Timing", "total;dur="+strconv.FormatFloat(r.took.Seconds()*1000, 'f', 3, 64))
 	}
 	if r.Looked != 0 {
 		// The moment of the answer may be past a deadline which was still open when the service looked.

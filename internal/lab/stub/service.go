@@ -65,6 +65,7 @@ type Answer struct {
 // Call is a request that has reached a service and not yet taken effect.
 type Call struct {
 	Memo  string        // set for a booking or a mail
+	Key   string        // set for a request about one record or account
 	Apply func() Answer // makes it take effect now
 }
 

@@ -70,6 +70,19 @@ func (w *Workload) Scale(x float64) *Workload {
 	return &scaled
 }
 
+// Cut returns a copy whose load ends after the given time at the latest. A time of 0 cuts nothing.
+func (w *Workload) Cut(after time.Duration) *Workload {
+	cut := *w
+	cut.Load = slices.Clone(w.Load)
+	for i := 0; i < len(cut.Load) && after > 0; i++ {
+		if cut.Load[i].For >= after {
+			cut.Load[i].For, cut.Load = after, cut.Load[:i+1]
+		}
+		after -= cut.Load[i].For
+	}
+	return &cut
+}
+
 // Kind says which service keeps a keyspace.
 type Kind string
 
