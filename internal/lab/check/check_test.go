@@ -242,6 +242,18 @@ var planted = []struct {
 	{"an entry of the wrong amount", []Kind{MissingEffect, NotCompensated, FinalState}, func(s *story) {
 		effect(s.committed("buy"), history.Entry).Amount++
 	}},
+	{"a charge that reaches the ledger after its workflow's mail", []Kind{DeferredCall}, func(s *story) {
+		w := s.committed("buy")
+		effect(w, history.Entry).Applied = effect(w, history.Message).Applied + 1
+	}},
+	{"a charge made after its step, but before the commit", []Kind{DeferredCall}, func(s *story) {
+		w := s.committed("buy")
+		effect(w, history.Entry).Applied = w.Runs[0].At - 1
+	}},
+	{"a hold made after its step", []Kind{DeferredCall}, func(s *story) {
+		w := s.committed("buy")
+		effect(w, history.Hold).Applied = w.Runs[0].At - 1
+	}},
 	{"an abort that keeps its entry", []Kind{NotCompensated, FinalState}, func(s *story) {
 		remove(s.last(having(history.Reversal)), history.Reversal)
 	}},

@@ -150,15 +150,24 @@ func (g *generator) tell(id history.RunID, o history.Outcome) {
 func (g *generator) end(run history.Run, changes []history.Effect) {
 	g.w.End = history.End{Workflow: run.Workflow, At: g.now + 5*ms, Status: map[history.Ending]history.Status{
 		history.Sealed: history.Committed, history.Withdrawn: history.Aborted, history.Refused: history.Declined}[run.Ending]}
-	if run.Ending != history.Sealed {
+	abort := history.Outcome{Decision: history.Abort, Code: "REQUESTED"}
+	exceeds := func(e history.Effect) bool { return g.file.KeyspaceOf(e.Key).Exceeds(e.Value) }
+	if run.Ending == history.Sealed && slices.ContainsFunc(changes, exceeds) {
+		g.w.End.Status, abort.Code = history.Declined, history.RefusedAtCommit
+	}
+	if g.w.End.Status != history.Committed {
 		g.drop(run, changes)
-		g.tell(run.RunID, history.Outcome{Decision: history.Abort, Code: "REQUESTED"})
+		g.tell(run.RunID, abort)
 		return
+	}
+	written := 10 * ms
+	if g.file.Store == workload.Postgres {
+		written = ms / 10
 	}
 	g.tell(run.RunID, history.Outcome{Decision: history.Commit, Epoch: 10 * uint64(run.Workflow), Winner: run.RunID})
 	for _, e := range changes {
 		if g.values[e.Key] = e.Value; e.Kind == history.Write {
-			g.apply(e, 10*ms)
+			g.apply(e, written)
 		}
 	}
 	reference := func(step int) string { return fmt.Sprint("BK-", run.Workflow, "-", step) }
@@ -269,7 +278,10 @@ func (r *recorder) finish() {
 // story is a history in memory, for a test to tamper with.
 type story struct {
 	t         *testing.T
+	path      string // of its workload
 	manifest  history.Manifest
+	changes   []*outsideChange
+	served    map[string][]history.Served // by service
 	workflows []*history.Workflow
 	skew      map[string]map[string]int64 // added to the final state, by service and key
 }
@@ -277,7 +289,7 @@ type story struct {
 const mix = "testdata/mix.toml"
 
 func newStory(t *testing.T) *story {
-	s := &story{t: t, manifest: history.Manifest{Start: start, Claims: "lazy"}}
+	s := &story{t: t, path: mix, manifest: history.Manifest{Start: start, Claims: "lazy"}}
 	g := generator{file: loadWorkload(t, mix), values: map[string]int64{}}
 	for n := range uint64(400) {
 		s.workflows = append(s.workflows, g.workflow(n+1))
@@ -288,11 +300,23 @@ func newStory(t *testing.T) *story {
 // load writes the story to a run directory and reads it back.
 func (s *story) load() (*history.History, *workload.Workload) {
 	dir := s.t.TempDir()
-	r := newRecorder(s.t, dir, mix, s.manifest)
+	r := newRecorder(s.t, dir, s.path, s.manifest)
 	var effects []history.Effect
 	for _, w := range s.workflows {
 		r.workflow(w)
 		effects = append(effects, w.Effects...)
+	}
+	outsiders, err := history.CreateOutsiderLog(dir)
+	must(s.t, err)
+	for _, change := range s.changes {
+		must(s.t, outsiders.Change(change.Change))
+		effects = append(effects, change.effects...)
+	}
+	must(s.t, outsiders.Close())
+	for service, requests := range s.served {
+		for _, request := range requests {
+			must(s.t, r.stubs[service].Served(request))
+		}
 	}
 	slices.SortStableFunc(effects, func(a, b history.Effect) int { return cmp.Compare(a.Applied, b.Applied) })
 	for _, e := range effects {

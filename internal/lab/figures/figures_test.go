@@ -254,3 +254,30 @@ func TestMemoryRisesFromAnOwnPeakBeforeTheFirstFault(t *testing.T) {
 		t.Errorf("the rise is %v MB", got)
 	}
 }
+
+func TestAnIntentThatWaitsForADatabaseThatIsDownIsCountedApart(t *testing.T) {
+	run := stalled(0, 0)
+	run.manifest.Faults = []history.Fault{{Do: "kill", Target: "inventory", At: at(3000), Undone: at(8000)}}
+	stall := history.Fault{Target: "worker", At: at(1000), LeaseExpired: at(4000), Outlived: []history.Time{at(8100), at(8200)}}
+	if run.addFault(stall); run.WaitedForDatabase != 2 || run.SlowestLeaseExpiry != 3000 {
+		t.Errorf("%d waited, and the slowest expiry took %v", run.WaitedForDatabase, run.SlowestLeaseExpiry)
+	}
+	stall = history.Fault{Target: "worker", At: at(10_000), LeaseExpired: at(13_000), Outlived: []history.Time{at(16_000)}}
+	if run.addFault(stall); run.WaitedForDatabase != 2 || run.SlowestLeaseExpiry != 6000 {
+		t.Errorf("with the database up, %d waited, and the slowest expiry took %v", run.WaitedForDatabase, run.SlowestLeaseExpiry)
+	}
+}
+
+func TestAWaitThatNoStubBearsOutCountsAsAdded(t *testing.T) {
+	w := &history.Workflow{End: history.End{Status: history.Committed, At: 50_000, StubWait: 40 * time.Millisecond}}
+	if wait, _ := addedWait(w, check.Delivery{Unconfirmed: 30 * time.Millisecond}); wait != 40 {
+		t.Errorf("the added wait is %v", wait)
+	}
+}
+
+func TestReadChecksTheMeasurementsToo(t *testing.T) {
+	r, err := Read(smallRun(t, true)) // Its arrivals and its stub wait are made up.
+	if must(t, err); r.Verdict.Counts[check.WrongSchedule] == 0 || r.Verdict.Counts[check.FalseWait] == 0 {
+		t.Errorf("got:\n%v", r)
+	}
+}

@@ -115,7 +115,7 @@ func curable(err error) bool {
 
 func refusedAtCommit(err error) bool {
 	cause, ok := errors.AsType[*api.Error](err)
-	return ok && cause.Code.String() == history.RefusedAtCommit
+	return ok && cause.Code == api.Error_REFUSED_AT_COMMIT
 }
 
 // tryOnce returns the branch that committed; else one that failed, since it might
