@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice/api"
 	"sluice/client"
 )
 
@@ -80,6 +81,13 @@ func olderClientCancelsOnlyItsOwnRequest(s *stage) {
 	equal(s.t, "answered, though another client cancels that id", strings.Contains(quoteCancelledBy(other), "price of"), true)
 	equal(s.t, "answered, though its client cancels it", strings.Contains(quoteCancelledBy(own), "price of"), false)
 	s.expect(10, "charge(a)", "refund(a)")
+}
+
+func TestARefusalAtTheCommitIsPassedOnWithTheServicesWords(t *testing.T) {
+	refusal := api.Errorf(api.Error_REFUSED_AT_COMMIT, `violates check constraint "at_most_150"`)
+	r := aborted("order", fmt.Errorf("the try aborted: %w", refusal)).to(doCommit)
+	equal(t, "the reply", []any{r.Status, r.Code, r.wanted}, []any{statusAborted, "REFUSED_AT_COMMIT", false})
+	equal(t, r.Message, strings.Contains(r.Message, refusal.Message) && strings.Contains(r.Message, "refused again"), true)
 }
 
 // No cluster is needed: a page's request must be refused before the server dials one.

@@ -32,6 +32,7 @@ const (
 type reply struct {
 	Status   string          `json:"status"`
 	Message  string          `json:"message"`
+	Code     string          `json:"code,omitempty"`     // why it aborted, as in api.Error
 	Workflow string          `json:"workflow,omitempty"` // the handle to use next
 	Value    json.RawMessage `json:"value,omitempty"`
 	Epoch    uint64          `json:"epoch,omitempty"`
@@ -162,17 +163,22 @@ func committed(id string, epoch uint64, result json.RawMessage, byAnother bool) 
 }
 
 func aborted(id string, cause error) reply {
-	reason := cause.Error()
+	reason, code := cause.Error(), ""
 	if e, ok := errors.AsType[*api.Error](cause); ok {
+		code = e.GetCode().String()
 		switch reason = e.GetMessage(); e.GetCode() {
 		case api.Error_DEADLINE:
 			reason = errTimedOut.Message
+		case api.Error_REFUSED_AT_COMMIT:
+			return reply{Status: statusAborted, Code: code, Message: fmt.Sprintf(
+				"NOT committed: a service refused the workflow's changes (%s). Nothing that it held will happen, and what it did "+
+					"is being undone. The same calls would be refused again. To try different ones, call begin with id=%q.", reason, id)}
 		case api.Error_DENIED:
-			return reply{Status: statusAborted, Message: fmt.Sprintf(
+			return reply{Status: statusAborted, Code: code, Message: fmt.Sprintf(
 				"The workflow was %s. Nothing that it held will happen, and what it did is being undone. That answer is final: do not try the same work again.", reason)}
 		}
 	}
-	return reply{Status: statusAborted, Message: fmt.Sprintf(
+	return reply{Status: statusAborted, Code: code, Message: fmt.Sprintf(
 		"The workflow has aborted (%s). Nothing that it held will happen, and what it did is being undone. To do the work after all, call begin with id=%q and start over.", reason, id)}
 }
 

@@ -59,6 +59,7 @@ type workflow struct {
 	deadline   time.Time
 	calls      []call   // of this run
 	committing *request // the commit that has no answer yet
+	givenUp    error    // an abort, a time-out or a cancellation, which no repair takes back
 	stale      reply    // the news that came with this run's handle
 }
 
@@ -97,11 +98,17 @@ func (w *workflow) run(ctx context.Context, c *client.Client, begun func()) {
 		w.handle = handle{tryKey{w.spec.ID, tx.Try().ID}, tx.Run()}
 		if tx.Run() == 1 {
 			begun()
+		} else if w.givenUp != nil {
+			return nil, w.givenUp
 		} else if same, err := w.repair(ctx, tx); same || err != nil {
 			return w.committing.result, err
 		}
 		// The run is timed as one step, so that a repair's claims last while the model does it again.
-		return client.Step(ctx, tx, "model", tx.Run(), func(ctx context.Context) (json.RawMessage, error) { return w.serve(ctx, tx) })
+		result, err := client.Step(ctx, tx, "model", tx.Run(), func(ctx context.Context) (json.RawMessage, error) {
+			return w.serve(ctx, tx)
+		})
+		w.givenUp = err
+		return result, err
 	})
 	if _, doubt := errors.AsType[*client.UnknownOutcomeError](err); doubt {
 		w.ending = unknown(w.spec.ID, err.Error())

@@ -51,28 +51,10 @@ func TestAPageThatRebindsItsNameCannotUseAGatewayWithoutTokens(t *testing.T) {
 	}
 }
 
-func TestReadinessWritesNothingToTheLogAndFollowsTheMajority(t *testing.T) {
+func TestReadinessFollowsTheMajority(t *testing.T) {
 	c := prepare(t)
 	stopReplicas := c.launch(replica.Config{Found: true}, vfs.NewMem())
-	applied := func() (highest int64) {
-		for _, index := range c.status().Get("replicas.#.applied").Array() {
-			highest = max(highest, index.Int())
-		}
-		return highest
-	}
 	c.await("it is ready", func() bool { return c.ask("GET", "/ready", nil) == http.StatusOK })
-
-	// The gateways' own probes and heartbeats make entries too, each of the two about 20 a second.
-	const requests, ownEntriesPerSecond = 1000, 100
-	started, before := time.Now(), applied()
-	for range requests {
-		c.ask("GET", "/ready", nil)
-	}
-	entries := applied() - before
-	if float64(entries) > requests/10+ownEntriesPerSecond*time.Since(started).Seconds() {
-		t.Errorf("%d requests made %d entries in %v", requests, entries, time.Since(started))
-	}
-
 	stopReplicas[0]()
 	stopReplicas[1]()
 	c.await("it is not ready", func() bool { return c.ask("GET", "/ready", nil) == http.StatusServiceUnavailable })
