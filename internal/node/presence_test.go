@@ -24,7 +24,7 @@ func (t try) unread(method, more string) net.Conn {
 	must(t.t, err)
 	t.t.Cleanup(func() { conn.Close() })
 	body := doubleQuotes("{" + t.id + more + "}")
-	_, err = fmt.Fprintf(conn, "POST /v1/%s HTTP/1.1\r\nHost: sluice\r\nContent-Length: %d\r\n\r\n%s", method, len(body), body)
+	_, err = fmt.Fprintf(conn, "POST /v1/%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", method, len(body), body)
 	must(t.t, err)
 	return conn
 }
