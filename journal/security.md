@@ -75,3 +75,12 @@ at 63b750f, on a 32-core VM that ran nothing else. The checker passed every run.
 
 The estimate rests on the first two rounds. In the third the VM waited 152 core-seconds for its host, against 3, which hid the difference.
 So did the noise in four earlier pairs at a tenth of the scale, on a machine at a load of 40 to 120: 3.5 to 7.2 ms of runtime CPU without TLS, and 5.1 to 12.2 with it.
+
+## What a stranger could still do
+
+- **A web page could use a gateway that has no tokens,** by pointing its own name at 127.0.0.1. Checking `Origin` against `Host` did not stop that, since
+  both were the page's. Such a gateway now serves only its machine's own names. `/health` and `/ready` are exempt, as they are from tokens.
+  The MCP server checks every request, because it cannot tell a made-up token from a real one when its gateways have none.
+- **Clients could take the files of a replica in the same process.** With a limit of 128, the test held 99 connections open, and the replica could not
+  accept one more. Such a process now divides its limit into fixed shares. One pool for clients and services would use files better, but a worker that
+  reconnects would then queue behind requests to services, and could lose its lease. A process that is only a gateway is unchanged.

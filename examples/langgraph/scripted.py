@@ -33,7 +33,7 @@ def reply(messages) -> AIMessage:
     answers = {message.name: message.text for message in messages if isinstance(message, ToolMessage)}
     if "get_stock" not in answers:
         return calls(get_stock={"site": site, "sku": sku})
-    stock = json.loads(answers["get_stock"].splitlines()[0])["qty"]
+    stock = json.loads(answers["get_stock"])["qty"]
     if "reserve" not in answers:
         return calls(reserve={"site": site, "sku": sku, "qty": qty})
     if "refused" in answers["reserve"]:

@@ -45,20 +45,21 @@ class ChatModel(GenericFakeChatModel):
 
 def chat_model(script):
     def message(turn):
-        if isinstance(turn, str):
-            return AIMessage(turn)
+        if isinstance(turn, str | AIMessage):
+            return AIMessage(turn) if isinstance(turn, str) else turn
         return AIMessage("", tool_calls=[{"name": name, "args": args, "id": next(call_ids)} for name, args in turn])
 
-    return ChatModel(messages=(message(think(turn)) for turn in script))
+    return ChatModel(messages=map(message, map(think, script)))  # unlike a generator, it outlives an exception
+
+
+def agents_output(turn):
+    if isinstance(turn, str):
+        return [assistant_message(turn)]
+    return [function_call(name, json.dumps(args), call_id=next(call_ids)) for name, args in turn]
 
 
 def agents_model(script):
-    def output(turn):
-        if isinstance(turn, str):
-            return [assistant_message(turn)]
-        return [function_call(name, json.dumps(args), call_id=next(call_ids)) for name, args in turn]
-
-    return ScriptedModel([ModelStep.respond(lambda _, turn=turn: output(think(turn))) for turn in script])
+    return ScriptedModel([ModelStep.respond(lambda _, turn=turn: agents_output(think(turn))) for turn in script])
 
 
 class LangChain:
@@ -139,7 +140,7 @@ def test_an_agent_commits_once(scripted, order):
     assert order.settled() == (7, ["book()", f"email(see ref-{order.id})"])
 
 
-def test_the_model_is_told_what_changed_and_continues_from_there(scripted, order):
+def test_a_repair_asks_the_model_only_for_the_turns_after_the_stale_read(scripted, order):
     agent = scripted(
         [("charge", order.text("kept"))],
         [("get", order.key()), ("book", order.text())],
@@ -152,7 +153,7 @@ def test_the_model_is_told_what_changed_and_continues_from_there(scripted, order
     assert (answer, result.tries, result.repairs) == ("It is 21.", 1, 1)
     (charged, read, booked), resumed = agent.shown()[2], agent.shown()[4]
     assert read == "10" and len(resumed) == 3 and (resumed[0], resumed[2]) == (charged, booked)
-    assert resumed[1].startswith("20\n") and "It was: 10" in resumed[1]
+    assert resumed[1] == "20" and len(agent.shown()) == 6
     assert order.settled() == (21, ["charge(kept)", "book()", "email(21)"])
 
 
@@ -200,6 +201,7 @@ def test_a_checkpointer_keeps_nothing_that_was_withdrawn(client, order):
     notes = []
 
     @tool
+    @sluice.recorded
     def note() -> str:
         """A tool that is not Sluice's."""
         notes.append(1)
@@ -218,7 +220,7 @@ def test_a_checkpointer_keeps_nothing_that_was_withdrawn(client, order):
     agent = create_agent(chat_model(script), [note], middleware=[middleware], checkpointer=InMemorySaver())
     middleware.invoke(agent, {"messages": "Hi."}, config, id=order.id + "/hi")
     result = middleware.invoke(agent, {"messages": "How many?"}, config, id=order.id)["sluice"]
-    said = [message.content.split("\n")[0] for message in agent.get_state(config).values["messages"]]
+    said = [message.content for message in agent.get_state(config).values["messages"]]
     assert said == ["Hi.", "Hello.", "How many?", "", "noted", "", "20", "20."]
     assert (result.tries, result.repairs, notes) == (2, 1, [1])
 
@@ -249,12 +251,12 @@ def test_a_repair_continues_after_a_handoff_and_a_session_gets_only_what_committ
     assert answers == ["20."]
 
 
-def test_a_read_hidden_in_a_sub_agent_starts_over_with_the_news(client, order):
+def test_a_repair_reaches_a_read_in_a_sub_agent(client, order):
     runner = SluiceRunner(client)
-    clerk_script = [[("get", order.key())], "10.", [("get", order.key())], "20."]
+    clerk_script = [[("get", order.key())], "10.", "20."]
     clerk = agents.Agent(name="clerk", model=agents_model(clerk_script), tools=runner.tools)
     ask = [("ask", {"input": "How many?"})]
-    model = agents_model([ask, meanwhile(lambda: order.overwrite(20), "10."), ask, "20."])
+    model = agents_model([ask, meanwhile(lambda: order.overwrite(20), "10."), "20."])
     boss = agents.Agent(name="boss", model=model, tools=[clerk.as_tool("ask", "Ask the clerk.")])
     assert runner.run_sync(boss, "How many?", id=order.id).final_output == "20."
-    assert "now returns 20" in model.calls[2].input[-1]["content"]
+    assert [call.input[-1]["output"] for call in model.calls[1:]] == ["10.", "20."]

@@ -1,146 +1,240 @@
 """What the integrations with agent frameworks share.
 
-An agent's run is the workflow's function, and its conversation stands in for remembered steps. A repair makes
-the last run's calls again, turn by turn and without the model, until one is answered differently. The
-conversation is cut after that turn, the model is told, and the agent goes on from there.
+An agent's whole loop is the workflow's function. A repair runs that loop again from its input, so the framework's
+own position is never restored or guessed. Each model request is a recorded step: the turns before the first changed
+answer come from the record, and their calls from the transcript.
+
+A run commits only on evidence that its agent finished. That the framework returned is no evidence, because it also
+returns when it is interrupted, reaches a limit or gives up on the model. Each integration supplies its own evidence.
 """
 
-import itertools
+import copy
+import functools
+import inspect
+import threading
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Awaitable, Callable, Hashable, Iterable, Iterator, Sequence
+from concurrent.futures import Future
+from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field
-from typing import Any, Generic, TypeVar
+from typing import Any, NoReturn, TypeVar, cast
 
 from ._client import BaseClient
-from ._errors import AbortedError, CallError, Code, RefusedError, SluiceError
+from ._errors import AbortedError, CallError, Code, SluiceError
 from ._json import encode
+from ._run import fire
 from ._style import Blocking, Style, finish
 from ._tx import BaseCall, BaseTx
 from ._types import Options, Placeholder, Result, Tool
 
 R = TypeVar("R")
+F = TypeVar("F", bound=Callable[..., Any])
 
 ABORT_TOOL = Tool(
     name="abort_workflow",
     description="Undo everything done so far, and stop. Use it if the task cannot be completed: "
-    "when you finish in any other way, all your calls take effect.",
+    "when you give your final answer, all your calls take effect.",
     tier="read",
     schema={"type": "object", "required": ["reason"], "properties": {"reason": {"type": "string"}}},
     held=False,
 )
 
+# How long a call waits for the one that the model wrote before it, which the framework may never make.
+ORDER_SECONDS = 1
+
 
 class Unwinding(BaseException):
     """Carries an abort out of a framework, past every `except Exception` that would make it a tool message."""
 
-
-@dataclass
-class Asked:
-    """A call that a model asked for. `speaker` is the framework's agent, where there can be several."""
-
-    id: str
-    tool: str
-    arguments: Any
-    speaker: Any = None
-    told: str = ""
+    def __init__(self, error: AbortedError):
+        self.error = error
 
 
-@dataclass
-class Resumption:
-    """Where an agent goes on from: the first `keep` messages, with `news` by position in place of tool results.
+@contextmanager
+def unwinding() -> Iterator[None]:
+    try:
+        yield
+    except AbortedError as error:
+        raise Unwinding(error) from error
 
-    If `keep` is 0 the conversation cannot be cut, and it starts from its input and `notice`.
+
+class Steps:
+    """The recorded steps of one try. In a repair, the n-th request with the same key gets the n-th result.
+
+    This is `Tx.step` in two halves, for frameworks that look a result up and store it in separate calls.
     """
 
-    keep: int = 0
-    news: dict[int, str] = field(default_factory=dict)
-    speaker: Any = None
-    notice: str = ""
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._results: defaultdict[Hashable, list[Any]] = defaultdict(list)
+        self._used: Counter[Hashable] = Counter()  # in this run
+
+    def rewind(self) -> None:
+        self._used = Counter()
+
+    def recall(self, key: Hashable) -> tuple[bool, Any]:
+        """Returns whether there is a result that this run has not used, and a copy of it."""
+        with self._lock:
+            if self._used[key] == len(self._results[key]):
+                return False, None
+            self._used[key] += 1
+            return True, copy.deepcopy(self._results[key][self._used[key] - 1])
+
+    def store(self, key: Hashable, result: Any) -> None:
+        with self._lock:
+            self._results[key].insert(self._used[key], copy.deepcopy(result))
+            self._used[key] += 1
 
 
 @dataclass
-class Framework(Generic[R]):
-    """How to drive one agent on one input. R is what the framework returns from a run."""
+class ToolRequest:
+    """A model's request for one call of a catalog's tool."""
 
-    run: Callable[[R | None, Resumption], Awaitable[R]]
-    answered_ids: Callable[[R], Sequence[str | None]]  # for each message, the call that it is the result of
-    answer: Callable[[R], Any]  # what to store with the outcome
-
-
-class Conversation(Generic[R]):
-    """One try of an agent."""
-
-    def __init__(self, framework: Framework[R], style: Style, tx: BaseTx):
-        self._framework, self._style, self.tx = framework, style, tx
-        self._asked: dict[int, Asked] = {}  # by index in the run
-        self.last: R | None = None
-
-    async def play(self, tx: BaseTx) -> Any:
-        self.tx = tx
-        token = _current.set(self)
-        try:
-            resumption = Resumption() if self.last is None else await self._replay(self.last)
-            if resumption is not None:
-                start = time.monotonic()
-                self.last = await self._framework.run(self.last, resumption)
-                tx._thought_for(time.monotonic() - start)
-        except Unwinding:
-            tx.check()
-            raise
-        finally:
-            _current.reset(token)
-        assert self.last is not None
-        return self._framework.answer(self.last)
-
-    async def call(self, style: Style, asked: Asked) -> str:
-        """Returns what to tell the model."""
-        try:
-            if asked.tool == ABORT_TOOL.name:
-                self.tx.abort(str(asked.arguments.get("reason")))
-            return await self._tell(style, asked, self._start(asked))
-        except AbortedError as error:
-            raise Unwinding from error
-
-    def _start(self, asked: Asked) -> BaseCall:
-        call = BaseCall(self.tx._state, self.tx._start(asked.tool, asked.arguments))
-        self._asked[call.index] = asked
-        return call
-
-    async def _tell(self, style: Style, asked: Asked, call: BaseCall) -> str:
-        try:
-            asked.told = _describe(await call._result(style))
-        except (RefusedError, CallError) as error:
-            if isinstance(error, CallError) and error.retryable:
-                self.tx.abort(error)  # nothing a model can mend, so the workflow is tried again
-            asked.told = f"{error}. The call changed nothing."
-        return asked.told
-
-    async def _replay(self, last: R) -> Resumption | None:
-        """Returns None if every answer is the same after all."""
-        before, self._asked = [self._asked[index] for index in sorted(self._asked)], {}
-        ids = list(self._framework.answered_ids(last))
-        if any(ids.count(asked.id) != 1 for asked in before) or len({asked.id for asked in before}) < len(before):
-            # A summary or a sub-agent hides a call, so there is no telling what depended on it.
-            changes = " ".join(change.description for change in self.tx.changes)
-            return Resumption(notice=f"[An earlier attempt at this was withdrawn, because data changed: {changes}]")
-        for end, turn in itertools.groupby(before, lambda asked: _end_of_turn(ids, ids.index(asked.id))):
-            resumption = Resumption(keep=end)
-            for asked, was, call in [(asked, asked.told, self._start(asked)) for asked in turn]:
-                if (now := await self._tell(self._style, asked, call)) != was:
-                    resumption.news[ids.index(asked.id)], resumption.speaker = _news(was, now), asked.speaker
-            if resumption.news:
-                return resumption
-        return None
+    previous: "ToolRequest | None"  # in the same turn
+    started: Future[None] = field(default_factory=Future)
+    arguments_json: str = ""
+    call: BaseCall | None = None
 
 
-_current: ContextVar[Conversation[Any]] = ContextVar("sluice.conversation")
+class AgentRun:
+    """One run of an agent's loop, from its input."""
+
+    def __init__(self, tx: BaseTx, steps: Steps):
+        self.tx, self.steps = tx, steps
+        self.unseen_refusal: str | None = None  # of a call since the last model response
+        self._lock = threading.Lock()
+        self._requests: dict[tuple[str, str], list[ToolRequest]] = {}  # by call id and tool; some models reuse ids
+
+    def check(self) -> None:
+        """Spends no model request on a try that is over."""
+        with unwinding():
+            self.tx.check()
+
+    def refuse(self, reason: str) -> NoReturn:
+        """Aborts the workflow, because committing it might keep half of the agent's work."""
+        with unwinding():
+            self.tx.abort(SluiceError(reason, Code.INVALID))
+
+    def changes_something(self, tool: str) -> bool:
+        return tool in self.tx._tools and self.tx._tools[tool].tier != "read"
+
+    def note_response(self, calls: Iterable[tuple[str, str]]) -> None:
+        """Takes the id and tool of each call in a model's response."""
+        with self._lock:
+            self.unseen_refusal, request = None, None
+            for id, tool in calls:
+                if tool in self.tx._tools:
+                    request = ToolRequest(request)
+                    self._requests.setdefault((id, tool), []).append(request)
+
+    def was_requested(self, id: str, tool: str) -> bool:
+        return (id, tool) in self._requests
+
+    def was_made(self, id: str, tool: str) -> bool:
+        """Reports whether a requested call reached Sluice. It is true of tools that are not Sluice's."""
+        return all(request.call is not None for request in self._requests.get((id, tool), []))
+
+    async def call(self, style: Style, id: str, tool: str, arguments: Any) -> str:
+        """Makes a call, and returns what to tell the model. Raises `RefusedError` or `CallError` as `Tx.call` does."""
+        with unwinding():
+            if tool == ABORT_TOOL.name:
+                self.tx.abort(str(arguments.get("reason")))
+            call = await self._start(style, id, tool, arguments)
+            try:
+                return _describe(await call._result(style))
+            except CallError as error:
+                if error.retryable:
+                    self.tx.abort(error)  # nothing a model can mend, so the workflow is tried again
+                raise
+
+    def tell_refusal(self, error: object) -> str:
+        """Returns what to tell the model of a call that did nothing."""
+        self.unseen_refusal = str(error)
+        return f"{error}. The call changed nothing."
+
+    async def _start(self, style: Style, id: str, tool: str, arguments: Any) -> BaseCall:
+        """Makes each requested call once, and a turn's calls in the model's order.
+
+        A framework that retries a failed node runs that node's other tools again too, with the same ids. And it
+        starts a turn's calls on threads of their own. If a repair started them in another order, their placeholders
+        would change, and every later model request would miss the record.
+        """
+        arguments_json, requests = encode(arguments), self._requests.get((id, tool), [])
+        if requests and requests[-1].previous:
+            await style.wait(requests[-1].previous.started, ORDER_SECONDS)
+        with self._lock:
+            unmade = [request for request in requests if request.call is None]
+            if requests and not unmade and requests[-1].arguments_json == arguments_json:
+                return cast(BaseCall, requests[-1].call)
+            call = BaseCall(self.tx._state, self.tx._start(tool, arguments))
+            if requests:
+                request = (unmade or requests)[-1]
+                request.arguments_json, request.call = arguments_json, call
+                fire(request.started)
+            return call
 
 
-def current() -> Conversation[Any]:
-    if (conversation := _current.get(None)) is None:
-        raise SluiceError("an agent with Sluice's tools must be run through Sluice, with an id", Code.INVALID)
-    return conversation
+_current: ContextVar[AgentRun | None] = ContextVar("sluice.agent_run", default=None)
+
+
+def running() -> AgentRun | None:
+    return _current.get()
+
+
+def current() -> AgentRun:
+    run = running()
+    if run is None:
+        raise SluiceError(
+            "an agent with Sluice's tools must be run through Sluice, with an id: use SluiceMiddleware.invoke or "
+            "SluiceRunner.run. It cannot be streamed, because a repair withdraws what it has said. "
+            "Nor can a function that is `recorded` call those tools, because a repair would skip the calls",
+            Code.INVALID,
+        )
+    return run
+
+
+def recorded(function: F) -> F:
+    """Keeps a repair from running one of an agent's own functions again with the same arguments.
+
+    Put it beneath the framework's decorator, on a tool that is slow, answers differently each time or has an effect
+    outside Sluice. Its arguments must be JSON and hold all that it depends on. Outside a workflow it does nothing.
+    """
+
+    async def step(body: Callable[[], Awaitable[Any]], arguments: Any) -> Any:
+        run = running()
+        if run is None:
+            return await body()
+        key = (function, encode(arguments, class_names=True))
+        found, result = run.steps.recall(key)
+        if not found:
+            with _entered(None):
+                result = await body()
+            run.steps.store(key, result)
+        return result
+
+    @functools.wraps(function)
+    async def awaiting(*args: Any, **kwargs: Any) -> Any:
+        return await step(lambda: function(*args, **kwargs), [args, kwargs])
+
+    @functools.wraps(function)
+    def blocking(*args: Any, **kwargs: Any) -> Any:
+        async def body() -> Any:
+            return function(*args, **kwargs)
+
+        return finish(step(body, [args, kwargs]))
+
+    return cast(F, awaiting if inspect.iscoroutinefunction(function) else blocking)
+
+
+@contextmanager
+def _entered(run: AgentRun | None) -> Iterator[None]:
+    token = _current.set(run)
+    try:
+        yield
+    finally:
+        _current.reset(token)
 
 
 def choose_tools(client: BaseClient, names: Sequence[str] | None) -> list[Tool]:
@@ -153,21 +247,38 @@ def choose_tools(client: BaseClient, names: Sequence[str] | None) -> list[Tool]:
 
 
 async def transact(
-    client: BaseClient, style: Style, framework: Framework[R], id: str, input: Any, options: Options
+    client: BaseClient,
+    style: Style,
+    new_run: Callable[[BaseTx, Steps], AgentRun],
+    loop: Callable[[], Awaitable[tuple[R, Any]]],
+    id: str,
+    input: Any,
+    options: Options,
 ) -> tuple[Result[Any], R | None]:
-    """Runs an agent as a workflow. With the result comes the framework's, unless the id had committed already."""
-    conversations: dict[int, Conversation[R]] = {}
+    """Runs an agent's loop as a workflow. `loop` returns the framework's result, and the answer to commit with.
+
+    With the workflow's result comes the framework's, unless the id had committed already.
+    """
+    steps: defaultdict[int, Steps] = defaultdict(Steps)  # by try
+    last: dict[int, R] = {}
+
+    async def play(tx: BaseTx) -> Any:
+        steps[tx.try_.id].rewind()
+        start = time.monotonic()
+        try:
+            with _entered(new_run(tx, steps[tx.try_.id])):
+                last[tx.try_.id], answer = await loop()
+        except Unwinding as abort:
+            raise abort.error from abort.error.__cause__
+        finally:
+            tx._thought_for(time.monotonic() - start)
+        return answer
 
     def enter(tx: BaseTx) -> Any:
-        job = conversations.setdefault(tx.try_.id, Conversation(framework, style, tx)).play(tx)
-        return finish(job) if isinstance(style, Blocking) else job
+        return finish(play(tx)) if isinstance(style, Blocking) else play(tx)
 
     result = await client._run(style, BaseTx, enter, id, input, options)
-    return result, None if result.repeat else conversations[result.try_id].last
-
-
-def _end_of_turn(ids: Sequence[str | None], position: int) -> int:
-    return next((i for i in range(position, len(ids)) if ids[i] is None), len(ids))
+    return result, None if result.repeat else last[result.try_id]
 
 
 def _describe(value: Any) -> str:
@@ -177,10 +288,3 @@ def _describe(value: Any) -> str:
             f"and {value.ref('FIELD')} for one field of it."
         )
     return encode(value)
-
-
-def _news(was: str, now: str) -> str:
-    return (
-        f"{now}\n[This answer changed before your work could commit. It was: {was}\n"
-        "What you did after this turn has been withdrawn, and the rest stands. Continue from here.]"
-    )

@@ -6,7 +6,7 @@ result = await sluice.run(agent, "Ship order 17.", id="order/17")
 """
 
 import asyncio
-import json
+import copy
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -14,15 +14,22 @@ from typing import Any
 import agents
 from agents.tool_context import ToolContext
 
-from ._agent import Asked, Framework, Resumption, choose_tools, current, transact
+from ._agent import choose_tools, current, transact
 from ._client import BaseClient
-from ._errors import Code, SluiceError
+from ._errors import CallError, Code, CommittedError, RefusedError, SluiceError
+from ._json import decode
+from ._openai_run import RunnerRun, recording
 from ._style import Awaiting
 from ._types import Options, Result, Tool
 
 __all__ = ["AgentResult", "SluiceRunner"]
 
 Input = str | list[agents.TResponseInputItem]
+
+_UNSAFE_SETTINGS = {
+    "conversation_id": "a repair cannot withdraw turns from a conversation that the server keeps: use a session",
+    "error_handlers": "an error handler's output would commit an agent that did not finish: catch the error instead",
+}
 
 
 @dataclass(frozen=True)
@@ -46,27 +53,26 @@ class SluiceRunner:
     ) -> AgentResult:
         """Runs `Runner.run` as the workflow `id`. The settings are those of either, such as `max_turns` or `timeout`.
 
-        A session gets the run's items only once it has committed.
+        A session gets the run's items only once it has committed. If storing them fails, this raises `CommittedError`.
         """
         options: Any = {name: settings.pop(name) for name in Options.__annotations__ if name in settings}
-        if settings.get("conversation_id"):
-            raise SluiceError("a repair cannot cut a conversation that the server keeps: use a session", Code.INVALID)
+        _refuse_unsafe(input, settings)
+        settings["run_config"] = recording(settings.get("run_config"))
         history = await session.get_items() if session else []
-        opening = [*history, *agents.ItemHelpers.input_to_new_input_list(input)]
+        asked = copy.deepcopy(agents.ItemHelpers.input_to_new_input_list(input))
 
-        async def run(last: agents.RunResult | None, resumption: Resumption) -> agents.RunResult:
-            items = _resume(last.to_input_list() if last else [], resumption) or list(opening)
-            if resumption.notice:
-                items.append({"role": "user", "content": resumption.notice})
-            result = await agents.Runner.run(resumption.speaker or agent, items, **settings)
-            if result.interruptions:
-                raise SluiceError("the run awaits an approval, and half of its work must not commit", Code.INVALID)
-            return result
+        async def loop() -> tuple[agents.RunResult, Any]:
+            result = await agents.Runner.run(agent, copy.deepcopy([*history, *asked]), **settings)
+            _current().require_finished(result)
+            return result, result.final_output
 
-        framework = Framework(run, _answered_ids, lambda last: last.final_output)
-        result, last = await transact(self._client, Awaiting(), framework, id, input, options)
-        if session and last:
-            await session.add_items(last.to_input_list()[len(history) :])
+        identity = {"input": asked, "previous_response_id": settings.get("previous_response_id")}
+        result, last = await transact(self._client, Awaiting(), RunnerRun, loop, id, identity, options)
+        try:
+            if session and last:
+                await session.add_items(last.to_input_list()[len(history) :])
+        except Exception as error:
+            raise CommittedError(id, result, error) from error
         return AgentResult(result.value, last, result)
 
     def run_sync(self, agent: agents.Agent[Any], input: Input, *, id: str, **settings: Any) -> AgentResult:
@@ -74,26 +80,37 @@ class SluiceRunner:
         return asyncio.run(self.run(agent, input, id=id, **settings))
 
 
+def _refuse_unsafe(input: object, settings: dict[str, Any]) -> None:
+    if not isinstance(input, str | list):
+        raise SluiceError("the input must be text or items: a paused run has aborted, and cannot resume", Code.INVALID)
+    for name, reason in _UNSAFE_SETTINGS.items():
+        if settings.get(name):
+            raise SluiceError(f"{name} cannot be used, because {reason}", Code.INVALID)
+
+
+def _current() -> RunnerRun:
+    run = current()
+    if not isinstance(run, RunnerRun):
+        raise SluiceError("the Agents SDK's tools must be run through SluiceRunner.run", Code.INVALID)
+    return run
+
+
 def _function_tool(tool: Tool) -> agents.FunctionTool:
     async def invoke(context: ToolContext[Any], arguments_json: str) -> str:
+        run = _current()
         try:
-            arguments = json.loads(arguments_json or "{}")
+            arguments = decode(arguments_json or "{}")
         except ValueError as error:
-            return f"The arguments are not JSON ({error}). The call changed nothing."
-        return await current().call(Awaiting(), Asked(context.tool_call_id, tool.name, arguments, context.agent))
+            return run.tell_refusal(f"The arguments are not JSON ({error})")
+        if not isinstance(arguments, dict):
+            return run.tell_refusal("The arguments are not a JSON object")
+        if run.changes_something(tool.name):
+            run.note_change(context.tool_call_id, tool.name)
+        try:
+            return await run.call(Awaiting(), context.tool_call_id, tool.name, arguments)
+        except (RefusedError, CallError) as error:
+            return run.tell_refusal(error)
 
     # Strict mode would make every optional argument required.
     schema = {"properties": {}, **tool.schema}
     return agents.FunctionTool(tool.name, tool.description, schema, invoke, strict_json_schema=False)
-
-
-def _resume(items: list[Any], resumption: Resumption) -> list[Any]:
-    kept = items[: resumption.keep]
-    for position, news in resumption.news.items():
-        kept[position] = {**kept[position], "output": news}
-    return kept
-
-
-def _answered_ids(last: agents.RunResult) -> list[str | None]:
-    items: list[Any] = last.to_input_list()
-    return [item.get("call_id", "") if item.get("type", "").endswith("_output") else None for item in items]

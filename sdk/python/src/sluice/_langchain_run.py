@@ -1,0 +1,194 @@
+"""Watches one run of a LangGraph graph through LangChain's callbacks, and says whether the graph finished.
+
+Callbacks see what each model really answered, beneath every middleware and in every subgraph. The graph's state does
+not show that: a middleware that gives up writes a message which looks just like a final answer.
+"""
+
+import json
+from collections.abc import Iterator, Sequence
+from typing import Any
+from uuid import UUID
+
+from langchain_core.caches import BaseCache
+from langchain_core.callbacks import BaseCallbackHandler
+from langchain_core.globals import get_llm_cache, set_llm_cache
+from langchain_core.messages import AIMessage, BaseMessage
+from langchain_core.outputs import Generation, LLMResult
+from langgraph.errors import ParentCommand
+
+from ._agent import AgentRun, Steps, running
+from ._tx import BaseTx
+
+# How providers say that a model ended its own turn, in lower case. Others mean a token limit, a filter or an error.
+OWN_ENDINGS = {"stop", "end_turn", "stop_sequence", "eos", "eos_token", "complete", "completed"}
+OWN_ENDINGS |= {"tool_calls", "tool_call", "tool_use", "function_call"}
+ENDING_FIELDS = ("finish_reason", "stop_reason", "stopReason", "done_reason", "status")
+
+
+class GraphRun(AgentRun, BaseCallbackHandler):
+    """A *task* is what LangChain calls a run: one execution of a graph, node, tool or model."""
+
+    run_inline = raise_error = True
+
+    def __init__(self, tx: BaseTx, steps: Steps):
+        super().__init__(tx, steps)
+        self.declared_finished = False  # by the graph's own code
+        self.direct_tools: set[str] = set()  # that end an agent's loop
+        self._responses: dict[str | None, AIMessage] = {}  # by message id, the latest last
+        self._model_failure: BaseException | None = None  # of the latest request
+        self._parents: dict[UUID, UUID | None] = {}
+        self._requesters: dict[str | None, UUID] = {}  # for each call id, the model's task
+        self._deciders: set[UUID] = set()  # tasks within which it was decided to change something
+        self._lost_work: str | None = None
+
+    def on_chain_start(self, serialized: Any, inputs: Any, *, run_id: UUID, **details: Any) -> None:
+        self._parents[run_id] = details.get("parent_run_id")
+
+    def on_tool_start(self, serialized: Any, input_str: str, *, run_id: UUID, **details: Any) -> None:
+        self._parents[run_id] = details.get("parent_run_id")
+
+    def on_chat_model_start(self, serialized: Any, messages: Any, *, run_id: UUID, **details: Any) -> None:
+        self._parents[run_id] = details.get("parent_run_id")
+        self.check()
+
+    def on_llm_error(self, error: BaseException, **details: Any) -> None:
+        self._model_failure = error
+
+    def on_llm_end(self, response: LLMResult, *, run_id: UUID, **details: Any) -> None:
+        self._model_failure = None
+        message = getattr(response.generations[0][0], "message", None)
+        if isinstance(message, AIMessage):
+            self._responses.pop(message.id, None)
+            self._responses[message.id] = message.model_copy()
+            self._requesters |= {call["id"]: run_id for call in message.tool_calls}
+            self.note_response((call["id"] or "", call["name"]) for call in message.tool_calls)
+
+    def on_chain_error(self, error: BaseException, *, run_id: UUID, **details: Any) -> None:
+        """Notes a task that fails after a change was decided within it.
+
+        A node charges and then raises. A retry policy would charge again, and an error handler would keep half of
+        the node's work. The charge has no id by which to know it again. So the workflow cannot commit, but the
+        error goes on its way, and reaches the caller if nothing handles it.
+        """
+        if run_id in self._deciders and not isinstance(error, ParentCommand):  # which is how a handoff travels
+            self._lost_work = f"a node or tool failed with {error!r} after it had changed something through Sluice"
+
+    def on_tool_error(self, error: BaseException, *, run_id: UUID, **details: Any) -> None:
+        self.on_chain_error(error, run_id=run_id)
+
+    def check(self) -> None:
+        if self._lost_work:
+            self.refuse(f"{self._lost_work}. Retry only the part that fails, in a node of its own")
+        super().check()
+
+    def note_change(self, call_id: str, task: UUID | None) -> None:
+        """Takes a call that changed something. If no model asked for it, the code around its own task did."""
+        self._deciders.update(self._ancestors(self._requesters.get(call_id, task)))
+
+    def _ancestors(self, task: UUID | None) -> Iterator[UUID]:
+        while task is not None:
+            yield task
+            task = self._parents.get(task)
+
+    def require_finished_agent(self, state: Any) -> None:
+        """Aborts unless the last message that claims to be a model's is one, and is final."""
+        last = last_ai_message(state["messages"])
+        if last is None or last.id not in self._responses:
+            self._require(f"it stopped with {last.text[:200] if last else ''!r}, which the model did not say")
+        else:
+            self._require(self._why_not_final(self._responses[last.id], state))
+
+    def require_finished_graph(self, state: Any) -> None:
+        """Aborts unless the last response of a model is final. A graph's own code may add messages after that."""
+        self.check()
+        messages = state["messages"]
+        own = [self._responses[message.id] for message in messages if message.id in self._responses]
+        # Without responses, the graph is only code, or reaches its model without LangChain.
+        last = last_ai_message(own or list(self._responses.values()) or messages)
+        if self._model_failure is not None:
+            self._require(f"its last model request failed with {self._model_failure!r}")
+        elif last is not None:
+            self._require(self._why_not_final(last, state))
+
+    def _require(self, objection: str | None) -> None:
+        if objection and not self.declared_finished:
+            self.refuse(
+                f"the agent did not finish: {objection}. "
+                "If your own code decides when the work is done, call SluiceMiddleware.finish() there"
+            )
+
+    def _why_not_final(self, response: AIMessage, state: Any) -> str | None:
+        for field in ENDING_FIELDS:
+            ending = response.response_metadata.get(field)
+            if ending and str(ending).lower() not in OWN_ENDINGS:
+                return f"the model's last answer was cut short ({field} is {ending!r})"
+        if response.invalid_tool_calls:
+            return "the model's last tool call was malformed"
+        tools = {call["name"] for call in response.tool_calls}
+        if tools and not tools & self.direct_tools and state.get("structured_response") is None:
+            return f"the model did not answer after it had asked for {', '.join(sorted(tools))}"
+        if not all(self.was_made(call["id"] or "", call["name"]) for call in response.tool_calls):
+            return "a call of its last turn was never made"
+        if self.unseen_refusal:
+            return f"the model was not told that {self.unseen_refusal}"
+        return None
+
+
+def last_ai_message(messages: Sequence[BaseMessage]) -> AIMessage | None:
+    return next((message for message in reversed(messages) if isinstance(message, AIMessage)), None)
+
+
+class ModelRecord(BaseCache):
+    """Makes each model request within a workflow a recorded step.
+
+    LangChain's cache is the one place that every chat model consults, whichever node or middleware calls it.
+    Outside a workflow, this only passes requests on to the cache that it replaced.
+    """
+
+    def __init__(self, replaced: BaseCache | None):
+        self._replaced = replaced
+
+    @classmethod
+    def install(cls) -> None:
+        cache = get_llm_cache()
+        if not isinstance(cache, cls):
+            set_llm_cache(cls(cache))
+
+    def lookup(self, prompt: str, llm_string: str) -> Sequence[Generation] | None:
+        run = running()
+        if run is None:
+            return self._replaced.lookup(prompt, llm_string) if self._replaced else None
+        generations: Sequence[Generation] | None = run.steps.recall(_key(prompt, llm_string))[1]
+        return generations
+
+    def update(self, prompt: str, llm_string: str, return_val: Sequence[Generation]) -> None:
+        run = running()
+        if run is not None:
+            run.steps.store(_key(prompt, llm_string), return_val)
+        elif self._replaced:
+            self._replaced.update(prompt, llm_string, return_val)
+
+    async def alookup(self, prompt: str, llm_string: str) -> Sequence[Generation] | None:
+        if self._replaced and running() is None:
+            return await self._replaced.alookup(prompt, llm_string)
+        return self.lookup(prompt, llm_string)
+
+    async def aupdate(self, prompt: str, llm_string: str, return_val: Sequence[Generation]) -> None:
+        if self._replaced and running() is None:
+            return await self._replaced.aupdate(prompt, llm_string, return_val)
+        self.update(prompt, llm_string, return_val)
+
+    def clear(self, **options: Any) -> None:
+        if self._replaced:
+            self._replaced.clear(**options)
+
+
+def _key(prompt: str, llm_string: str) -> tuple[str, str]:
+    """Leaves out the messages' token counts, which LangChain alters in a replay. It has removed their ids."""
+    try:
+        messages = json.loads(prompt)
+        for message in messages:
+            message["kwargs"].pop("usage_metadata", None)
+    except (ValueError, TypeError, KeyError):  # a model of plain text
+        return prompt, llm_string
+    return json.dumps(messages, sort_keys=True), llm_string

@@ -1,0 +1,155 @@
+"""Records the model requests of one run of the OpenAI Agents SDK, and says whether its agents finished."""
+
+import dataclasses
+import inspect
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import agents
+from agents.run import CallModelData, ModelInputData
+
+from ._agent import AgentRun, Steps, running
+from ._errors import Code, SluiceError
+from ._tx import BaseTx
+
+
+class RunnerRun(AgentRun):
+    """A *turn* is the ids of the calls in one response. It is open until a model has answered their results."""
+
+    def __init__(self, tx: BaseTx, steps: Steps):
+        super().__init__(tx, steps)
+        self._open_turns: list[set[str]] = []
+        self._changes: set[str] = set()  # the ids of calls that change something
+
+    async def respond(self, model: agents.Model, ask: Callable[[], Awaitable[Any]], request: dict[str, Any]) -> Any:
+        """Answers a model request from the record, or else by asking."""
+        self.check()
+        key = _key(model, request)
+        found, response = self.steps.recall(key)
+        if not found:
+            response = await ask()
+            self.steps.store(key, response)
+        items = [] if isinstance(request["input"], str) else request["input"]
+        if not _cut_short(response):
+            answered = {item.get("call_id") for item in items}
+            self._open_turns = [turn for turn in self._open_turns if not turn & answered]
+        calls = _calls(response)
+        if calls:
+            self._open_turns.append(set(calls))
+        self.note_response(calls.items())
+        return response
+
+    def note_change(self, id: str, tool: str) -> None:
+        if not self.was_requested(id, tool):
+            self.refuse(
+                f"{tool} was called by an agent that Sluice cannot watch, so it cannot tell whether that agent "
+                "finishes. Do not stream a nested agent, and give it the run_config of the enclosing tool's context"
+            )
+        self._changes.add(id)
+
+    def require_finished(self, result: agents.RunResult) -> None:
+        """Aborts unless the run finished. The SDK raises for most other endings, but not for a nested agent's."""
+        if result.interruptions:
+            self.refuse("the run was interrupted, and half of its work must not commit. Use Sluice's approvals")
+        if not result.raw_responses or _cut_short(result.raw_responses[-1]):
+            self.refuse("the agent did not finish: the model's last answer was empty or cut short")
+        if self.unseen_refusal:  # the agent stops at a tool's result
+            self.refuse(f"the agent did not finish: the model was not told that {self.unseen_refusal}")
+        own = {id for response in result.raw_responses for id in _calls(response)}
+        if self._changes - own and any(turn - own for turn in self._open_turns):
+            self.refuse("a nested agent did not finish: it changed something, and its model gave no final answer")
+
+
+def _calls(response: agents.ModelResponse) -> dict[str, str]:
+    """Returns the tool of each call, by its id."""
+    return {item.call_id: item.name for item in response.output if item.type == "function_call"}
+
+
+def _cut_short(response: agents.ModelResponse) -> bool:
+    said = [item for item in response.output if item.type != "reasoning"]
+    return not said or any(getattr(item, "status", None) == "incomplete" for item in said)
+
+
+def _key(model: agents.Model, request: dict[str, Any]) -> str:
+    """Describes all that a model is shown. A provider makes a new model object for each request, with the same name."""
+    schema = request["output_schema"]
+    shown = {
+        **request,
+        "model": (type(model), getattr(model, "model", id(model))),
+        "tools": [_describe(tool) for tool in request["tools"]],
+        "handoffs": [(to.tool_name, to.tool_description, to.input_json_schema) for to in request["handoffs"]],
+        "output_schema": schema.json_schema() if schema and not schema.is_plain_text() else None,
+        # The SDK gives each run a random key for the provider's prompt cache.
+        "model_settings": dataclasses.replace(request["model_settings"], extra_args=_without_cache_key(request)),
+    }
+    return repr(shown)
+
+
+def _without_cache_key(request: dict[str, Any]) -> dict[str, Any]:
+    extra = request["model_settings"].extra_args or {}
+    return {name: value for name, value in extra.items() if name != "prompt_cache_key"}
+
+
+def _describe(tool: agents.Tool) -> object:
+    return (tool.name, tool.description, tool.params_json_schema) if isinstance(tool, agents.FunctionTool) else tool
+
+
+def recording(given: agents.RunConfig | dict[str, Any] | None) -> agents.RunConfig:
+    """Returns a configuration under which every model is recorded, also after a handoff and in a nested agent."""
+    config = given if isinstance(given, agents.RunConfig) else agents.RunConfig(**(given or {}))
+    if config.input_queue is not None:
+        raise SluiceError("input_queue cannot be used, because a repair would run without its input", Code.INVALID)
+
+    async def before_request(data: CallModelData[Any]) -> ModelInputData:
+        for model in (config.model, data.agent.model):
+            if isinstance(model, agents.Model):
+                _record(model)
+        filtered = config.call_model_input_filter(data) if config.call_model_input_filter else data.model_data
+        return await filtered if inspect.isawaitable(filtered) else filtered
+
+    provider = _RecordingProvider(config.model_provider)
+    return dataclasses.replace(config, model_provider=provider, call_model_input_filter=before_request)
+
+
+class _RecordingProvider(agents.ModelProvider):
+    def __init__(self, provider: agents.ModelProvider):
+        self._provider = provider
+
+    def get_model(self, model_name: str | None) -> agents.Model:
+        return _record(self._provider.get_model(model_name))
+
+
+def _record(model: agents.Model) -> agents.Model:
+    """Has a model's requests within a workflow go through the workflow's run. Others are not affected.
+
+    It changes the object itself. The SDK has no hook that can answer a request, an agent behind a handoff or a tool
+    cannot be given another model, and the SDK would treat a wrapper differently from the class that it wraps.
+    """
+    get_response = model.get_response
+    if getattr(get_response, "recorded", False):
+        return model
+
+    async def respond(*args: Any, **kwargs: Any) -> Any:
+        run = running()
+        if not isinstance(run, RunnerRun) or args:  # the SDK passes only keywords
+            return await get_response(*args, **kwargs)
+        return await run.respond(model, lambda: get_response(**kwargs), kwargs)
+
+    respond.recorded = True  # type: ignore[attr-defined]
+    model.get_response = respond  # type: ignore[method-assign]
+    if hasattr(model, "_fetch_response"):
+        model._fetch_response = _refusing_truncation(model._fetch_response)
+    return model
+
+
+def _refusing_truncation(fetch: Callable[..., Awaitable[Any]]) -> Callable[..., Awaitable[Any]]:
+    """The SDK drops a chat completion's `finish_reason`, so "Now I will bo" would pass for a final answer."""
+
+    async def checked(*args: Any, **kwargs: Any) -> Any:
+        completion, run = await fetch(*args, **kwargs), running()
+        for choice in getattr(completion, "choices", None) or []:
+            if run and choice.finish_reason in ("length", "content_filter") and not choice.message.tool_calls:
+                run.refuse(f"the agent did not finish: the model's answer was cut short ({choice.finish_reason})")
+        return completion
+
+    return checked
