@@ -139,6 +139,7 @@ func (c *Catalog) parseRecords(name string, t *table) *Records {
 	switch records.Service.Driver {
 	case DriverPostgres:
 		records.Table = parseSQLTable(t)
+		records.Service.Postgres.Collections = append(records.Service.Postgres.Collections, records)
 		return records
 	case DriverSMTP, DriverMCP:
 		t.failf("service", "must have the driver %q or %q to hold records", DriverHTTP, DriverPostgres)

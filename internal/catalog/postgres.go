@@ -14,8 +14,9 @@ import (
 
 // Postgres is how to reach a database.
 type Postgres struct {
-	URL         string // may hold secrets
-	Connections int    // from one gateway
+	URL         string     // may hold secrets
+	Connections int        // from one gateway
+	Collections []*Records // all that it holds
 }
 
 // SQLTable is a table whose rows are records. A record's key has a segment for each

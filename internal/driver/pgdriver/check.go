@@ -50,7 +50,7 @@ func checkUsable(ctx context.Context, tx pgx.Tx) error {
 
 // checkTable plans an insert, which needs the table, its columns and a unique index on its key.
 func checkTable(ctx context.Context, tx pgx.Tx, records *catalog.Records) error {
-	r := row{records: records, params: make([]any, len(records.Table.Key))}
+	r := oldRow{records: records, params: make([]any, len(records.Table.Key))}
 	sql, params := r.changeSQL(driver.Write{Value: []byte("{}")})
 	_, err := tx.Exec(ctx, "EXPLAIN "+sql, params...)
 	return err

@@ -61,15 +61,15 @@ func (d *Driver) Apply(ctx context.Context, deadline time.Time, job *driver.Job)
 // A write that turns out to have met a foreign value is rolled back with the rest.
 type pipeline struct {
 	batch   pgx.Batch
-	records []*record
+	records []*oldRecord
 	answer  driver.Answer // once it is errTurnedDown
 }
 
 var errTurnedDown = errors.New("the job is turned down")
 
 // record is a row, and what Sluice last wrote to it.
-type record struct {
-	row
+type oldRecord struct {
+	oldRow
 	version         uint64
 	written, stored []byte // digests
 }
@@ -122,13 +122,13 @@ func (p *pipeline) queueCall(ctx context.Context, tx pgx.Tx, call *driver.Call) 
 	return nil
 }
 
-func (p *pipeline) record(of row) *record {
+func (p *pipeline) record(of oldRow) *oldRecord {
 	for _, r := range p.records {
 		if r.records == of.records && r.key == of.key {
 			return r
 		}
 	}
-	r := &record{row: of}
+	r := &oldRecord{oldRow: of}
 	p.records = append(p.records, r)
 	p.batch.Queue(versionSQL, r.records.Name, r.key).QueryRow(func(result pgx.Row) error {
 		if err := result.Scan(&r.version, &r.written, &r.stored); !errors.Is(err, pgx.ErrNoRows) {
@@ -141,9 +141,9 @@ func (p *pipeline) record(of row) *record {
 
 // queueWrite looks at the row before every write, and not once for the job,
 // because a statement or a trigger in between is a foreign writer too.
-func (p *pipeline) queueWrite(r *record, write driver.Write) {
+func (p *pipeline) queueWrite(r *oldRecord, write driver.Write) {
 	p.batch.Queue(r.selectSQL()+" FOR NO KEY UPDATE", r.params...).QueryRow(func(result pgx.Row) error {
-		found, err := scanValue(result)
+		found, err := scanOld(result)
 		if err == nil && !r.expects(write, found) {
 			return p.mismatch(r, found)
 		}
@@ -158,7 +158,7 @@ func (p *pipeline) queueWrite(r *record, write driver.Write) {
 		}
 	}
 	p.batch.Queue(r.selectSQL(), r.params...).QueryRow(func(result pgx.Row) error {
-		stored, err := scanValue(result)
+		stored, err := scanOld(result)
 		if err == nil && (overtaken || len(write.Value) == 0 && len(stored) > 0) {
 			return p.mismatch(r, stored)
 		}
@@ -171,12 +171,12 @@ func (p *pipeline) queueWrite(r *record, write driver.Write) {
 // value, or what the database made of it when Sluice wrote it, with defaults
 // filled in and numbers and dates respelled. A version that is behind is no
 // mismatch, since an operator may have made a parked write by hand.
-func (r *record) expects(write driver.Write, found []byte) bool {
+func (r *oldRecord) expects(write driver.Write, found []byte) bool {
 	normalised := bytes.Equal(r.written, digest(write.Previous)) && bytes.Equal(r.stored, digest(found))
 	return r.version <= write.Version && (normalised || bytes.Equal(found, write.Previous))
 }
 
-func (p *pipeline) mismatch(r *record, found []byte) error {
+func (p *pipeline) mismatch(r *oldRecord, found []byte) error {
 	p.answer = driver.Answer{Kind: driver.Mismatch, Key: r.resource(), Value: found}
 	return errTurnedDown
 }

@@ -12,7 +12,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,12 +28,8 @@ import (
 //go:embed schema.sql
 var schema string
 
-// limitsSQL keeps a gateway that freezes or vanishes within a transaction from
-// holding its locks for longer than one time-out, and makes a commit durable.
-const limitsSQL = `SELECT set_config('statement_timeout', $1, true),
-	set_config('idle_in_transaction_session_timeout', $1, true),
-	set_config('tcp_user_timeout', $1, true), set_config('tcp_keepalives_idle', '5', true),
-	CASE current_setting('synchronous_commit') WHEN 'off' THEN set_config('synchronous_commit', 'on', true) END`
+// beginSQL follows BEGIN for a call that has a transaction to itself, and so may wait for locks.
+const beginSQL = "SET LOCAL lock_timeout = 0; " + durableSQL
 
 // Driver is a driver.Atomic for one database.
 type Driver struct {
@@ -40,8 +37,22 @@ type Driver struct {
 	service  *catalog.Service
 	pool     *pgxpool.Pool
 	redactor *driver.Redactor
+	timeZone string
 	prepared atomic.Bool // its own tables exist
+
+	tables     sync.Map // *catalog.Records to *table
+	parameters sync.Map // a statement's SQL to parameterTypes
+
+	idleSession atomic.Pointer[laneSession]
+	suspects    suspects
+	locks       locks
+	explanation atomic.Pointer[explanation]
+
+	background context.Context // ends at Close
+	stop       context.CancelFunc
 }
+
+var _ driver.Decider = (*Driver)(nil)
 
 var _ driver.Atomic = (*Driver)(nil)
 
@@ -56,16 +67,31 @@ func New(service *catalog.Service) (*Driver, error) {
 	config.ConnConfig.DefaultQueryExecMode = pgx.QueryExecModeCacheStatement // parameters never enter the SQL text
 	config.ConnConfig.RuntimeParams["application_name"] = "sluice"
 	config.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"
-	pool, err := pgxpool.NewWithConfig(context.Background(), config)
+	secrets := append([]string{config.ConnConfig.Password}, service.Secrets...)
+	d := &Driver{service: service, redactor: driver.NewRedactor(secrets), timeZone: "UTC"}
+	for name, value := range config.ConnConfig.RuntimeParams {
+		if strings.EqualFold(name, "timezone") {
+			d.timeZone = value
+		}
+	}
+	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
+		return d.configure(ctx, conn.PgConn(), poolLockTimeout, service.Timeout)
+	}
+	d.pool, err = pgxpool.NewWithConfig(context.Background(), config)
 	if err != nil {
 		return nil, fmt.Errorf("services.%s: %w", service.Name, err)
 	}
-	secrets := append([]string{config.ConnConfig.Password}, service.Secrets...)
-	return &Driver{service: service, pool: pool, redactor: driver.NewRedactor(secrets)}, nil
+	d.locks.watches, d.locks.probes = map[lockName]*watch{}, make(chan struct{}, max(1, service.Postgres.Connections/4))
+	d.background, d.stop = context.WithCancel(context.Background())
+	return d, nil
 }
 
 // Close drops the connections.
-func (d *Driver) Close() { d.pool.Close() }
+func (d *Driver) Close() {
+	d.stop()
+	d.idleSession.Swap(nil).close()
+	d.pool.Close()
+}
 
 // work is the body of a transaction, which commits unless it returns an error.
 type work func(ctx context.Context, tx pgx.Tx) (driver.Answer, error)
@@ -82,7 +108,7 @@ func (d *Driver) transact(ctx context.Context, deadline time.Time, mode pgx.TxAc
 		return d.failed(driver.Retry, err)
 	}
 	defer tx.Rollback(ctx) // if that fails, the connection is dropped
-	if _, err := tx.Exec(ctx, limitsSQL, strconv.FormatInt(d.service.Timeout.Milliseconds(), 10)); err != nil {
+	if _, err := tx.Exec(ctx, beginSQL); err != nil {
 		return d.failed(driver.Retry, err)
 	}
 	answer, err := body(ctx, tx)
@@ -121,22 +147,29 @@ func (d *Driver) attempt(ctx context.Context, tx pgx.Tx, body work) (driver.Answ
 	return answer, err
 }
 
-// prepare makes the driver's own tables. It looks first, so that a role which may
-// not create tables can use ones that were made for it.
 func (d *Driver) prepare(ctx context.Context) error {
 	if d.prepared.Load() {
 		return nil
 	}
-	var exist bool
-	err := d.pool.QueryRow(ctx, "SELECT to_regclass('sluice_calls') IS NOT NULL").Scan(&exist)
-	if err == nil && !exist {
-		// One implicit transaction. The lock is for gateways that start together.
-		_, err = d.pool.Exec(ctx, "SELECT pg_advisory_xact_lock(hashtext('sluice'));"+schema)
-	}
-	if err == nil {
-		d.prepared.Store(true)
-	}
+	err := d.borrow(ctx, func(conn *pgconn.PgConn) error { return createTables(ctx, conn) })
+	d.prepared.Store(err == nil)
 	return err
+}
+
+// installedSQL is true if all that schema.sql makes exists.
+const installedSQL = `(to_regclass('sluice_calls'), to_regclass('sluice_progress'), to_regclass('sluice_verdicts'),
+	to_regproc('sluice_unexpected')) IS NOT NULL`
+
+// createTables makes the driver's own tables. It looks first, so that a role which may
+// not create tables can use ones that were made for it.
+func createTables(ctx context.Context, conn *pgconn.PgConn) error {
+	var installed string
+	_, err := exchange(ctx, conn, query{sql: "SELECT " + installedSQL, onRow: scan(&installed)})
+	if err != nil || installed == "t" {
+		return err
+	}
+	// One implicit transaction. The lock is for gateways that start together.
+	return conn.Exec(ctx, "SET LOCAL lock_timeout = 0; SELECT pg_advisory_xact_lock(hashtext('sluice'));"+schema).Close()
 }
 
 // refusals are the SQLSTATE classes that blame the statement or its values, and
@@ -164,6 +197,9 @@ func (d *Driver) refusal(err error, mode pgx.TxAccessMode) (answer driver.Answer
 }
 
 func (d *Driver) failed(kind driver.Kind, err error) driver.Answer {
+	if errors.Is(err, errMisfit) {
+		return driver.Answer{Kind: kind, Reason: err.Error()}
+	}
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
 		return driver.Answer{Kind: kind, Reason: fmt.Sprintf("service %s answered %s: %s", d.service.Name, failure.Code, d.redactor.Quote(failure.Message))}
 	}

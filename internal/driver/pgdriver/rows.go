@@ -20,14 +20,14 @@ import (
 
 // row builds the statements about one record. Names come from the configuration,
 // and are quoted. The key's segments are the first parameters of each statement.
-type row struct {
+type oldRow struct {
 	records *catalog.Records
 	key     string
 	params  []any
 }
 
-func rowOf(records *catalog.Records, key string) (row, error) {
-	r := row{records: records, key: key}
+func rowOf(records *catalog.Records, key string) (oldRow, error) {
+	r := oldRow{records: records, key: key}
 	segments, err := records.Table.Segments(key)
 	if err != nil {
 		return r, fmt.Errorf("%w: %w", errMisfit, err)
@@ -38,12 +38,12 @@ func rowOf(records *catalog.Records, key string) (row, error) {
 	return r, nil
 }
 
-func (r row) resource() string { return r.records.Name + "/" + r.key }
+func (r oldRow) resource() string { return r.records.Name + "/" + r.key }
 
-func (r row) table() string { return pgx.Identifier(r.records.Table.Name).Sanitize() }
+func (r oldRow) table() string { return pgx.Identifier(r.records.Table.Name).Sanitize() }
 
 // with returns the key's parameters and more.
-func (r row) with(more ...any) []any { return slices.Concat(r.params, more) }
+func (r oldRow) with(more ...any) []any { return slices.Concat(r.params, more) }
 
 // each fills format with each column's quoted name and its number from 1.
 func each(columns []string, separator, format string) string {
@@ -54,18 +54,18 @@ func each(columns []string, separator, format string) string {
 	return strings.Join(parts, separator)
 }
 
-func (r row) where() string {
+func (r oldRow) where() string {
 	return " WHERE " + each(r.records.Table.Key, " AND ", "t.%[1]s = $%[2]d")
 }
 
 // selectSQL returns the record's value, or no row.
-func (r row) selectSQL() string {
+func (r oldRow) selectSQL() string {
 	return fmt.Sprintf("SELECT (SELECT to_jsonb(sluice_value) FROM (SELECT %s) sluice_value)::text FROM %s t%s",
 		each(r.records.Table.Columns, ", ", "t.%[1]s"), r.table(), r.where())
 }
 
 // loadSQL reads the value and the version in one snapshot, and the key as the database spells it.
-func (r row) loadSQL() string {
+func (r oldRow) loadSQL() string {
 	return fmt.Sprintf(`SELECT (%s), concat_ws('/', %s),
 		coalesce((SELECT version FROM sluice_versions WHERE collection = $%d AND key = $%d), 0)`,
 		r.selectSQL(), each(r.records.Table.Key, ", ", "$%[2]d::text"), len(r.params)+1, len(r.params)+2)
@@ -73,7 +73,7 @@ func (r row) loadSQL() string {
 
 // changeSQL returns the statement that makes a write, or "" if that deletes nothing.
 // A column that the value leaves out gets its default.
-func (r row) changeSQL(write driver.Write) (string, []any) {
+func (r oldRow) changeSQL(write driver.Write) (string, []any) {
 	switch {
 	case len(write.Value) == 0 && len(write.Previous) == 0:
 		return "", nil
@@ -122,8 +122,8 @@ func (d *Driver) Load(ctx context.Context, deadline time.Time, records *catalog.
 	})
 }
 
-// scanValue reads the answer to selectSQL.
-func scanValue(result pgx.Row) ([]byte, error) {
+// scanOld reads the answer to selectSQL.
+func scanOld(result pgx.Row) ([]byte, error) {
 	var value []byte
 	if err := result.Scan(&value); err != nil && !errors.Is(err, pgx.ErrNoRows) {
 		return nil, err

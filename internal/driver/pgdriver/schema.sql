@@ -26,3 +26,29 @@ CREATE TABLE IF NOT EXISTS sluice_calls (
     expires timestamptz NOT NULL
 );
 CREATE INDEX IF NOT EXISTS sluice_calls_expires ON sluice_calls (expires);
+
+-- One row for each lane, that is, for each cluster and service. Every intent up to number `decided` has
+-- its verdict, and `intent_id` identifies the last of them. A courier whose grant is below `last_grant` is turned away.
+CREATE TABLE IF NOT EXISTS sluice_progress (
+    lane       text PRIMARY KEY,
+    decided    numeric(20) NOT NULL DEFAULT 0,
+    intent_id  numeric(20) NOT NULL DEFAULT 0,
+    last_grant numeric(20) NOT NULL DEFAULT 0,
+    forgotten  numeric(20) NOT NULL DEFAULT 0 -- the verdicts up to this number are in Sluice's log, and deleted here
+);
+
+-- The verdicts other than ACCEPTED. A decided intent above `forgotten` that has no row here was accepted.
+CREATE TABLE IF NOT EXISTS sluice_verdicts (
+    lane   text,
+    number bigint,
+    kind   text NOT NULL,
+    reason text NOT NULL,
+    step   integer NOT NULL,
+    found  text NOT NULL,
+    PRIMARY KEY (lane, number)
+);
+
+-- Stops a pipeline of statements, so that Sluice can look at the rows.
+CREATE OR REPLACE FUNCTION sluice_unexpected() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
+    RAISE 'a row has changed since Sluice read it' USING ERRCODE = 'SL001', HINT = 'This is routine, and Sluice handles it.';
+END $$;

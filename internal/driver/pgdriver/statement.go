@@ -60,21 +60,49 @@ func (d *Driver) run(ctx context.Context, tx pgx.Tx, call *driver.Call) (driver.
 	if err != nil {
 		return driver.Answer{}, err
 	}
-	var list []byte
+	result := d.newResult()
 	for rows.Next() {
-		if len(list) <= d.service.MaxAnswer {
-			list = appendRow(list, rows.FieldDescriptions(), rows.RawValues())
-		}
+		result.add(rows.FieldDescriptions(), rows.RawValues())
 	}
 	if err := rows.Err(); err != nil {
 		return driver.Answer{}, err
 	}
-	answer := counted(call, rows.CommandTag())
-	value := d.redactor.Redact(fmt.Appendf(nil, `{"rows":[%s],"count":%d}`, list, rows.CommandTag().RowsAffected()))
-	if answer.Kind == driver.Done && max(len(list), len(value)) <= d.service.MaxAnswer {
-		answer.Value = value
+	result.count = rows.CommandTag().RowsAffected()
+	if err := checkCount(call, result.count); err != nil {
+		return d.failed(driver.Refused, err), nil
 	}
-	return answer, nil
+	return driver.Answer{Kind: driver.Done, Value: result.value()}, nil
+}
+
+// result collects a statement's rows.
+type result struct {
+	driver *Driver
+	list   []byte
+	count  int64
+}
+
+func (d *Driver) newResult() *result { return &result{driver: d} }
+
+func (r *result) add(columns []pgconn.FieldDescription, values [][]byte) {
+	if len(r.list) <= r.driver.service.MaxAnswer {
+		r.list = appendRow(r.list, columns, values)
+	}
+}
+
+// value returns nil if the result is longer than max_answer.
+func (r *result) value() []byte {
+	value := r.driver.redactor.Redact(fmt.Appendf(nil, `{"rows":[%s],"count":%d}`, r.list, r.count))
+	if max(len(r.list), len(value)) > r.driver.service.MaxAnswer {
+		return nil
+	}
+	return value
+}
+
+func checkCount(call *driver.Call, count int64) error {
+	if least := call.Request().Statement.MinRows; count < int64(least) {
+		return misfitf("%s matched %d rows, and needs %d", call.Tool.Name, count, least)
+	}
+	return nil
 }
 
 // bind returns a call's parameters. It counts them, because pgx would report a
@@ -91,10 +119,17 @@ func bind(ctx context.Context, tx pgx.Tx, call *driver.Call) ([]any, error) {
 // describe asks the server about a statement, once for each connection.
 func describe(ctx context.Context, tx pgx.Tx, statement *catalog.Statement) error {
 	described, err := tx.Prepare(ctx, "described "+fmt.Sprintf("%x", digest([]byte(statement.SQL)))[:32], statement.SQL)
-	if err == nil && len(described.ParamOIDs) != statement.Params() {
-		return fmt.Errorf("%w: the statement takes %d parameters, and params lists %d", errMisfit, len(described.ParamOIDs), statement.Params())
+	if err != nil {
+		return err
 	}
-	return err
+	return checkParameters(statement, described)
+}
+
+func checkParameters(statement *catalog.Statement, described *pgconn.StatementDescription) error {
+	if len(described.ParamOIDs) != statement.Params() {
+		return misfitf("the statement takes %d parameters, and params lists %d", len(described.ParamOIDs), statement.Params())
+	}
+	return nil
 }
 
 func counted(call *driver.Call, tag pgconn.CommandTag) driver.Answer {

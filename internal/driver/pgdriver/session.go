@@ -1,0 +1,163 @@
+package pgdriver
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// settingsSQL is run once on every connection.
+//
+// Rows are compared as text, so whatever shapes that text is fixed. The time-outs keep a gateway
+// that freezes or vanishes from holding locks for long.
+const settingsSQL = `SELECT set_config('TimeZone', $1, false), set_config('DateStyle', 'ISO', false),
+	set_config('IntervalStyle', 'postgres', false), set_config('extra_float_digits', '3', false),
+	set_config('bytea_output', 'hex', false), set_config('default_transaction_isolation', 'read committed', false),
+	set_config('lock_timeout', $2, false), set_config('statement_timeout', $3, false),
+	set_config('idle_in_transaction_session_timeout', $4, false),
+	set_config('tcp_user_timeout', $4, false), set_config('tcp_keepalives_idle', '5', false)`
+
+// durableSQL makes the current transaction's COMMIT wait for the disk, whatever the server's default is.
+const durableSQL = `SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off'`
+
+func (d *Driver) configure(ctx context.Context, conn *pgconn.PgConn, lockTimeout, statementTimeout time.Duration) error {
+	params := texts(d.timeZone, milliseconds(lockTimeout), milliseconds(statementTimeout), milliseconds(d.service.Timeout))
+	_, err := conn.ExecParams(ctx, settingsSQL, params, nil, nil, nil).Close()
+	return err
+}
+
+func milliseconds(d time.Duration) string { return strconv.FormatInt(max(1, d.Milliseconds()), 10) }
+
+// query is one statement of a pipeline. Parameters and results are text, and nil is NULL.
+type query struct {
+	sql    string
+	params [][]byte
+	// parseAgain is for a statement whose parameters' types the server infers. A prepared
+	// statement would keep those types after an ALTER TABLE, and refuse or truncate valid values.
+	parseAgain bool
+
+	onRow func(fields []pgconn.FieldDescription, values [][]byte) // may be nil, and must copy what it keeps
+	count *int64                                                  // if set, receives the number of rows affected
+}
+
+func texts(values ...string) [][]byte {
+	params := make([][]byte, len(values))
+	for i, value := range values {
+		params[i] = append([]byte{}, value...)
+	}
+	return params
+}
+
+// scan returns an onRow that stores the first columns.
+func scan(into ...*string) func([]pgconn.FieldDescription, [][]byte) {
+	return func(_ []pgconn.FieldDescription, values [][]byte) {
+		for i, column := range into {
+			*column = string(values[i])
+		}
+	}
+}
+
+// maxPrepared bounds a session's memory, since each set of changed columns has its own UPDATE.
+const maxPrepared = 1000
+
+// prepared is the statements that one connection has prepared, by their SQL.
+type prepared struct {
+	statements map[string]*pgconn.StatementDescription
+	names      int
+}
+
+func preparedOn(conn *pgconn.PgConn) *prepared {
+	p, ok := conn.CustomData()["sluice"].(*prepared)
+	if !ok {
+		p = &prepared{statements: map[string]*pgconn.StatementDescription{}}
+		conn.CustomData()["sluice"] = p
+	}
+	return p
+}
+
+// exchange runs queries in one round trip, and returns how many succeeded. The server skips all that follow an error.
+func exchange(ctx context.Context, conn *pgconn.PgConn, queries ...query) (succeeded int, err error) {
+	cache := preparedOn(conn)
+	if len(cache.statements) > maxPrepared && conn.TxStatus() == 'I' {
+		if err := cache.deallocate(ctx, conn); err != nil {
+			return 0, err
+		}
+	}
+	pipeline := conn.StartPipeline(ctx)
+	names := map[string]string{} // of the statements that this pipeline prepares
+	for _, q := range queries {
+		switch statement := cache.statements[q.sql]; {
+		case q.parseAgain:
+			pipeline.SendQueryParams(q.sql, q.params, nil, nil, nil)
+		case statement != nil:
+			pipeline.SendQueryStatement(statement, q.params, nil, nil)
+		default:
+			if names[q.sql] == "" {
+				cache.names++
+				names[q.sql] = "sluice_" + strconv.Itoa(cache.names)
+				pipeline.SendPrepare(names[q.sql], q.sql, nil)
+			}
+			pipeline.SendQueryPrepared(names[q.sql], q.params, nil, nil)
+		}
+	}
+	err = pipeline.Sync()
+	for err == nil && succeeded < len(queries) {
+		var result any
+		result, err = pipeline.GetResults()
+		if err != nil {
+			break
+		}
+		switch q := &queries[succeeded]; result := result.(type) {
+		case *pgconn.StatementDescription:
+			result.Name = names[q.sql]
+			cache.statements[q.sql] = result
+		case *pgconn.ResultReader:
+			err = q.receive(result)
+			if err == nil {
+				succeeded++
+			}
+		default:
+			err = errProtocol
+		}
+	}
+	closeErr := pipeline.Close()
+	if err == nil {
+		err = closeErr
+	}
+	return succeeded, err
+}
+
+func (q *query) receive(result *pgconn.ResultReader) error {
+	for result.NextRow() {
+		if q.onRow != nil {
+			q.onRow(result.FieldDescriptions(), result.Values())
+		}
+	}
+	tag, err := result.Close()
+	if q.count != nil {
+		*q.count = tag.RowsAffected()
+	}
+	return err
+}
+
+func (p *prepared) deallocate(ctx context.Context, conn *pgconn.PgConn) error {
+	for sql, statement := range p.statements {
+		if err := conn.Deallocate(ctx, statement.Name); err != nil {
+			return err
+		}
+		delete(p.statements, sql)
+	}
+	return nil
+}
+
+// borrow lends one of the pool's connections to use.
+func (d *Driver) borrow(ctx context.Context, use func(*pgconn.PgConn) error) error {
+	conn, err := d.pool.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Release()
+	return use(conn.Conn().PgConn())
+}

@@ -1,0 +1,242 @@
+package pgdriver
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"sluice/internal/catalog"
+)
+
+// fingerprintSQL is an expression that changes whenever the description of the table named $1 does.
+const fingerprintSQL = `(SELECT concat_ws(' ', c.oid, c.xmin,
+		has_any_column_privilege(c.oid, 'UPDATE'), has_table_privilege(c.oid, 'DELETE'),
+		ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum),
+		ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = c.oid AND indisvalid ORDER BY 1),
+		ARRAY(SELECT oid FROM pg_trigger WHERE tgrelid = c.oid ORDER BY tgname),
+		ARRAY(SELECT oid FROM pg_rewrite WHERE ev_class = c.oid ORDER BY rulename))
+	FROM pg_class c WHERE c.oid = to_regclass($1))`
+
+// describeSQL describes the table named $1, as a table struct in JSON. $2 lists its key's columns,
+// and $3 has the tables of the service's other collections. It takes no lock on the table.
+const describeSQL = `SELECT json_build_object(
+	'Fingerprint', ` + fingerprintSQL + `,
+	'Ordinary', c.relkind = 'p' OR c.relkind = 'r' AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
+	'Logged', c.relpersistence = 'p',
+	'Rules', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid),
+	'RowSecurity', c.relrowsecurity,
+	'Triggers', EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal AND (tgrelid = c.oid
+		OR c.relkind = 'p' AND tgrelid IN (SELECT inhrelid FROM pg_inherits))),
+	'MayLockRows', has_any_column_privilege(c.oid, 'UPDATE'),
+	'MayLockTable', has_table_privilege(c.oid, 'UPDATE, DELETE'),
+	'MayDelete', has_table_privilege(c.oid, 'DELETE'),
+	'Unique', EXISTS (SELECT FROM pg_index i WHERE indrelid = c.oid AND indisunique AND indisvalid AND indpred IS NULL
+		AND (indkey::int2[])[0:indnkeyatts - 1] <@ ARRAY(SELECT attnum FROM pg_attribute
+			WHERE attrelid = c.oid AND attname IN (SELECT json_array_elements_text($2::json)))),
+	'Alias', (SELECT min(key) FROM json_each_text($3::json), to_regclass(value) other WHERE other = c.oid
+		OR other IN (SELECT pg_partition_ancestors(c.oid)) OR c.oid IN (SELECT pg_partition_ancestors(other))),
+	'All', (SELECT json_agg(json_build_object(
+			'Name', a.attname, 'Declared', format_type(a.atttypid, a.atttypmod), 'Domain', a.atttypid <> b.oid,
+			'Base', format_type(b.oid, -1), 'BaseName', b.typname, 'OID', b.oid::int8, 'Modifier', base.modifier,
+			'Category', b.typcategory, 'NotNull', a.attnotnull,
+			'HasDefault', a.atthasdef OR a.attidentity <> '' OR a.atttypid <> b.oid,
+			'Generated', a.attgenerated <> '', 'Identity', a.attidentity <> '',
+			'Deterministic', coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = a.attcollation), true))
+		ORDER BY a.attnum)
+		FROM pg_attribute a, LATERAL (
+			WITH RECURSIVE chain (type, modifier) AS (SELECT a.atttypid, a.atttypmod
+				UNION ALL SELECT typbasetype, typtypmod FROM chain JOIN pg_type ON oid = type WHERE typtype = 'd')
+			SELECT * FROM chain) base
+		JOIN pg_type b ON b.oid = base.type AND b.typtype <> 'd'
+		WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped))
+	FROM pg_class c WHERE c.oid = to_regclass($1)`
+
+// table is what the database said about a collection's table. It never changes, and may be out of date:
+// a transaction that relies on it compares Fingerprint before it commits.
+type table struct {
+	Fingerprint                          string
+	Ordinary, Logged, Unique             bool
+	Rules, RowSecurity, Triggers         bool
+	MayLockRows, MayLockTable, MayDelete bool
+	Alias                                string // another collection that has some of the same rows
+	All                                  []*column
+
+	records      *catalog.Records
+	name         string // quoted
+	key, columns []*column
+	described    time.Time
+	fragments
+}
+
+type column struct {
+	Name     string
+	Declared string // its type as declared, such as numeric(10,2) or a domain
+	Domain   bool
+
+	// The type below any domains.
+	Base, BaseName, Category string
+	OID                      uint32
+	Modifier                 int
+
+	NotNull, HasDefault, Generated, Identity bool
+	Deterministic                            bool // its collation takes only equal bytes as equal
+
+	quoted string
+}
+
+// descriptionLifetime is how long Load and Vet go by a description that has given them no trouble.
+const descriptionLifetime = 5 * time.Second
+
+// cachedTable returns a recent description, or nil.
+func (d *Driver) cachedTable(records *catalog.Records) *table {
+	cached, ok := d.tables.Load(records)
+	if !ok || time.Since(cached.(*table).described) > descriptionLifetime {
+		return nil
+	}
+	return cached.(*table)
+}
+
+// table returns a recent description, or else asks for one.
+func (d *Driver) table(ctx context.Context, conn *pgconn.PgConn, records *catalog.Records) (*table, error) {
+	if t := d.cachedTable(records); t != nil {
+		return t, nil
+	}
+	return d.describeTable(ctx, conn, records)
+}
+
+// describeTable fails with errMisfit if the table cannot safely hold records.
+func (d *Driver) describeTable(ctx context.Context, conn *pgconn.PgConn, records *catalog.Records) (*table, error) {
+	t := &table{records: records, name: pgx.Identifier(records.Table.Name).Sanitize(), described: time.Now()}
+	others := map[string]string{}
+	for _, other := range records.Service.Postgres.Collections {
+		if other != records {
+			others[other.Name] = pgx.Identifier(other.Table.Name).Sanitize()
+		}
+	}
+	keyJSON, _ := json.Marshal(records.Table.Key) // strings always can be
+	othersJSON, _ := json.Marshal(others)
+	var text string
+	_, err := exchange(ctx, conn, query{sql: describeSQL, params: [][]byte{[]byte(t.name), keyJSON, othersJSON}, onRow: scan(&text)})
+	if err != nil {
+		return nil, err
+	}
+	if text == "" {
+		err = misfitf("there is no table %s", t.name)
+	} else {
+		err = t.parse(text)
+	}
+	if err != nil {
+		d.tables.Delete(records)
+		return nil, err
+	}
+	d.tables.Store(records, t)
+	return t, nil
+}
+
+func (t *table) parse(description string) (err error) {
+	if err := json.Unmarshal([]byte(description), t); err != nil {
+		return err
+	}
+	for _, c := range t.All {
+		c.quoted = pgx.Identifier{c.Name}.Sanitize()
+	}
+	t.key, err = t.find(t.records.Table.Key)
+	if err != nil {
+		return err
+	}
+	t.columns, err = t.find(t.records.Table.Columns)
+	if err != nil {
+		return err
+	}
+	if err := t.checkSafe(); err != nil {
+		return err
+	}
+	t.fragments = fragmentsOf(t)
+	return nil
+}
+
+func (t *table) find(names []string) (columns []*column, err error) {
+	for _, name := range names {
+		i := slices.IndexFunc(t.All, func(c *column) bool { return c.Name == name })
+		if i < 0 {
+			return nil, misfitf("%s has no column %q", t.name, name)
+		}
+		columns = append(columns, t.All[i])
+	}
+	return columns, nil
+}
+
+// checkSafe refuses a table in which a row could have two resource names, or a name two rows.
+func (t *table) checkSafe() error {
+	switch {
+	case !t.Ordinary:
+		return misfitf("%s is a view, a foreign table or a table that others inherit from, so its rows may have "+
+			"other names and cannot be locked reliably; name the table that holds the rows, or use SQL statements", t.name)
+	case !t.Logged:
+		return misfitf("%s would lose committed writes in a crash; run ALTER TABLE %[1]s SET LOGGED", t.name)
+	case t.Alias != "":
+		return misfitf("records.%s has rows of %s too, which would give one row two names; "+
+			"use one collection that lists all the columns", t.Alias, t.name)
+	case !t.Unique:
+		return misfitf("%s needs a primary key or a unique index on %v", t.name, t.records.Table.Key)
+	case t.MayDelete && !t.MayLockRows:
+		return misfitf("the role may delete rows of %s but not lock them; grant it UPDATE on at least one column", t.name)
+	}
+	for _, c := range t.key {
+		if c.spelling("") == "" {
+			return misfitf("the key column %s of %s takes different spellings as equal, because of its type, %s, or its "+
+				"collation; use a key of type text, an integer, numeric, uuid, date or timestamp, with a deterministic collation",
+				c.quoted, t.name, c.Declared)
+		}
+	}
+	return nil
+}
+
+// spelling returns an expression for the one spelling in which a key is accepted, given any other.
+// It returns "" for a type whose equal values have no such spelling that is known here.
+func (c *column) spelling(text string) string {
+	switch {
+	case !c.Deterministic:
+		return ""
+	case c.BaseName == "citext":
+		return fmt.Sprintf("lower(%s)", text)
+	case c.OID == pgtype.NumericOID && c.Modifier < 0:
+		return fmt.Sprintf("trim_scale(%s::numeric)::text", text)
+	case c.Category == "E" || slices.Contains(singlySpelled, c.OID):
+		return fmt.Sprintf("%s::%s::text", text, c.Declared)
+	}
+	return ""
+}
+
+// singlySpelled are the types whose equal values are printed alike. For numeric, that takes a declared scale.
+var singlySpelled = []uint32{
+	pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.NumericOID, pgtype.BoolOID, pgtype.UUIDOID, pgtype.ByteaOID,
+	pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID,
+	pgtype.DateOID, pgtype.TimeOID, pgtype.TimestampOID, pgtype.TimestamptzOID,
+}
+
+// integerBits returns the size of an integer column, and 0 for any other.
+func (c *column) integerBits() int {
+	switch c.OID {
+	case pgtype.Int2OID:
+		return 16
+	case pgtype.Int4OID:
+		return 32
+	case pgtype.Int8OID:
+		return 64
+	}
+	return 0
+}
+
+// scalar reports whether the column's JSON is just its text, quoted or not.
+func (c *column) scalar() bool {
+	return c.OID == pgtype.UUIDOID || slices.Contains([]string{"B", "D", "E", "N", "S", "T"}, c.Category)
+}
+
+func (c *column) holdsJSON() bool { return c.OID == pgtype.JSONOID || c.OID == pgtype.JSONBOID }
