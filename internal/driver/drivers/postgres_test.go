@@ -379,7 +379,7 @@ func checked(s *shop) {
 	const miscounted = "tools.miscounted.request: the request cannot be made: the statement takes 1"
 	wantMistakes(s.T, s.config, miscounted)
 	s.db.Run(s, "ALTER TABLE stock DROP CONSTRAINT stock_pkey; ALTER TABLE notes RENAME id TO number")
-	wantMistakes(s.T, s.config, "records.stock: service s answered 42P10", miscounted, "tools.notes.request: service s answered 42703",
+	wantMistakes(s.T, s.config, "records.stock: the request cannot be made: \"public\".\"stock\" needs a primary key", miscounted, "tools.notes.request: service s answered 42703",
 		"tools.number.request", "tools.pin.request", "tools.pin.undo")
 	s.want("SELECT count(*), to_regclass('sluice_lanes') FROM stock", "2,")
 }

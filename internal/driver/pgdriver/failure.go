@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"sluice/internal/driver"
 )
 
 // SQLSTATEs.
@@ -68,3 +70,6 @@ func causeOf(err error) cause {
 	}
 	return causeIntent
 }
+
+// reason describes an error without any secret.
+func (d *Driver) reason(err error) string { return d.failed(driver.Refused, err).Reason }

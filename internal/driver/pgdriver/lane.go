@@ -149,7 +149,7 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 	}
 	if err := t.decide(ctx, attempts); err != nil {
 		if causeOf(err) == causeSession && !errors.Is(ctx.Err(), context.Canceled) {
-			d.suspects.sessionLost(batch, len(attempts), d.failed(driver.NoAnswer, err).Reason)
+			d.suspects.sessionLost(batch, len(attempts), d.reason(err))
 		}
 		return nil, driver.Answer{}, err
 	}
@@ -293,7 +293,7 @@ func (s *laneSession) commit(ctx context.Context, t *transaction, batch *driver.
 		}
 		return errRedo
 	case err != nil && succeeded == len(queries)-1 && causeOf(err) > causeServer && suspicion.refusal == "":
-		t.driver.suspects.commitRefused(batch, len(t.verdicts), t.driver.failed(driver.Refused, err).Reason)
+		t.driver.suspects.commitRefused(batch, len(t.verdicts), t.driver.reason(err))
 		return errRedo
 	}
 	return err

@@ -288,7 +288,7 @@ func (t *transaction) report(verdict *wire.Verdict, u *usage, value []byte) {
 }
 
 func (d *Driver) verdictFor(kind wire.Verdict_Kind, step int, err error) *wire.Verdict {
-	return &wire.Verdict{Kind: kind, Step: uint32(step + 1), Reason: d.failed(driver.Refused, err).Reason}
+	return &wire.Verdict{Kind: kind, Step: uint32(step + 1), Reason: d.reason(err)}
 }
 
 // laneLockTimeout is how long the lane waits for another program's lock. It is far below
