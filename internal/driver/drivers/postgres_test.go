@@ -157,7 +157,7 @@ func (c *cluster) commit(calls ...call) {
 
 func (c *cluster) resolve(parked *api.Parked, action api.ResolveRequest_Action) {
 	c.t.Helper()
-	_, err := c.admin.Resolve(c.t.Context(), &api.ResolveRequest{Effect: parked.Effect, Action: action})
+	_, err := c.admin.Resolve(c.t.Context(), &api.ResolveRequest{Effect: parked.Effect, Round: parked.Round, Action: action})
 	must(c.t, err)
 }
 
