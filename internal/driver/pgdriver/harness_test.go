@@ -88,7 +88,7 @@ func (l *lab) open() {
 	l.Helper()
 	service := fmt.Sprintf("[services.s]\ndriver = 'postgres'\nurl = %q\ntimeout = %q\nconnections = 4\n", l.url, l.timeout)
 	var err error
-	l.catalog, err = catalog.Parse("sluice.toml", []byte(service + l.config))
+	l.catalog, err = catalog.Parse("sluice.toml", []byte(service+l.config))
 	l.must(err)
 	l.driver, err = pgdriver.New(l.catalog.Services["s"])
 	l.must(err)
