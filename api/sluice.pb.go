@@ -1895,14 +1895,17 @@ func (x *ServiceWait) GetServiceUs() uint32 {
 
 // CommitRequest seals a run. Send it once all of the run's calls are answered.
 type CommitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
-	Try           uint32                 `protobuf:"varint,2,opt,name=try,proto3" json:"try,omitempty"`
-	ResultJson    string                 `protobuf:"bytes,3,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"` // remembered with the outcome
-	Run           uint32                 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`                                // as in CallRequest
-	Calls         uint32                 `protobuf:"varint,5,opt,name=calls,proto3" json:"calls,omitempty"`                            // how many the run made; unused when run is 0
-	Made          []*MadeCall            `protobuf:"bytes,6,rep,name=made,proto3" json:"made,omitempty"`
-	SlowestStepMs uint32                 `protobuf:"varint,7,opt,name=slowest_step_ms,json=slowestStepMs,proto3" json:"slowest_step_ms,omitempty"` // the longest model step so far, which sizes a repair's budget
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Workflow   string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Try        uint32                 `protobuf:"varint,2,opt,name=try,proto3" json:"try,omitempty"`
+	ResultJson string                 `protobuf:"bytes,3,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"` // remembered with the outcome
+	Run        uint32                 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`                                // as in CallRequest
+	Calls      uint32                 `protobuf:"varint,5,opt,name=calls,proto3" json:"calls,omitempty"`                            // how many the run made; unused when run is 0
+	Made       []*MadeCall            `protobuf:"bytes,6,rep,name=made,proto3" json:"made,omitempty"`
+	// Not empty if the function has declined, by failing: the reason. Nothing is committed. If all that the
+	// run saw was true at one moment, the try aborts with Outcome.declined. Otherwise it is repaired.
+	Decline       string `protobuf:"bytes,60,opt,name=decline,proto3" json:"decline,omitempty"`
+	SlowestStepMs uint32 `protobuf:"varint,7,opt,name=slowest_step_ms,json=slowestStepMs,proto3" json:"slowest_step_ms,omitempty"` // the longest model step so far, which sizes a repair's budget
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1977,6 +1980,13 @@ func (x *CommitRequest) GetMade() []*MadeCall {
 		return x.Made
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetDecline() string {
+	if x != nil {
+		return x.Decline
+	}
+	return ""
 }
 
 func (x *CommitRequest) GetSlowestStepMs() uint32 {
@@ -2179,6 +2189,7 @@ func (x *Change) GetDescription() string {
 	return ""
 }
 
+// AbortRequest validates nothing. To give up because of what a run has seen, use CommitRequest.decline.
 type AbortRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
@@ -2290,6 +2301,7 @@ type Outcome struct {
 	Epoch      uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"` // epoch order is the serial order
 	ResultJson string                 `protobuf:"bytes,4,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"`
 	Error      *Error                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`                             // why it aborted
+	Declined   bool                   `protobuf:"varint,60,opt,name=declined,proto3" json:"declined,omitempty"`                     // it aborted on CommitRequest.decline, and what that run saw was valid
 	ApprovedBy string                 `protobuf:"bytes,6,opt,name=approved_by,json=approvedBy,proto3" json:"approved_by,omitempty"` // if it committed with a tool that needs approval
 	// Set in a COMMITTED answer to a Call, Commit or Abort if the gateway no longer has the try,
 	// and so could not compare inputs. If it is not the one that Begin gave, the id has
@@ -2362,6 +2374,13 @@ func (x *Outcome) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *Outcome) GetDeclined() bool {
+	if x != nil {
+		return x.Declined
+	}
+	return false
 }
 
 func (x *Outcome) GetApprovedBy() string {
@@ -5125,7 +5144,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_us\x18\x02 \x01(\rR\telapsedUs\x12\x1d\n" +
 	"\n" +
-	"service_us\x18\x03 \x01(\rR\tserviceUs\"\xd7\x01\n" +
+	"service_us\x18\x03 \x01(\rR\tserviceUs\"\xf1\x01\n" +
 	"\rCommitRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\rR\x03try\x12\x1f\n" +
@@ -5133,7 +5152,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"resultJson\x12\x10\n" +
 	"\x03run\x18\x04 \x01(\rR\x03run\x12\x14\n" +
 	"\x05calls\x18\x05 \x01(\rR\x05calls\x12'\n" +
-	"\x04made\x18\x06 \x03(\v2\x13.sluice.v1.MadeCallR\x04made\x12&\n" +
+	"\x04made\x18\x06 \x03(\v2\x13.sluice.v1.MadeCallR\x04made\x12\x18\n" +
+	"\adecline\x18< \x01(\tR\adecline\x12&\n" +
 	"\x0fslowest_step_ms\x18\a \x01(\rR\rslowestStepMs\"i\n" +
 	"\x0eCommitResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12)\n" +
@@ -5152,14 +5172,15 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x03try\x18\x02 \x01(\rR\x03try\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\"/\n" +
 	"\x11GetOutcomeRequest\x12\x1a\n" +
-	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\xc0\x02\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\xdc\x02\n" +
 	"\aOutcome\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.sluice.v1.Outcome.StateR\x05state\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\rR\x03try\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vresult_json\x18\x04 \x01(\tR\n" +
 	"resultJson\x12&\n" +
-	"\x05error\x18\x05 \x01(\v2\x10.sluice.v1.ErrorR\x05error\x12\x1f\n" +
+	"\x05error\x18\x05 \x01(\v2\x10.sluice.v1.ErrorR\x05error\x12\x1a\n" +
+	"\bdeclined\x18< \x01(\bR\bdeclined\x12\x1f\n" +
 	"\vapproved_by\x18\x06 \x01(\tR\n" +
 	"approvedBy\x12&\n" +
 	"\finput_digest\x18F \x01(\x06H\x00R\vinputDigest\x88\x01\x01\":\n" +

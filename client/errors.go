@@ -70,6 +70,21 @@ func (e *CommittedError) Error() string {
 }
 func (e *CommittedError) Unwrap() error { return e.Cause }
 
+// Abandon marks an error that has nothing to do with what the function saw, such as a user's
+// cancellation. A function that returns it aborts at once, and is not validated or run again.
+func Abandon(err error) error { return abandoned{err} }
+
+type abandoned struct{ error }
+
+func (e abandoned) Unwrap() error { return e.error }
+
+// declines reports whether a function's error is its answer to the caller.
+func declines(err error) bool {
+	_, isAbandoned := errors.AsType[abandoned](err)
+	_, retryable := Retryable(err)
+	return !isAbandoned && !retryable
+}
+
 // PanicError is a panic in a workflow's function, which aborted the try.
 type PanicError struct {
 	Value any

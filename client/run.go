@@ -88,12 +88,18 @@ func (t *try) runUntilDecided(ctx context.Context) (value any, err error) {
 			if t.ctx.Err() != nil {
 				return nil, nil // the function only noticed that the try was over
 			}
-			t.cancel(err)
-			return nil, err
+			if !declines(err) || !t.tx.sealToDecline() {
+				t.cancel(err)
+				return nil, err
+			}
+		} else {
+			t.tx.seal()
 		}
-		t.tx.seal()
-		repair := t.commitRun(ctx, string(result))
+		repair := t.commitRun(ctx, string(result), err)
 		if repair == nil {
+			if err != nil && t.declined() {
+				return nil, err
+			}
 			break
 		}
 		t.mu.Lock()
@@ -119,12 +125,14 @@ func (t *try) runOnce() (value any, result []byte, err error) {
 }
 
 // commitRun commits the sealed run, unless the try is over, and returns the repair
-// if one is asked for before ctx ends.
-func (t *try) commitRun(ctx context.Context, result string) *api.Repair {
-	if committing := t.workflow.Observe.Committing; committing != nil && t.ctx.Err() == nil {
+// if one is asked for before ctx ends. With the function's error, it declines instead.
+func (t *try) commitRun(ctx context.Context, result string, own error) *api.Repair {
+	c := &commit{result: result, repair: make(chan *api.Repair, 1)}
+	if own != nil {
+		c.decline = cmp.Or(reasonOf(own), "declined")
+	} else if committing := t.workflow.Observe.Committing; committing != nil && t.ctx.Err() == nil {
 		committing(t.info, t.tx.Run())
 	}
-	c := &commit{result: result, repair: make(chan *api.Repair, 1)}
 	if !t.offer(c) {
 		return nil
 	}
@@ -136,6 +144,26 @@ func (t *try) commitRun(ctx context.Context, result string) *api.Repair {
 	}
 	return nil
 }
+
+// sealToDecline ends a run whose function has failed, and waits for its calls.
+// It reports false if there is nothing to validate, or if the run cannot be repeated.
+func (tx *Tx) sealToDecline() bool {
+	t := tx.try
+	t.mu.Lock()
+	tx.sealed = true
+	t.mu.Unlock()
+	for _, c := range tx.calls {
+		if c.answered != nil {
+			select {
+			case <-c.answered:
+			case <-t.ctx.Done():
+			}
+		}
+	}
+	return len(tx.calls) > 0 && !t.workflow.inputChanged()
+}
+
+func (t *try) declined() bool { return closed(t.ended) && t.outcome.GetDeclined() }
 
 func (t *try) offer(c *commit) bool {
 	t.mu.Lock()
@@ -167,7 +195,7 @@ func (t *try) await(ctx context.Context, own error) (*api.Outcome, error) {
 	switch {
 	case outcome.GetState() == api.Outcome_COMMITTED:
 		return outcome, nil
-	case outcome == nil && t.commit != nil && t.inputAccepted(context.Cause(t.ctx)):
+	case outcome == nil && t.mayCommit() && t.inputAccepted(context.Cause(t.ctx)):
 		return nil, &UnknownOutcomeError{Workflow: t.workflow.ID, Cause: cmp.Or(context.Cause(ctx), context.Cause(t.ctx))}
 	case own != nil:
 		return outcome, own

@@ -58,9 +58,10 @@ const (
 // A commit is never withdrawn. It is resent until it is answered, even after the
 // try's context has ended, because only its answer says what happened.
 type commit struct {
-	result string
-	stream *stream // where it was last sent
-	repair chan *api.Repair
+	result  string
+	decline string  // the reason, if the run is only to be validated
+	stream  *stream // where it was last sent
+	repair  chan *api.Repair
 }
 
 var errCommitted = errors.New("another try of it has committed")
@@ -91,7 +92,7 @@ func (t *try) advanceLocked() {
 	if t.stream != l.stream && t.stream.alive() { // it stays with a gateway that still serves
 		l = &link{stream: t.stream, lease: l.lease}
 	}
-	doomed := t.phase == aborting || t.ctx.Err() != nil && t.commit == nil
+	doomed := t.phase == aborting || t.ctx.Err() != nil && !t.mayCommit()
 	switch {
 	case t.client.ctx.Err() != nil:
 		t.cancel(context.Cause(t.client.ctx))
@@ -113,6 +114,8 @@ func (t *try) advanceLocked() {
 		t.sendRun()
 	}
 }
+
+func (t *try) mayCommit() bool { return t.commit != nil && t.commit.decline == "" }
 
 func (t *try) hasRequest() bool { return !closed(t.begun) || t.commit != nil || t.tx.unanswered > 0 }
 
@@ -242,6 +245,7 @@ func (t *try) sendCommit() {
 	request := &api.CommitRequest{
 		Workflow: t.workflow.ID, Try: t.info.ID, Run: t.tx.run, Calls: uint32(len(t.tx.calls)),
 		ResultJson: t.commit.result, Made: t.tx.unseenBy(t.stream), SlowestStepMs: milliseconds(t.slowestStep),
+		Decline: t.commit.decline,
 	}
 	t.send(&api.Request{Body: &api.Request_Commit{Commit: request}}, t.handleCommit)
 }
@@ -270,12 +274,17 @@ func (t *try) keepReceipt(answer *api.Answer) {
 // maxReasonBytes keeps a long error, such as a panic's stack, out of the log.
 const maxReasonBytes = 200
 
+func reasonOf(cause error) string {
+	reason := cause.Error()
+	return strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], "")
+}
+
 func (t *try) sendAbort(s *stream) {
 	cause := context.Cause(t.ctx)
-	reason := cause.Error()
+	reason := reasonOf(cause)
 	request := &api.AbortRequest{
 		Workflow: t.workflow.ID, Try: t.info.ID,
-		Reason: strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], ""),
+		Reason: reason,
 	}
 	t.stream, t.phase = s, aborting
 	t.send(&api.Request{Body: &api.Request_Abort{Abort: request}}, func(resp *api.Response) {

@@ -88,7 +88,8 @@ type Result[T any] struct {
 // that fn returns is stored with the outcome, and must marshal to JSON.
 //
 // If fn returns an error or panics, the try aborts, and Run returns that error once
-// the abort is acknowledged or ctx ends. Other errors are an [AbortedError], an
+// the abort is acknowledged. But if what fn saw was stale, fn is run again, as in any repair.
+// Other errors are an [AbortedError], an
 // [UnknownOutcomeError] or a [CommittedError]; when all of several branches fail, theirs are joined.
 // Run never returns while fn is running.
 func Run[T any](ctx context.Context, c *Client, w Workflow, fn func(context.Context, *Tx) (T, error)) (Result[T], error) {

@@ -64,10 +64,22 @@ func TestARefusalThatIsReturnedAbortsBeforeRunReturns(t *testing.T) {
 		r := s.run(client.Workflow{}, get)
 		s.expect(`begin{lease:1}`).opens()
 		s.expect(firstGet).reply(`call{answer{kind:REFUSED error{code:REFUSED message:"short"}}}`)
-		abort := s.expect(`abort{}`)
+		decline := s.expect(`commit{run:1 calls:1 decline:"get was refused: short"}`)
 		r.wantStillRunning()
-		abort.aborts()
+		decline.reply(`commit{outcome{state:ABORTED declined:true error{code:REQUESTED}}}`)
 		if refusal, ok := r.wait().(*client.RefusedError); !ok || refusal.Reason != "short" {
+			s.Errorf("got %v", r.err)
+		}
+	})
+}
+
+func TestARefusalIsNotReturnedUnlessItWasValidated(t *testing.T) {
+	play(t, func(s *script) {
+		r := s.run(client.Workflow{MaxTries: 1}, get)
+		s.expect(`begin{lease:1}`).opens()
+		s.expect(firstGet).reply(`call{answer{kind:REFUSED error{code:REFUSED message:"short"}}}`)
+		s.expect(`commit{run:1 calls:1 decline:"get was refused: short"}`).reply(`commit{outcome{state:ABORTED error{code:DEADLINE}}}`)
+		if _, ok := r.wait().(*client.AbortedError); !ok {
 			s.Errorf("got %v", r.err)
 		}
 	})

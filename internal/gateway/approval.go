@@ -52,9 +52,9 @@ func (t *Try) preview(c *Call) *api.Effect {
 // resumeQuestion waits for the answer to a question that was put through another gateway, if the run's
 // reversible calls have been undone meanwhile. The review would have them made again at once. That would
 // charge a customer a second time before anybody has said yes, and a refusal would end the workflow unanswered.
-func (t *Try) resumeQuestion(ctx context.Context) error {
+func (t *Try) resumeQuestion(ctx context.Context, r *api.CommitRequest) error {
 	question := t.question
-	if question == "" {
+	if question == "" || r.Decline != "" {
 		return nil
 	}
 	t.question = ""

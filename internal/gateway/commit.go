@@ -82,7 +82,7 @@ func (t *Try) endRun(r *api.CommitRequest) *api.Error {
 // decide seals the run until it is decided or needs repair. If fresh facts give
 // every call the answer it had, the workflow need not hear of them.
 func (t *Try) decide(ctx context.Context, r *api.CommitRequest) (err error) {
-	if err := t.resumeQuestion(ctx); err != nil {
+	if err := t.resumeQuestion(ctx, r); err != nil {
 		return err
 	}
 	for {
@@ -91,6 +91,9 @@ func (t *Try) decide(ctx context.Context, r *api.CommitRequest) (err error) {
 			return err
 		}
 		seal, looks := t.footprint()
+		if r.Decline != "" {
+			decline(seal, r.Decline)
+		}
 		if unwanted := inTheWay(seal); slices.ContainsFunc(t.postings.list, unwanted) {
 			if err := t.withdraw(ctx, t.wanted(len(t.calls)), unwanted); err != nil {
 				return err

@@ -94,7 +94,12 @@ func (w *workflow) ask(r *request) reply {
 // run returns when the try is over. It calls begun once there is a handle.
 func (w *workflow) run(ctx context.Context, c *client.Client, begun func()) {
 	defer close(w.ended)
-	out, err := client.Run(ctx, c, w.spec, func(ctx context.Context, tx *client.Tx) (json.RawMessage, error) {
+	out, err := client.Run(ctx, c, w.spec, func(ctx context.Context, tx *client.Tx) (_ json.RawMessage, err error) {
+		defer func() {
+			if err != nil { // the model has aborted or gone, so nobody would make a repair
+				err = client.Abandon(err)
+			}
+		}()
 		w.handle = handle{tryKey{w.spec.ID, tx.Try().ID}, tx.Run()}
 		if tx.Run() == 1 {
 			begun()

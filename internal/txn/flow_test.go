@@ -97,6 +97,9 @@ func (f *flow) step(verb string, a arguments) {
 	case "seal":
 		f.run.Ask = f.ask(a)
 		f.seal(f.duration(a.named["budget"]))
+	case "decline":
+		f.run.Decline = api.Errorf(api.Error_REQUESTED, "it declines")
+		f.seal(0)
 	case "touch", "is-absent":
 		f.do(&wire.Command{Body: &wire.Command_Touch{Touch: &wire.Touch{Absent: verb != "touch"}}}, func(*wire.Reply) {})
 	case "abort":

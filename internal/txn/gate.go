@@ -150,6 +150,9 @@ func (m *Machine) decide(t *try, gateway uint64, seal *wire.Seal, mayRepair bool
 		m.abort(t, reason)
 		return nil, nil
 	}
+	if seal.Decline != nil {
+		return m.decline(t, seal)
+	}
 	for resource, mode := range t.footprint(seal) {
 		if o := m.blocker(t, resource, mode); o != nil {
 			return nil, o

@@ -1886,6 +1886,7 @@ type Seal struct {
 	Result               []byte                 `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
 	BudgetMs             uint32                 `protobuf:"varint,7,opt,name=budget_ms,json=budgetMs,proto3" json:"budget_ms,omitempty"` // how long a repair may need
 	Refusals             []uint64               `protobuf:"varint,8,rep,packed,name=refusals,proto3" json:"refusals,omitempty"`          // opaque postings whose refusal it acted on
+	Decline              *api.Error             `protobuf:"bytes,61,opt,name=decline,proto3" json:"decline,omitempty"`                   // if set, it aborts with this where it would commit
 	Yielded              bool                   `protobuf:"varint,60,opt,name=yielded,proto3" json:"yielded,omitempty"`                  // it only takes up the try's open question again, and must be repaired after the yes
 	Ask                  *Ask                   `protobuf:"bytes,9,opt,name=ask,proto3" json:"ask,omitempty"`                            // set if it may commit only after a person's yes
 	unknownFields        protoimpl.UnknownFields
@@ -1981,6 +1982,13 @@ func (x *Seal) GetBudgetMs() uint32 {
 func (x *Seal) GetRefusals() []uint64 {
 	if x != nil {
 		return x.Refusals
+	}
+	return nil
+}
+
+func (x *Seal) GetDecline() *api.Error {
+	if x != nil {
+		return x.Decline
 	}
 	return nil
 }
@@ -4514,7 +4522,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05floor\x18> \x01(\x12H\x00R\x05floor\x88\x01\x01B\b\n" +
 	"\x06_floor\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xfd\x02\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xa9\x03\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
@@ -4524,7 +4532,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x04held\x18\x05 \x03(\v2\x11.sluice.wire.HeldR\x04held\x12\x16\n" +
 	"\x06result\x18\x06 \x01(\fR\x06result\x12\x1b\n" +
 	"\tbudget_ms\x18\a \x01(\rR\bbudgetMs\x12\x1a\n" +
-	"\brefusals\x18\b \x03(\x04R\brefusals\x12\x18\n" +
+	"\brefusals\x18\b \x03(\x04R\brefusals\x12*\n" +
+	"\adecline\x18= \x01(\v2\x10.sluice.v1.ErrorR\adecline\x12\x18\n" +
 	"\ayielded\x18< \x01(\bR\ayielded\x12\"\n" +
 	"\x03ask\x18\t \x01(\v2\x10.sluice.wire.AskR\x03ask\"\x85\x01\n" +
 	"\x03Ask\x12,\n" +
@@ -4895,40 +4904,41 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	20, // 58: sluice.wire.Seal.records:type_name -> sluice.wire.Access
 	14, // 59: sluice.wire.Seal.looks:type_name -> sluice.wire.Look
 	22, // 60: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	19, // 61: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	70, // 62: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	11, // 63: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	21, // 64: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,  // 65: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	62, // 66: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	27, // 67: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	21, // 68: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	49, // 69: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	2,  // 70: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	29, // 71: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	35, // 72: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	34, // 73: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	71, // 74: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	35, // 75: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	36, // 76: sluice.wire.Configuration.duties:type_name -> sluice.wire.Duty
-	72, // 77: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	37, // 78: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	36, // 79: sluice.wire.Settings.duties:type_name -> sluice.wire.Duty
-	43, // 80: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	44, // 81: sluice.wire.Effect.quotes:type_name -> sluice.wire.Quote
-	49, // 82: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	42, // 83: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	41, // 84: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	49, // 85: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	3,  // 86: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	11, // 87: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	14, // 88: sluice.wire.Receipt.look:type_name -> sluice.wire.Look
-	49, // 89: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	62, // 61: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	19, // 62: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	70, // 63: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	11, // 64: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	21, // 65: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	1,  // 66: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	62, // 67: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	27, // 68: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	21, // 69: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	49, // 70: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	2,  // 71: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	29, // 72: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	35, // 73: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	34, // 74: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	71, // 75: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	35, // 76: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	36, // 77: sluice.wire.Configuration.duties:type_name -> sluice.wire.Duty
+	72, // 78: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	37, // 79: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	36, // 80: sluice.wire.Settings.duties:type_name -> sluice.wire.Duty
+	43, // 81: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	44, // 82: sluice.wire.Effect.quotes:type_name -> sluice.wire.Quote
+	49, // 83: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	42, // 84: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	41, // 85: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	49, // 86: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	3,  // 87: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	11, // 88: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	14, // 89: sluice.wire.Receipt.look:type_name -> sluice.wire.Look
+	49, // 90: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }

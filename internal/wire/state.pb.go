@@ -252,6 +252,7 @@ func (x *LeaseRow) GetOwner() string {
 type TryRow struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Readings       []*Reading             `protobuf:"bytes,60,rep,name=readings,proto3" json:"readings,omitempty"`
+	SnapshotAt     uint64                 `protobuf:"varint,63,opt,name=snapshot_at,json=snapshotAt,proto3" json:"snapshot_at,omitempty"`    // the position of the values with which its last decline was sent back
 	Unchanged      []*Unchanged           `protobuf:"bytes,61,rep,name=unchanged,proto3" json:"unchanged,omitempty"`                         // for the opaque reads of the seal that put its last question
 	UnchangedUs    int64                  `protobuf:"varint,62,opt,name=unchanged_us,json=unchangedUs,proto3" json:"unchanged_us,omitempty"` // when those were last renewed
 	Id             *Try                   `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -320,6 +321,13 @@ func (x *TryRow) GetReadings() []*Reading {
 		return x.Readings
 	}
 	return nil
+}
+
+func (x *TryRow) GetSnapshotAt() uint64 {
+	if x != nil {
+		return x.SnapshotAt
+	}
+	return 0
 }
 
 func (x *TryRow) GetUnchanged() []*Unchanged {
@@ -1769,9 +1777,11 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xfc\a\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\"\x9d\b\n" +
 	"\x06TryRow\x120\n" +
-	"\breadings\x18< \x03(\v2\x14.sluice.wire.ReadingR\breadings\x124\n" +
+	"\breadings\x18< \x03(\v2\x14.sluice.wire.ReadingR\breadings\x12\x1f\n" +
+	"\vsnapshot_at\x18? \x01(\x04R\n" +
+	"snapshotAt\x124\n" +
 	"\tunchanged\x18= \x03(\v2\x16.sluice.wire.UnchangedR\tunchanged\x12!\n" +
 	"\funchanged_us\x18> \x01(\x03R\vunchangedUs\x12 \n" +
 	"\x02id\x18\x01 \x01(\v2\x10.sluice.wire.TryR\x02id\x12\x12\n" +

@@ -275,6 +275,13 @@ func (m *TryRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SnapshotAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotAt))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.UnchangedUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnchangedUs))
 		i--
@@ -1843,6 +1850,9 @@ func (m *TryRow) SizeVT() (n int) {
 	}
 	if m.UnchangedUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnchangedUs))
+	}
+	if m.SnapshotAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SnapshotAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3631,6 +3641,25 @@ func (m *TryRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnchangedUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotAt", wireType)
+			}
+			m.SnapshotAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SnapshotAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

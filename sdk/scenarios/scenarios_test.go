@@ -24,6 +24,8 @@ var scenarios = []struct {
 	{"remembered-steps", rememberedSteps},
 	{"repair", repair},
 	{"repair-that-diverges", repairThatDiverges},
+	{"a-stale-decline-is-repaired", aStaleDeclineIsRepaired},
+	{"a-repair-may-decline-again", aRepairMayDeclineAgain},
 	{"parallel-calls", parallelCalls},
 	{"scope", scope},
 	{"branches", branches},

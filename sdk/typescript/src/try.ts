@@ -17,6 +17,7 @@ const maxMs = 2 ** 31 - 1; // that both a timer and the wire can hold
  */
 export interface Commit {
   resultJson: string;
+  decline?: string; // the reason, if the run is only to be validated
   stream?: Stream; // where it was last sent
   repair(repair: pb.Repair): void;
 }
@@ -67,7 +68,7 @@ export class OpenTry {
     const stream = this.#stream && !this.#stream.life.over ? this.#stream : this.job.link.stream; // it stays with a gateway that still serves
     if (life.over) this.life.cancel(life.cause);
     if (this.#hops > 0 && this.#lease !== lease) this.life.cancel(new SluiceError("LEASE_LOST", "the worker's lease expired", true));
-    const doomed = this.#phase === "aborting" || (this.life.over && !this.commit);
+    const doomed = this.#phase === "aborting" || (this.life.over && !this.mayCommit());
     if (life.over || (doomed && this.#hops === 0)) return this.#end();
     if (!stream) return;
     if (doomed) {
@@ -79,6 +80,10 @@ export class OpenTry {
     } else {
       this.#sendRun(stream);
     }
+  }
+
+  mayCommit(): boolean {
+    return !!this.commit && !this.commit.decline;
   }
 
   isOn(stream: Stream): boolean {
@@ -185,6 +190,7 @@ export class OpenTry {
       calls: this.run.calls.length,
       made: this.run.unseenBy(stream),
       resultJson: commit.resultJson,
+      decline: commit.decline,
       slowestStepMs: milliseconds(this.slowestStepMs),
     };
     this.#send({ case: "commit", value }, (response) => {
@@ -205,7 +211,7 @@ export class OpenTry {
   #sendAbort(stream: Stream): void {
     this.#stream = stream;
     this.#phase = "aborting";
-    const reason = describe(this.life.cause).slice(0, maxReasonLength);
+    const reason = reasonOf(this.life.cause);
     this.#send({ case: "abort", value: { ...this.#name, reason } }, (response) => {
       if (errorIn(response).retryable) return void this.#abortAgain();
       const outcome = response.case === "abort" ? response.value : undefined;
@@ -218,6 +224,10 @@ export class OpenTry {
     this.#stream = undefined;
     this.advance();
   }
+}
+
+export function reasonOf(cause: unknown): string {
+  return describe(cause).slice(0, maxReasonLength);
 }
 
 function decided(outcome?: pb.Outcome): boolean {

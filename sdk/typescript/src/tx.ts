@@ -184,6 +184,12 @@ export class Run implements Tx {
     if (left) this.#owner.life.cancel(new SluiceError("INVALID", `the function returned before it had awaited ${left}: await every call and step, or throw`));
   }
 
+  /** Ends a run whose function has thrown, and waits for its calls. */
+  async sealToDecline(): Promise<void> {
+    this.#sealed = true;
+    await Promise.race([Promise.all(this.calls.map((call) => call.answered.promise)), this.#owner.life.done]);
+  }
+
   next(repair: pb.Repair): Run {
     const misguessed = this.#transcript?.misguessed || repair.changes.some((change) => this.calls[change.index]?.guessed);
     return new Run(this.#owner, this.run + 1, repair.changes, new Transcript(this.calls, repair.answers, repair.placeholderPrefix, misguessed));

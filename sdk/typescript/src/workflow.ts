@@ -5,7 +5,7 @@ import * as pb from "./gen/sluice_pb.js";
 import { decode, encode } from "./json.js";
 import type { Link } from "./link.js";
 import { maxBatchBytes } from "./stream.js";
-import { OpenTry } from "./try.js";
+import { type Commit, OpenTry, reasonOf } from "./try.js";
 import type { Tx } from "./tx.js";
 
 const defaultMaxTries = 5;
@@ -175,7 +175,7 @@ async function runTry(job: Job, context: Context, info: Try): Promise<Ending> {
   if (t.begun.isSet || job.link.stream) await Promise.race([t.ended.promise, context.done]);
   const outcome = t.outcome ?? (context.cause instanceof Superseded && context.cause.job === job ? context.cause.outcome : undefined);
   let failure;
-  if (!outcome && t.commit && t.inputAccepted()) {
+  if (!outcome && t.mayCommit() && t.inputAccepted()) {
     failure = { error: new UnknownOutcomeError(job.id, context.over ? context.cause : t.life.cause) };
   } else if (outcome?.state !== pb.Outcome_State.COMMITTED) {
     failure = own.failure ?? { error: t.aborted() };
@@ -196,11 +196,21 @@ async function runUntilDecided(t: OpenTry, context: Context): Promise<Pick<Endin
     await Promise.race([t.begun.promise, t.life.done]);
     if (t.begun.isSet) t.job.observe?.begun?.(t.info);
     while (!t.life.over) {
-      value = await t.job.fn(t.run);
-      const resultJson = encode(value, "the workflow's result");
+      let resultJson;
+      try {
+        value = await t.job.fn(t.run);
+        resultJson = encode(value, "the workflow's result");
+      } catch (error) {
+        const repair = await decline(t, context, error);
+        if (t.outcome?.declined) return { failure: { error } };
+        if (!repair) break;
+        t.run = t.run.next(repair);
+        continue;
+      }
       await t.run.seal();
       if (inputChanged(t.job)) t.life.cancel(new SluiceError("INVALID", "the workflow's input was changed, and a repair would start from that: change a copy"));
-      const repair = await commit(t, context, resultJson);
+      if (!t.life.over) t.job.observe?.committing?.(t.info, t.run.run);
+      const repair = await commit(t, context, { resultJson });
       if (!repair) break;
       t.run = t.run.next(repair);
     }
@@ -216,11 +226,17 @@ function inputChanged({ input, inputJson }: Job): boolean {
   return input !== undefined && encode(input, "input") !== inputJson;
 }
 
+/** Has a run that threw validated, so that an error which follows from a stale answer gets a repair. It rethrows if there is no need. */
+async function decline(t: OpenTry, context: Context, error: unknown): Promise<pb.Repair | void> {
+  if (t.life.over || t.run.calls.length === 0 || causeOf(error)?.retryable || inputChanged(t.job)) throw error;
+  await t.run.sealToDecline();
+  return commit(t, context, { resultJson: "", decline: reasonOf(error) || "declined" });
+}
+
 /** Commits the sealed run, unless the try is over, and returns the repair if one is asked for in time. */
-async function commit(t: OpenTry, context: Context, resultJson: string): Promise<pb.Repair | void> {
-  if (!t.life.over) t.job.observe?.committing?.(t.info, t.run.run);
+async function commit(t: OpenTry, context: Context, end: Pick<Commit, "resultJson" | "decline">): Promise<pb.Repair | void> {
   if (t.life.over) return;
-  const repaired = new Promise<pb.Repair>((repair) => (t.commit = { resultJson, repair }));
+  const repaired = new Promise<pb.Repair>((repair) => (t.commit = { ...end, repair }));
   t.advance();
   return Promise.race([repaired, t.ended.promise, context.done]);
 }

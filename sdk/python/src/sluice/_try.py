@@ -26,6 +26,7 @@ class Commit:
     """It is never withdrawn, but resent until it is answered, because only its answer says what happened."""
 
     result_json: str
+    decline: str = ""  # the reason, if the run is only to be validated
     stream: Stream | None = None  # where it was last sent
     answered: Future[None] = field(default_factory=Future)  # or the caller has stopped waiting
 
@@ -74,6 +75,9 @@ class TryState:
             error.add_note(self.link.last_error)
         return error
 
+    def may_commit(self) -> bool:
+        return self.commit is not None and not self.commit.decline
+
     def input_accepted(self) -> bool:
         """Whether a commit under this id is of this input. An abort does not compare inputs, so it may not be."""
         return self.acknowledged and not (isinstance(self.cause, SluiceError) and self.cause.code == Code.ID_REUSED)
@@ -97,7 +101,7 @@ class TryState:
         if self._hops and self._lease != self.link.lease:
             self._doom(SluiceError("the worker's lease expired", Code.LEASE_LOST, retryable=True))
         stream = self._way()
-        doomed = self._phase == "aborting" or (self.cause is not None and self.commit is None)
+        doomed = self._phase == "aborting" or (self.cause is not None and not self.may_commit())
         if doomed and not self._hops:
             self._end(None)
         elif stream is None:
@@ -199,6 +203,7 @@ class TryState:
                 calls=len(self.run.calls),
                 made=self.run.unseen_by(self._stream),
                 result_json=self.commit.result_json,
+                decline=self.commit.decline,
                 slowest_step_ms=_milliseconds(self.slowest_step),
             )
             self._send(pb.Request(commit=commit), self._handle_commit)
@@ -239,9 +244,8 @@ class TryState:
         self._receipts.extend(answer.receipt for answer in answers if answer.receipt)
 
     def _send_abort(self) -> None:
-        reason = f"{type(self.cause).__name__}: {self.cause}".encode(errors="replace")[:MAX_REASON_BYTES]
         self._stream, self._phase = self._way(), "aborting"
-        abort = pb.AbortRequest(**self._name, reason=reason.decode(errors="ignore"))
+        abort = pb.AbortRequest(**self._name, reason=reason_of(self.cause))
         self._send(pb.Request(abort=abort), self._handle_abort)
 
     def _handle_abort(self, response: pb.Response) -> None:
@@ -252,6 +256,10 @@ class TryState:
             self._end(None)
         else:
             self._end(outcome)
+
+
+def reason_of(cause: BaseException | None) -> str:
+    return f"{type(cause).__name__}: {cause}".encode(errors="replace")[:MAX_REASON_BYTES].decode(errors="ignore")
 
 
 def _decided(outcome: pb.Outcome) -> bool:

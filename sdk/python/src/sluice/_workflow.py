@@ -17,7 +17,7 @@ from ._link import Link, jitter, log
 from ._run import fire
 from ._stream import MAX_BATCH_BYTES
 from ._style import Style
-from ._try import Commit, TryState
+from ._try import Commit, TryState, reason_of
 from ._types import Observer, Options, Result, Try, outcome_from_wire, try_id
 
 DEFAULT_MAX_TRIES = 5
@@ -137,11 +137,22 @@ class Workflow:
                 ending.value = await self._style.invoke(partial(self._enter, state), state.over)
                 commit = Commit(encode(ending.value).encode().decode())  # bad Unicode must fail here, not on resend
             except Exception as error:
-                with self._link.lock:
-                    state.cancel(error)
-                ending.error = error if state.cause is error else None
-                return
-            await self._commit(state, commit)
+                await self._decline(state, error)
+                if state.cause is error or (state.outcome is not None and state.outcome.declined):
+                    ending.error = error
+            else:
+                await self._commit(state, commit)
+
+    async def _decline(self, state: TryState, error: Exception) -> None:
+        """Has a run that raised validated, so that an error which follows from a stale answer gets a repair."""
+        input_changed, run, commit = self._input_changed(), state.run, Commit("", reason_of(error))
+        with self._link.lock:
+            run.sealed = True
+            if not run.calls or input_changed or retry_after(error) is not None:
+                state.cancel(error)
+        for entry in run.calls:
+            await self._style.wait(entry.settled)
+        await self._offer(state, commit)
 
     async def _commit(self, state: TryState, commit: Commit) -> None:
         input_changed = self._input_changed()
@@ -155,6 +166,9 @@ class Workflow:
                 state.cancel(SluiceError(message, Code.INVALID))
         if state.cause is None:
             self._observer.committing(state.info, state.run.number)
+        await self._offer(state, commit)
+
+    async def _offer(self, state: TryState, commit: Commit) -> None:
         with self._link.lock:
             state.tick()
             if state.cause is not None:
@@ -173,7 +187,7 @@ class Workflow:
         ending.outcome, ending.repairs = state.outcome or self._committed, state.run.number - 1
         if ending.outcome is not None and ending.outcome.state == pb.Outcome.COMMITTED:
             ending.error = None
-        elif ending.outcome is None and state.commit and state.cause and state.input_accepted():
+        elif ending.outcome is None and state.may_commit() and state.cause and state.input_accepted():
             ending.error = UnknownOutcomeError(state.workflow, state.cause)
         elif ending.error is None:
             ending.error = state.aborted()

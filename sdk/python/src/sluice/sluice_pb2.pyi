@@ -248,21 +248,23 @@ class ServiceWait(_message.Message):
     def __init__(self, answered: bool = ..., elapsed_us: _Optional[int] = ..., service_us: _Optional[int] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ("workflow", "result_json", "run", "calls", "made", "slowest_step_ms")
+    __slots__ = ("workflow", "result_json", "run", "calls", "made", "decline", "slowest_step_ms")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     TRY_FIELD_NUMBER: _ClassVar[int]
     RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
     RUN_FIELD_NUMBER: _ClassVar[int]
     CALLS_FIELD_NUMBER: _ClassVar[int]
     MADE_FIELD_NUMBER: _ClassVar[int]
+    DECLINE_FIELD_NUMBER: _ClassVar[int]
     SLOWEST_STEP_MS_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     result_json: str
     run: int
     calls: int
     made: _containers.RepeatedCompositeFieldContainer[MadeCall]
+    decline: str
     slowest_step_ms: int
-    def __init__(self, workflow: _Optional[str] = ..., result_json: _Optional[str] = ..., run: _Optional[int] = ..., calls: _Optional[int] = ..., made: _Optional[_Iterable[_Union[MadeCall, _Mapping]]] = ..., slowest_step_ms: _Optional[int] = ..., **kwargs) -> None: ...
+    def __init__(self, workflow: _Optional[str] = ..., result_json: _Optional[str] = ..., run: _Optional[int] = ..., calls: _Optional[int] = ..., made: _Optional[_Iterable[_Union[MadeCall, _Mapping]]] = ..., decline: _Optional[str] = ..., slowest_step_ms: _Optional[int] = ..., **kwargs) -> None: ...
 
 class CommitResponse(_message.Message):
     __slots__ = ("outcome", "repair")
@@ -310,7 +312,7 @@ class GetOutcomeRequest(_message.Message):
     def __init__(self, workflow: _Optional[str] = ...) -> None: ...
 
 class Outcome(_message.Message):
-    __slots__ = ("state", "epoch", "result_json", "error", "approved_by", "input_digest")
+    __slots__ = ("state", "epoch", "result_json", "error", "declined", "approved_by", "input_digest")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         UNKNOWN: _ClassVar[Outcome.State]
@@ -326,15 +328,17 @@ class Outcome(_message.Message):
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
+    DECLINED_FIELD_NUMBER: _ClassVar[int]
     APPROVED_BY_FIELD_NUMBER: _ClassVar[int]
     INPUT_DIGEST_FIELD_NUMBER: _ClassVar[int]
     state: Outcome.State
     epoch: int
     result_json: str
     error: Error
+    declined: bool
     approved_by: str
     input_digest: int
-    def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., epoch: _Optional[int] = ..., result_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., approved_by: _Optional[str] = ..., input_digest: _Optional[int] = ..., **kwargs) -> None: ...
+    def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., epoch: _Optional[int] = ..., result_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., declined: bool = ..., approved_by: _Optional[str] = ..., input_digest: _Optional[int] = ..., **kwargs) -> None: ...
 
 class Error(_message.Message):
     __slots__ = ("code", "message", "retryable", "retry_after_ms")

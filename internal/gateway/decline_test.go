@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+
+	"sluice/api"
+	"sluice/internal/wire"
+)
+
+func (a *agent) decline() string {
+	a.Helper()
+	return a.startEnd(&api.CommitRequest{Decline: "no"}).result()
+}
+
+func TestADeclineOnAStaleAmountIsRepaired(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		r.move("ann", 50)
+		r.committed("setup", "put", "price", 100)
+		a := r.begin("a")
+		r.want("the price", a.call("get", "price", 0), 100)
+		r.committed("sale", "put", "price", 10)
+		r.want("the charge", a.call("charge", "ann", 100), "REFUSED")
+		r.want("the decline", a.decline(), "REPAIR")
+		r.want("the price", a.call("get", "price", 0), 10)
+		a.call("charge", "ann", 10)
+		r.want("the commit", a.commit(), "COMMITTED")
+	})
+}
+
+func TestAValidDeclineUndoesItsCallsAndReleasesNothing(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		r.move("ann", 50)
+		a := r.begin("a")
+		a.call("charge", "ann", 10)
+		a.call("put", "note", 1)
+		a.call("ship", "ann", 1)
+		r.want("the decline", a.decline(), "ABORTED REQUESTED")
+		r.want("questions", len(r.questions()), 0)
+		r.want("the requests", r.requests, []string{"charge ann 10", "undo charge ann 10"})
+		r.want("the records", len(r.items), 0)
+		r.want("seals", len(r.seals), 1)
+	})
+}
+
+func TestDeclinersOfAHotRecordTakeNoClaimsAndAreRepairedOnce(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		r.committed("setup", "put", "hot", 0)
+		var decliners []*agent
+		for i := range 5 {
+			decliners = append(decliners, r.begin(fmt.Sprint("decliner", i)))
+			decliners[i].call("get", "hot", 0)
+		}
+		r.committed("first", "put", "hot", 1)
+		for _, a := range decliners {
+			r.want("the first decline", a.decline(), "REPAIR")
+			a.call("get", "hot", 0)
+		}
+		for _, open := range r.query(&wire.Query{Body: &wire.Query_Workflows{Workflows: &api.ListWorkflowsRequest{}}}).Workflows.Workflows {
+			r.want("claims", open.Claims, []string{})
+		}
+		r.committed("second", "put", "hot", 2)
+		for _, a := range decliners {
+			r.want("the second decline", a.decline(), "ABORTED REQUESTED")
+		}
+	})
+}
+
+func TestADeclineThatReadsBeyondItsRepairIsValidatedAgain(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		a := r.begin("a")
+		a.call("get", "x", 0)
+		r.committed("first", "put", "x", 1)
+		r.want("the first decline", a.decline(), "REPAIR")
+		a.call("get", "x", 0)
+		r.committed("second", "put", "x", 2)
+		r.committed("third", "put", "y", 2)
+		a.call("get", "y", 0)
+		r.want("the second decline", a.decline(), "REPAIR")
+	})
+}

@@ -1,0 +1,53 @@
+package txn
+
+import (
+	"slices"
+
+	"sluice/api"
+	"sluice/internal/wire"
+)
+
+// A workflow that ends itself gives its caller an answer, such as "out of stock". That answer must follow from
+// some committed state, as a commit's does. Otherwise: A reads a price of 100, B lowers it to 10, A's charge
+// of 100 is refused, and A reports that the customer cannot pay, which no serial order gives.
+//
+// So its seal is validated, and repaired if it is stale. It changes nothing, so it has no place in the serial
+// order to wait for: it does not pass the gate, and any one moment at which its answers were all true will do.
+// The values in a repair are those of one moment. A run that declines on those alone is therefore
+// valid however they have changed since, and needs no claim. Only a try that is stale twice takes claims.
+
+// decline aborts a try whose declining run is valid, and otherwise sends it back for repair.
+func (m *Machine) decline(t *try, seal *wire.Seal) (*wire.Reply, *obstacle) {
+	if !t.sawOnlyItsSnapshot(seal) {
+		if o := m.unsettled(t, seal); o != nil {
+			return nil, o
+		}
+		if reply, valid := m.validate(t, seal); !valid {
+			m.repairDecline(t, seal, reply)
+			return reply, nil
+		}
+	}
+	outcome := &api.Outcome{State: api.Outcome_ABORTED, Try: t.Id.Try, Epoch: m.next(), Error: seal.Decline, Declined: true}
+	m.cluster.Aborted++
+	m.remember(t, outcome)
+	m.end(t, outcome)
+	return nil, nil
+}
+
+func (m *Machine) repairDecline(t *try, seal *wire.Seal, repair *wire.Reply) {
+	if t.SnapshotAt != 0 {
+		m.startRepair(t, seal, repair)
+	} else {
+		t.NextSeal = seal.Number + 1
+		m.cluster.Repairs++
+	}
+	t.SnapshotAt = m.cluster.Position
+	m.next() // so that no value that is read later has the snapshot's position
+}
+
+func (t *try) sawOnlyItsSnapshot(seal *wire.Seal) bool {
+	opaque := func(effect uint64) bool { return !t.posting(effect).Account }
+	otherMoment := func(a *wire.Access) bool { return a.Base.Position != t.SnapshotAt }
+	return t.SnapshotAt != 0 && len(seal.Looks)+len(seal.Refusals) == 0 &&
+		!slices.ContainsFunc(seal.Postings, opaque) && !slices.ContainsFunc(seal.Records, otherMoment)
+}
