@@ -7,7 +7,7 @@ import (
 	"sluice/internal/wire"
 )
 
-// A workflow that ends itself gives its caller an answer, such as "out of stock". That answer must follow from
+// A workflow that ends itself gives its caller an answer, such as "sold out". That answer must follow from
 // some committed state, as a commit's does. Otherwise: A reads a price of 100, B lowers it to 10, A's charge
 // of 100 is refused, and A reports that the customer cannot pay, which no serial order gives.
 //
