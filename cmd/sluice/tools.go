@@ -89,6 +89,9 @@ func checkToolsCommand() *cobra.Command {
 			for _, warning := range c.Warnings() {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s: warning: %s\n", args[0], warning)
 			}
+			for _, line := range c.HalfDone() {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s: %s\n", args[0], line)
+			}
 			var mistakes []error
 			if !offline {
 				for _, mistake := range drivers.Check(cmd.Context(), c) {

@@ -55,9 +55,13 @@ type Service struct {
 	// Definition is a digest of its whole table, and terms of the part that says how it deduplicates.
 	Definition, terms uint64
 	Driver            string // one of the constants below
-	// Atomic says that all of its bufferable effects travel in one lane, and that
-	// one job may mix writes with opaque calls. Only PostgreSQL is.
-	Atomic      bool
+	// Decides says that a workflow which uses its records commits only if the service accepts it.
+	Decides bool
+	// HasLane says that it decides on its bufferable calls and its reads too, all in one order. Only PostgreSQL does.
+	HasLane bool
+	// NeverRefuses is the user's word that a service which does not decide takes every buffered write.
+	NeverRefuses bool
+
 	Concurrency int // jobs in flight, in the whole cluster
 	MaxBacklog  int // effects owed
 	DrainRate   int // how many jobs a second its queue may send beyond the effects that arrive; 0 to go by how it filled
@@ -152,6 +156,10 @@ type Tool struct {
 	CommutesWith []string
 	// Ordered says that a held tool's effects go out after all earlier ones on their resources.
 	Ordered bool
+	// Decides says that an irreversible call is sent before the commit, which happens only if the service accepts it.
+	Decides bool
+	// Rechecked says that a read is made again in its workflow's SQL transaction, and must get the same answer.
+	Rechecked bool
 	// Retired says that workflows may no longer call it, though what is owed is delivered and undone.
 	Retired bool
 	// Approval is how long a run that uses it may wait for a person's yes, or 0 if it needs none.

@@ -114,6 +114,9 @@ func parseService(name string, t *table) *Service {
 	case DriverMCP:
 		parseMCP(t, service)
 	}
+	if driver == DriverHTTP || driver == DriverMCP {
+		service.NeverRefuses = t.flag("never_refuses")
+	}
 	return service
 }
 

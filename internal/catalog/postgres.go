@@ -34,7 +34,8 @@ type Statement struct {
 }
 
 func parsePostgres(t *table, service *Service) {
-	service.Atomic, service.Dedupe, service.RemembersRefusals = true, DedupeKey, true
+	service.Decides, service.HasLane = true, true
+	service.Dedupe, service.RemembersRefusals = DedupeKey, true
 	url, complete := expand(t, "url", service)
 	if complete && !strings.HasPrefix(url, "postgres://") && !strings.HasPrefix(url, "postgresql://") {
 		t.failf("url", "must be a postgres:// URL")

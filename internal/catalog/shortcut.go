@@ -42,7 +42,7 @@ func (t *Tool) describeChecks(s *api.Shortcut) bool {
 			return false
 		}
 	}
-	return !t.Atomic() && (t.order == nil || describeName(s, t.order, 0, false)) && t.Request.describeChecks(s)
+	return !t.InLane() && (t.order == nil || describeName(s, t.order, 0, false)) && t.Request.describeChecks(s)
 }
 
 func (r *Request) describeChecks(s *api.Shortcut) bool {

@@ -41,9 +41,9 @@ func (t *Tool) findRivals(tools []*Tool, in *table) {
 		})
 		switch {
 		case !rival:
-		case !t.Atomic():
+		case !t.InLane():
 			t.Ordered = true
-		case !other.Atomic() || other.Service != t.Service:
+		case !other.InLane() || other.Service != t.Service:
 			in.failf("resources", "could be those of tools.%s, which does not go out in this service's transactions, so nothing orders the two; "+
 				"give them different first segments, or declare commutes_with", other.Name)
 		}
@@ -57,9 +57,6 @@ func (t *Tool) Commutes(other *Tool) bool { return slices.Contains(t.CommutesWit
 // Two calls that add one tag leave the same state in either order, but the undo of either removes the other's
 // tag. And a counter that returns its total would show a call that is undone later.
 func (t *Tool) mayCommute() bool { return t.Tier != Reversible || t.undoCommutes && t.answerCommutes }
-
-// Atomic reports whether the tool's effects travel in their service's one lane.
-func (t *Tool) Atomic() bool { return t.Service.Atomic && t.Tier == Bufferable }
 
 func (c *Catalog) parseTool(name string, t *table) *Tool {
 	tool := &Tool{
@@ -101,6 +98,7 @@ func (c *Catalog) parseOpaqueTool(tool *Tool, t *table) {
 	}
 	if tool.Tier == Read {
 		tool.Request = tool.parseRequest(t, "request", "@arguments")
+		tool.Rechecked = tool.Service.HasLane && (!t.has("recheck") || t.flag("recheck"))
 		return
 	}
 	tool.Dedupe = parseDedupe(t, tool.Service)
@@ -110,6 +108,7 @@ func (c *Catalog) parseOpaqueTool(tool *Tool, t *table) {
 		return
 	}
 	tool.Request = tool.parseRequest(t, "request", "@arguments", "@key", "@hold")
+	tool.parseDecides(t)
 	if order := t.text("order", ""); order != "" {
 		tool.order = t.template("order", order, scope{arguments: tool.schema})
 	}

@@ -31,7 +31,7 @@ type passenger struct {
 
 // gatherable returns the writes of a job that may share a request.
 func (c *Courier) gatherable(job *wire.Job) (b batch, ok bool) {
-	if first := job.Effects[0]; job.Atomic || len(first.Writes) == 0 || first.Grants > 1 {
+	if first := job.Effects[0]; len(first.Writes) == 0 || first.Grants > 1 {
 		return b, false // one that may have been sent would likely stop the others with a mismatch
 	}
 	c = c.latest.Load()

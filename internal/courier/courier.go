@@ -81,8 +81,8 @@ func (c *Courier) Deliver(ctx context.Context, job *wire.Job) (*wire.Result, []*
 	err := e.checkTerms(ctx)
 	switch {
 	case err != nil:
-	case job.Atomic:
-		result, err = e.apply(ctx, job)
+	case len(first.Steps) > 0:
+		result, err = e.decide(ctx, job)
 	case len(first.Writes) > 0:
 		result, err = e.store(ctx, job)
 	default:

@@ -27,6 +27,7 @@ type Pool struct {
 	mu        sync.Mutex
 	running   map[uint64]run // by the job's first effect
 	gathering map[*catalog.Records]*convoy
+	lanes     map[string]*lane // by service
 
 	recoveries int               // under way
 	ended      map[uint64]uint64 // the grants of the jobs that have ended meanwhile
@@ -55,6 +56,7 @@ func NewPool(courier *Courier) *Pool {
 // run them before it returns. Close does not wait for those.
 func NewPoolOn(courier *Courier, spawn func(delivery func())) *Pool {
 	p := &Pool{courier: courier, spawn: spawn, running: map[uint64]run{}, gathering: map[*catalog.Records]*convoy{}, ended: map[uint64]uint64{}}
+	p.lanes = map[string]*lane{}
 	p.life, p.stop = context.WithCancel(context.Background())
 	return p
 }
@@ -82,6 +84,10 @@ func (p *Pool) Take(jobs []*wire.Job) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, job := range jobs {
+		if job.Intents != nil {
+			p.takeIntents(job.Grant, job.Intents)
+			continue
+		}
 		older, found := p.running[job.Effects[0].Id]
 		if p.life.Err() != nil || max(older.grant, p.ended[job.Effects[0].Id]) >= job.Grant {
 			continue

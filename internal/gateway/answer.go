@@ -40,7 +40,7 @@ const (
 // base is a record's committed value.
 type base struct {
 	*wire.Base
-	// firm says that it came through the log while the try was open. A refusal may
+	// firm says that it came through the log, or from a decider, while the try was open. A refusal may
 	// end a workflow without ever being validated, so it must rest on a firm fact.
 	firm   bool
 	signed bool // the worker has its receipt
@@ -55,9 +55,13 @@ type look struct {
 
 // evaluate derives a call's answer from the facts, and from what the earlier calls were told.
 func (t *Try) evaluate(c *Call) (*api.Answer, need) {
-	switch {
-	case c.invalid != nil:
+	if c.invalid != nil {
 		return failed(c.invalid), needNothing
+	}
+	if err := t.checkDecider(c); err != nil {
+		return failed(err), needNothing
+	}
+	switch {
 	case c.Tool.Records != nil:
 		return t.evaluateRecord(c)
 	case c.Tool.Tier == catalog.Read:
@@ -107,10 +111,10 @@ func (t *Try) valueBefore(c *Call, b *base) []byte {
 	value := b.Value
 	for _, earlier := range t.calls[:c.index] {
 		if earlier.stands() && earlier.Op != nil && earlier.Resources[0] == b.Resource {
-			value, _ = record.Apply(value, earlier.Op)
+			value, _ = record.Apply(t.asStored(earlier, value), earlier.Op)
 		}
 	}
-	return value
+	return t.asStored(c, value)
 }
 
 // overtakes fails a request that would reach its service now, ahead of an

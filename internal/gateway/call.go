@@ -190,7 +190,7 @@ func (t *Try) quiet() *api.Error {
 
 // Instant reports whether Answer will return without waiting for anything.
 func (c *Call) Instant() bool {
-	return c.invalid != nil || c.Tool.Held() && c.reversible == nil
+	return c.invalid != nil || c.Tool.Held() && c.reversible == nil && !c.Tool.InLane()
 }
 
 // fragile reports whether a call could be parked in doubt if its try moved to another gateway before its answer.
@@ -250,7 +250,11 @@ func (t *Try) make(ctx context.Context, c *Call) (*api.Answer, error) {
 			return nil, err
 		}
 	}
-	return t.resolve(ctx, c, true)
+	answer, err := t.resolve(ctx, c, true)
+	if err == nil && answer.Error == nil {
+		err = t.vet(ctx, c)
+	}
+	return answer, err
 }
 
 // makeGood sees that the earlier reversible calls on which c's answer may depend have

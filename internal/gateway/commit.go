@@ -100,6 +100,7 @@ func (t *Try) decide(ctx context.Context, r *api.CommitRequest) (err error) {
 			}
 			continue
 		}
+		steps := t.addDecider(seal)
 		t.seals++
 		seal.ConfigurationVersion = version
 		seal.Number, seal.Result, seal.BudgetMs = t.seals, []byte(r.ResultJson), 2*min(r.SlowestStepMs, 1<<30)
@@ -113,9 +114,12 @@ func (t *Try) decide(ctx context.Context, r *api.CommitRequest) (err error) {
 		if err := t.awaitConfiguration(ctx, reply.ConfigurationVersion); err != nil {
 			return err
 		}
+		if err := t.takeVerdict(ctx, reply.Stale.Verdict, steps); err != nil {
+			return err
+		}
 		for _, b := range reply.Bases {
 			if delete(t.bases, b.Resource); b.State == wire.Base_KNOWN {
-				t.bases[b.Resource] = &base{Base: b, firm: true}
+				t.bases[b.Resource] = &base{Base: b, firm: !t.gateway.decided(b.Resource)}
 			}
 		}
 		if err := t.reloadBalances(ctx, reply); err != nil {
@@ -219,7 +223,7 @@ func (c *Call) change(answer *api.Answer) *api.Change {
 func (t *Try) footprint() (seal *wire.Seal, looks []callName) {
 	seal = &wire.Seal{Ask: t.approval()}
 	for _, c := range t.calls {
-		if c.invalid != nil || c.told.kind() == failedTag {
+		if !c.counts() {
 			continue
 		}
 		switch {
@@ -227,7 +231,7 @@ func (t *Try) footprint() (seal *wire.Seal, looks []callName) {
 			t.addAccess(seal, c)
 		case c.Tool.Tier == catalog.Read && len(c.Resources) > 0:
 			name := t.name(c)
-			seal.Looks, looks = append(seal.Looks, t.looks[name].Look), append(looks, name)
+			seal.Looks, looks = append(seal.Looks, t.sealedLook(c)), append(looks, name)
 		case c.Tool.Held() && c.stands():
 			seal.Held = append(seal.Held, t.held(c))
 		}
@@ -253,19 +257,24 @@ func (t *Try) addAccess(seal *wire.Seal, c *Call) {
 		a.Base = b.Base
 	}
 	if !records.Account {
-		a.Service, a.Atomic = records.Service.Name, records.Service.Atomic
+		a.Service, a.Decided, a.Refusable = records.Service.Name, records.Service.Decides, c.Tool.Refusable()
 	}
 	seal.Records = append(seal.Records, a)
 }
 
-func (t *Try) held(c *Call) *wire.Held {
+func (t *Try) payload(c *Call) []byte {
 	payload := &wire.Payload{Tool: c.Tool.Name, Arguments: c.Arguments}
 	if c.reversible != nil {
-		payload.Hold = t.posting(c).Result.Value
+		payload.Hold = t.posting(c).GetResult().GetValue()
 	}
+	return encode(payload)
+}
+
+func (t *Try) held(c *Call) *wire.Held {
 	held := &wire.Held{
-		Service: c.Tool.Service.Name, Payload: encode(payload), Resources: c.Resources, Index: uint32(c.index),
-		Lane: c.Lane, Atomic: c.Tool.Atomic(), Ordered: c.Tool.Ordered && !c.Tool.Atomic(),
+		Service: c.Tool.Service.Name, Payload: t.payload(c), Resources: c.Resources, Index: uint32(c.index),
+		Lane: c.Lane, Ordered: c.Tool.Ordered, Irreversible: c.Tool.Tier == catalog.Irreversible,
+		Decided: c.Tool.Decider() != "", Refusable: c.Tool.Refusable(),
 	}
 	held.QuotedPaths = t.quotedPaths(c)
 	held.Quoted = len(held.QuotedPaths) > 0
@@ -273,10 +282,10 @@ func (t *Try) held(c *Call) *wire.Held {
 	return held
 }
 
-// entangled reports whether another held call of the run overlaps c. No lane
-// orders an effect on a prefix with one on a name below it.
+// entangled reports whether another held call of the run overlaps c, or has its ordering key. No lane orders an
+// effect on a prefix with one on a name below it, and only chained effects enter the outbox in the order of their calls.
 func (t *Try) entangled(c *Call) bool {
 	return slices.ContainsFunc(t.calls, func(other *Call) bool {
-		return other != c && other.stands() && other.Tool.Held() && overlap(c.Resources, other.Resources)
+		return other != c && other.stands() && other.Tool.Held() && c.ordersWith(other)
 	})
 }

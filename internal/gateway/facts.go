@@ -45,6 +45,9 @@ func (t *Try) load(ctx context.Context, c *Call) error {
 	if c.Tool.Records.Account {
 		return t.loadBalance(ctx, c, nil)
 	}
+	if c.Tool.Decider() != "" {
+		return t.loadDecided(ctx, c)
+	}
 	// A sealed run is repeating a read that was too old, and needs the newest position.
 	if position := t.gateway.guesses.unknown(c.Resources[0]); position != 0 && !t.sealed {
 		return t.loadAtOnce(ctx, c, position)
@@ -94,6 +97,9 @@ func (t *Try) loadAtOnce(ctx context.Context, c *Call, position uint64) error {
 func (t *Try) loadFirm(ctx context.Context, c *Call) error {
 	if c.Tool.Records.Account {
 		return t.loadBalance(ctx, c, nil)
+	}
+	if c.Tool.Decider() != "" {
+		return t.loadDecided(ctx, c)
 	}
 	read := &wire.Read{Base: &wire.Base{Resource: c.Resources[0]}}
 	if had := t.bases[c.Resources[0]]; had != nil {

@@ -35,7 +35,7 @@ func (t *Try) checkQuotes(c *Call) *api.Error {
 				"Use only those that its own held calls returned. Other text must not contain %q",
 				c.Tool.Name, c.Arguments[p.Start:p.End], placeholder.Marker)
 		}
-		if int(p.Call) >= c.index || !t.calls[p.Call].quotable() || c.Tool.Atomic() {
+		if int(p.Call) >= c.index || !t.calls[p.Call].quotable() || c.Tool.InLane() {
 			return api.Errorf(api.Error_INVALID, "%s quotes call %d, which is not an earlier held call with a result of its own",
 				c.Tool.Name, p.Call)
 		}
@@ -43,7 +43,7 @@ func (t *Try) checkQuotes(c *Call) *api.Error {
 	return nil
 }
 
-func (c *Call) quotable() bool { return c.stands() && c.Tool.Held() && !c.Tool.Atomic() }
+func (c *Call) quotable() bool { return c.stands() && c.Tool.Held() && !c.Tool.InLane() }
 
 // quotedPaths returns the parts of c's result that later calls of the run use. The whole result is "".
 func (t *Try) quotedPaths(c *Call) (paths []string) {

@@ -104,7 +104,9 @@ func (t *Try) refreshLooks(ctx context.Context) {
 func (t *Try) refreshBases(ctx context.Context) {
 	var asked []*wire.Base
 	for _, resource := range slices.Sorted(maps.Keys(t.bases)) {
-		asked = append(asked, t.bases[resource].Base)
+		if !t.gateway.decided(resource) {
+			asked = append(asked, t.bases[resource].Base)
+		}
 	}
 	for len(asked) > 0 {
 		reply, err := t.ask(ctx, &wire.Query{Body: &wire.Query_Probe{Probe: &wire.Probe{Bases: wire.Cut(asked, wire.PageBytes)}}})

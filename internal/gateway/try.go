@@ -41,6 +41,7 @@ type Try struct {
 	question string // the digest of the question that was open when the try came here, until its first commit
 	fetches  int    // rises whenever a call has waited for a fact
 	seals    uint32
+	verdicts verdicts
 	sealed   bool
 	repair   *api.Repair // set from the end of a stale run to the start of the next
 	outcome  *api.Outcome

@@ -14,8 +14,6 @@ import (
 const (
 	maxJobEffects = 8192
 	maxJobBytes   = 1 << 20
-	// An atomic job is all or nothing, so one too long for its time-out would never land.
-	maxAtomicEffects = 256
 )
 
 func (o *Outbox) ready(e *wire.Effect) {
@@ -23,9 +21,13 @@ func (o *Outbox) ready(e *wire.Effect) {
 		o.finish(e, &wire.Result{Kind: wire.Result_DONE}, 0)
 		return
 	}
+	if e.Links.Orphaned {
+		e.Links.Orphaned = false // a retry is the operator's word that it may go
+		o.Park(e, &wire.Result{Kind: wire.Result_REFUSED, Reason: "it was not sent, since a write that it had to follow was given up"})
+		return
+	}
 	s := o.service(e.Service)
-	// An atomic effect queues even so, as the rest of its workflow is still being added.
-	if s.Head == s.Tail && o.hasRoom(s) && !e.Links.Atomic {
+	if s.Head == s.Tail && o.hasRoom(s) {
 		o.push(e)
 		return
 	}
@@ -117,11 +119,7 @@ func (o *Outbox) grant(e *wire.Effect, gateway uint64, direct bool) (grant uint6
 		e.FirstWallMs = o.owner.WallMs()
 	}
 	if e.Links.JobSize == 0 {
-		limit := uint32(maxJobEffects)
-		if e.Links.Atomic {
-			limit = maxAtomicEffects
-		}
-		e.Links.JobSize = o.measure(e, limit)
+		e.Links.JobSize = o.measure(e)
 	}
 	s := o.service(e.Service)
 	s.Grants++
@@ -170,15 +168,12 @@ func (o *Outbox) recall(id uint64) {
 }
 
 // measure says how many effects may travel with head, itself included.
-func (o *Outbox) measure(head *wire.Effect, limit uint32) uint32 {
+func (o *Outbox) measure(head *wire.Effect) uint32 {
 	count, size := uint32(1), 0
 	for e := head; e.Links.Batched && len(e.Links.Followers) > 0; count++ {
 		size += e.SizeVT()
 		next := o.get(e.Links.Followers[0])
-		inseparable := e.Links.Atomic && next.Workflow == e.Workflow
-		// An atomic service keeps one lane for each leadership, and a job goes in one lane.
-		otherLane := e.Links.Atomic && next.Leadership != e.Leadership
-		if otherLane || !inseparable && (count >= limit || size >= maxJobBytes) {
+		if !next.Links.Batched || count >= maxJobEffects || size >= maxJobBytes {
 			break
 		}
 		e = next
@@ -189,7 +184,7 @@ func (o *Outbox) measure(head *wire.Effect, limit uint32) uint32 {
 // describe writes what a courier needs to know over job, and returns it.
 func (o *Outbox) describe(job *wire.Job, head *wire.Effect, grant uint64) *wire.Job {
 	size := max(1, int(head.Links.JobSize))
-	job.Grant, job.Atomic, job.Effects = grant, head.Links.Atomic, slices.Grow(job.Effects[:0], size)[:size]
+	job.Grant, job.Effects = grant, slices.Grow(job.Effects[:0], size)[:size]
 	for i, e := 0, head; i < size; i++ {
 		if i > 0 {
 			e = o.get(e.Links.Followers[0])
@@ -199,7 +194,7 @@ func (o *Outbox) describe(job *wire.Job, head *wire.Effect, grant uint64) *wire.
 		}
 		*job.Effects[i] = wire.Effect{
 			Leadership: e.Leadership, ConfigurationVersion: e.ConfigurationVersion,
-			Id: e.Id, Workflow: e.Workflow, Service: e.Service, Payload: e.Payload, Writes: e.Writes,
+			Id: e.Id, Workflow: e.Workflow, Service: e.Service, Payload: e.Payload, Writes: e.Writes, Steps: e.Steps,
 			Undo: e.Undo, Quotes: e.Quotes, Generation: e.Generation, FirstWallMs: e.FirstWallMs,
 			Attempts: e.Attempts, DeadlineWallNs: e.DeadlineWallNs, Grants: e.Grants,
 		}
@@ -261,17 +256,10 @@ func (o *Outbox) Report(gateway uint64, r *wire.Report) {
 			o.recall(e.Id)
 			o.ready(e)
 		}
-	case kind == wire.Result_REFUSED && e.Links.Try != 0 && !e.Undo:
+	case kind == wire.Result_REFUSED && (e.Links.Try != 0 && !e.Undo || e.Links.Intent != 0):
 		o.finishJob(e, r.Result) // an answer to a call, which owes nothing
-	case e.Links.Atomic && o.measure(e, 1) < e.Links.JobSize:
-		o.recall(e.Id) // find the workflow at fault, and park only that
-		e.Links.JobSize = o.measure(e, 1)
-		o.ready(e)
 	default:
-		o.recall(e.Id)
-		e.Parked = r.Result
-		o.parked.Insert(e.Id).Effect = e.Id
-		o.owner.Parked(e)
+		o.Park(e, r.Result)
 	}
 }
 

@@ -178,6 +178,9 @@ func (o *Outbox) finish(e *wire.Effect, result *wire.Result, inJob uint64) {
 			continue
 		}
 		follower := o.edit(id)
+		if e.Links.Refusable && result.Kind != wire.Result_DONE && follower.Links.Irreversible {
+			follower.Links.Orphaned = true
+		}
 		if follower.Links.Blockers--; follower.Links.Blockers == 0 {
 			o.ready(follower)
 		}

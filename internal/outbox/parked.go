@@ -6,6 +6,14 @@ import (
 	"sluice/internal/wire"
 )
 
+// Park leaves an effect, which waits for no other, to an operator.
+func (o *Outbox) Park(e *wire.Effect, reason *wire.Result) {
+	o.recall(e.Id)
+	e.Parked = reason
+	o.parked.Insert(e.Id).Effect = e.Id
+	o.owner.Parked(e)
+}
+
 // CountParked counts the effects that need an operator.
 func (o *Outbox) CountParked() int { return o.parked.Len() }
 

@@ -14,6 +14,12 @@ import (
 // runtime.max_arguments can be, so the quotes of any one call fit.
 const maxQuotedBytes = 2 << 20
 
+// Quote gives the first effect of a chain the result of the call that decided its commit.
+func Quote(call *wire.Held, result []byte, first *wire.Effect) {
+	links := &wire.Links{Index: call.Index, Quoted: call.Quoted, QuotedPaths: call.QuotedPaths}
+	bequeath(&wire.Effect{Links: links}, &wire.Result{Value: result}, first)
+}
+
 // bequeath hands the quotes of a finished effect to the next effect of its chain, with
 // the parts of its own result that later calls quote. An undo gets the whole result.
 func bequeath(e *wire.Effect, result *wire.Result, heir *wire.Effect) {

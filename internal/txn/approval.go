@@ -114,6 +114,9 @@ func (m *Machine) judge(command uint64, v *api.Verdict) *wire.Reply {
 	if i < 0 {
 		return m.unasked(v, slices.ContainsFunc(branches, func(t *try) bool { return t.Question != nil }))
 	}
+	if v.Kind != api.Verdict_APPROVE && slices.ContainsFunc(branches, func(t *try) bool { return t.Intent != nil }) {
+		return failure(api.Error_SEALED, "another branch of workflow %.256q is being committed, which a no could not stop", v.Workflow)
+	}
 	v.WallMs = m.wallMs
 	m.cluster.Verdicts = keepLast(m.cluster.Verdicts, v, keptVerdicts)
 	m.cluster.VerdictCommands = keepLast(m.cluster.VerdictCommands, command, keptVerdicts)

@@ -132,7 +132,7 @@ func (m *Machine) awaitBalance(t *try, a *wire.Access) *obstacle {
 // It returns nil if the use is valid whatever that value turns out to be.
 func (m *Machine) current(t *try, a *wire.Access) *wire.Base {
 	if !a.Account {
-		return m.base(a.Base)
+		return m.latest(a)
 	}
 	switch r := m.resources.Get(a.Base.Resource); {
 	case record.Unconditional(a.Ops):

@@ -65,7 +65,7 @@ func TestManyAddsToALargeRecordAreRefused(t *testing.T) {
 	f := w.flow("a")
 	f.adopt(f.probe(&wire.Base{Resource: "doc/1"}))
 	for range 8 {
-		f.use("doc/1", &wire.Op{Kind: wire.Op_ADD, Field: "n", Delta: 1}, false, false)
+		f.use("doc/1", &wire.Op{Kind: wire.Op_ADD, Field: "n", Delta: 1}, false)
 	}
 	w.step("a: seal")
 	if got := w.out.String(); !strings.HasPrefix(got, "a: aborted, TOO_LARGE: with those to doc/1") {

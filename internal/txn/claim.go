@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"math"
 	"slices"
 
 	"sluice/internal/frontier"
@@ -153,9 +154,17 @@ func (a timer) before(b timer) bool {
 	return a.dueUs < b.dueUs || a.dueUs == b.dueUs && a.born < b.born
 }
 
+// deadlineUs never comes for a revoked intent, since nothing more can be done to end it.
+func (t *try) deadlineUs() int64 {
+	if t.Intent.GetRevoked() != nil {
+		return math.MaxInt64
+	}
+	return t.Id.DeadlineUs
+}
+
 func (m *Machine) setTimer(t *try) {
 	m.timers.Delete(timer{t.dueUs, t.Born})
-	t.dueUs = t.Id.DeadlineUs
+	t.dueUs = t.deadlineUs()
 	if t.ClaimsUntilUs != 0 {
 		t.dueUs = min(t.dueUs, t.ClaimsUntilUs)
 	}
@@ -169,7 +178,7 @@ func (m *Machine) fireTimers() {
 			return
 		}
 		t := m.tries.Edit(first.born)
-		if t.Id.DeadlineUs <= m.now() {
+		if t.deadlineUs() <= m.now() {
 			m.expire(t)
 		} else {
 			t.Overruns++

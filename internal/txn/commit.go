@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"sluice/api"
+	"sluice/internal/outbox"
 	"sluice/internal/record"
 	"sluice/internal/wire"
 )
@@ -13,24 +14,21 @@ const (
 	recordLane   = "r"
 	resourceLane = "o"
 	keyLane      = "k"
-	serviceLane  = "s"
 )
 
 // commit gives a validated run its epoch, puts its effects in the outbox, and ends its other branches.
-func (m *Machine) commit(t *try, gateway uint64, seal *wire.Seal) {
+// decided is the result of its deciding call, if it has one.
+func (m *Machine) commit(t *try, gateway uint64, seal *wire.Seal, decided []byte) {
 	outcome := &api.Outcome{State: api.Outcome_COMMITTED, Try: t.Id.Try, Epoch: m.next(), ResultJson: string(seal.Result)}
 	if seal.Ask != nil {
 		outcome.ApprovedBy = t.Yes.GetBy()
 	}
 	for _, a := range seal.Records {
-		if !a.Account && slices.ContainsFunc(a.Ops, record.Writes) {
+		if owesWrites(a) {
 			m.write(t, gateway, a)
 		}
 	}
-	var chain uint64
-	for _, held := range seal.Held {
-		chain = m.release(t, gateway, held, chain)
-	}
+	m.release(t, gateway, seal, decided)
 	for _, id := range seal.Postings {
 		m.keep(t, id)
 	}
@@ -39,6 +37,11 @@ func (m *Machine) commit(t *try, gateway uint64, seal *wire.Seal) {
 	for _, branch := range slices.Clone(m.byWorkflow[t.Id.Workflow]) {
 		m.end(branch, outcome)
 	}
+}
+
+// owesWrites reports whether a commit puts an access's writes in the outbox.
+func owesWrites(a *wire.Access) bool {
+	return !a.Account && !a.Decided && slices.ContainsFunc(a.Ops, record.Writes)
 }
 
 // write makes a run's writes the record's committed value, and owes each to its service.
@@ -51,31 +54,72 @@ func (m *Machine) write(t *try, gateway uint64, a *wire.Access) {
 	for _, op := range a.Ops {
 		if record.Writes(op) {
 			write := &wire.Write{Resource: r.Name, Version: r.Version}
-			if a.Atomic {
-				write.Previous = r.Value
-			}
 			r.Value, _ = record.Apply(r.Value, op)
 			write.Value = r.Value
 			e.Writes = append(e.Writes, write)
 			r.Version++
 		}
 	}
-	e.Links.Batched, e.Links.Lanes = true, []string{recordLane + r.Name}
-	if a.Atomic {
-		joinServiceLane(e)
-	}
+	// A write that may be refused goes alone, or its refusal would park the sound writes before it too.
+	e.Links.Refusable, e.Links.Batched = a.Refusable, !a.Refusable
+	e.Links.Lanes = []string{recordLane + r.Name}
 	m.owe(e, r)
 	m.outbox.Add(e, 0)
 	m.written.add(e.Id, r.Name)
 }
 
-// release owes a held effect to its service. chain is the last of the run's chained effects, before and after.
-func (m *Machine) release(t *try, gateway uint64, held *wire.Held, chain uint64) uint64 {
-	e := m.effect(t, gateway, held.Service)
+// refusableWrites returns the last write that is owed to each of a run's records, where its service may refuse it.
+//
+// A service that does not decide commits can refuse a write after the commit. Nothing can mend that,
+// but nothing irreversible should follow from it, so such effects wait for the writes that their run made or read.
+func (m *Machine) refusableWrites(seal *wire.Seal) (effects []uint64) {
+	for _, a := range seal.Records {
+		if a.Refusable {
+			effects = append(effects, m.outbox.Last(recordLane+a.Base.Resource))
+		}
+	}
+	return effects
+}
+
+// release owes a run's held effects to their services. The chained ones go out in the order of their calls.
+// They are added last, so that the irreversible ones among them can wait for all the others that may be refused.
+func (m *Machine) release(t *try, gateway uint64, seal *wire.Seal, decided []byte) {
+	refusable := m.refusableWrites(seal)
+	var chain uint64
+	for _, chained := range []bool{false, true} {
+		for _, held := range seal.Held {
+			if held.Decided || held.Chained != chained {
+				continue
+			}
+			e := m.effect(t, gateway, held.Service)
+			describeHeld(e, held)
+			for _, resource := range held.Resources {
+				m.owe(e, m.resource(m.asWatched(resource)))
+			}
+			if call := decidingCall(seal); chained && chain == 0 && call.GetQuoted() {
+				outbox.Quote(call, decided, e)
+			}
+			if held.Irreversible {
+				m.outbox.Add(e, chain, refusable...)
+			} else {
+				m.outbox.Add(e, chain)
+			}
+			if chained {
+				chain = e.Id
+			}
+			if held.Refusable {
+				refusable = append(refusable, e.Id)
+			}
+		}
+	}
+}
+
+// describeHeld makes an effect the one that a held call asks for.
+func describeHeld(e *wire.Effect, held *wire.Held) {
 	e.Payload, e.Links.Index, e.Links.Quoted = held.Payload, held.Index, held.Quoted
 	e.Links.QuotedPaths = held.QuotedPaths
+	e.Links.Refusable, e.Links.Irreversible = held.Refusable, held.Irreversible
 	for _, resource := range held.Resources {
-		m.owe(e, m.resource(m.asWatched(resource)))
 		if held.Ordered {
 			e.Links.Lanes = append(e.Links.Lanes, resourceLane+resource)
 		}
@@ -83,24 +127,14 @@ func (m *Machine) release(t *try, gateway uint64, held *wire.Held, chain uint64)
 	if held.Lane != "" {
 		e.Links.Lanes = append(e.Links.Lanes, keyLane+held.Lane)
 	}
-	if held.Atomic {
-		joinServiceLane(e)
-	}
-	if held.Atomic || !held.Chained {
-		m.outbox.Add(e, 0)
-		return chain
-	}
-	m.outbox.Add(e, chain)
-	return e.Id
-}
-
-func joinServiceLane(e *wire.Effect) {
-	e.Links.Batched, e.Links.Atomic, e.Links.Lanes = true, true, []string{serviceLane + e.Service}
 }
 
 func (m *Machine) effect(t *try, gateway uint64, service string) *wire.Effect {
 	e := m.outbox.New(m.next(), service)
 	e.Workflow, e.Links.Gateway = t.Id.Workflow, gateway
 	e.Leadership, e.ConfigurationVersion = m.cluster.Leadership, m.configurationVersion()
+	if seal := t.seal(); seal != nil {
+		e.ConfigurationVersion = seal.ConfigurationVersion // which may have changed since its intent
+	}
 	return e
 }

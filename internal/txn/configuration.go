@@ -160,6 +160,9 @@ func (m *Machine) checkNothingOwed(changed map[string]*wire.Duty) *api.Error {
 		for _, p := range t.Postings {
 			needed[wire.PayloadDuty(p.Payload)] = true
 		}
+		for _, duty := range t.dutiesAfterVerdict() {
+			needed[duty] = true
+		}
 	}
 	maps.DeleteFunc(needed, func(name string, _ bool) bool { return changed[name] == nil })
 	if len(needed) == 0 {

@@ -11,8 +11,8 @@ import (
 
 // breakDeadlocks aborts the youngest try of each cycle that t closes by waiting for o.
 func (m *Machine) breakDeadlocks(t *try, o *obstacle) {
-	// Waits at the gate all point from younger to older, so alone they close no cycle.
-	if m.holdWaits == 0 || o.holder == nil || o.holder == t {
+	// Waits at the gate all point from younger to older, so alone they close no cycle. An intent waits for no try.
+	if m.holdWaits == 0 || o.holder == nil || o.holder == t || o.holder.Intent != nil {
 		return
 	}
 	for !t.decided && !o.holder.decided {

@@ -30,6 +30,10 @@ func (m courierDesk) Push(gateway uint64, job *wire.Job) {
 }
 
 func (m courierDesk) Finished(e *wire.Effect, result *wire.Result) {
+	if e.Links.Intent != 0 {
+		m.intentAnswered(e, result)
+		return
+	}
 	if e.Links.Try != 0 && !e.Undo {
 		m.answered(e, result)
 		return
@@ -59,9 +63,8 @@ func (m courierDesk) Parked(e *wire.Effect) {
 		return
 	}
 	defer m.markParked(e) // after the abort, whose undos follow it
-	if r := m.resources.Edit(e.Parked.Resource); r != nil {
-		r.Foreign = true // it may belong to any effect of an atomic job
-	} else if e.Parked.Kind == wire.Result_FOREIGN_WRITE {
+	// Nobody may commit on top of a write that its service has refused, or may have.
+	if e.Parked.Kind == wire.Result_FOREIGN_WRITE || len(e.Writes) > 0 && e.Links.Refusable {
 		for _, name := range e.Links.Resources {
 			m.resources.Edit(name).Foreign = true
 		}
@@ -104,7 +107,9 @@ func (m *Machine) resolve(r *api.ResolveRequest) *wire.Reply {
 	}
 	switch r.Action {
 	case api.ResolveRequest_RETRY:
-		m.outbox.Retry(r.Effect, m.configurationVersion())
+		if !m.retryStopped(e) {
+			m.outbox.Retry(r.Effect, m.configurationVersion())
+		}
 	case api.ResolveRequest_DONE:
 		m.outbox.Settle(r.Effect, &wire.Result{Kind: wire.Result_DONE, Value: []byte(r.ResultJson)})
 	case api.ResolveRequest_GIVE_UP:

@@ -25,7 +25,7 @@ const unclaimedRepairs = 2
 
 // claimAnswers claims what the repair is about to be told by a record that the run did not read exactly.
 func (m *Machine) claimAnswers(t *try, a *wire.Access) {
-	current := m.base(a.Base)
+	current := m.latest(a)
 	answers := record.Answers(current.Value, a.Ops)
 	if current.State != wire.Base_KNOWN || record.Unconditional(answers) {
 		return
@@ -57,7 +57,7 @@ func (m *Machine) displacedOn(t *try, a *wire.Access) *try {
 	if m.claims.Frontier(claim.Resource) >= claim.Ticket {
 		return nil
 	}
-	current := m.base(a.Base)
+	current := m.latest(a)
 	if current.State != wire.Base_KNOWN {
 		return nil
 	}

@@ -80,7 +80,7 @@ func (f *flow) step(verb string, a arguments) {
 		}
 	case "look":
 		f.do(&wire.Command{Body: &wire.Command_Look{Look: &wire.Look{Resources: a.words}}}, func(r *wire.Reply) {
-			f.run.Looks = append(f.run.Looks, &wire.Look{Resources: a.words, Since: r.Position})
+			f.run.Looks = append(f.run.Looks, &wire.Look{Resources: a.words, Since: r.Position, Rechecked: a.named["is"] == "rechecked"})
 			f.say("may look at %s", strings.Join(a.words, " "))
 		})
 	case "asks-to-look":
@@ -161,6 +161,10 @@ func (f *flow) do(command *wire.Command, then func(*wire.Reply)) {
 func (f *flow) showWait(command uint64) {
 	t := f.machine.lookUp(f.id)
 	i := slices.IndexFunc(t.Waits, func(w *wire.Wait) bool { return w.Command.Id == command })
+	if i < 0 {
+		f.say("waits for its verdict")
+		return
+	}
 	wait := f.machine.describe(t).Waits[i]
 	if wait.Resource == person {
 		f.say("waits for a person")
@@ -214,11 +218,12 @@ func (f *flow) adopt(b *wire.Base) {
 }
 
 // use adds an op to the run, and returns the record's value before it.
-func (f *flow) use(resource string, op *wire.Op, account, atomic bool) (before []byte) {
+func (f *flow) use(resource string, op *wire.Op, account bool) (before []byte) {
 	i := slices.IndexFunc(f.run.Records, func(a *wire.Access) bool { return a.Base.Resource == resource })
 	if i < 0 {
 		base := cmp.Or(f.bases[resource], &wire.Base{Resource: resource})
-		i, f.run.Records = len(f.run.Records), append(f.run.Records, &wire.Access{Base: base, Account: account, Service: root(resource), Atomic: atomic})
+		a := &wire.Access{Base: base, Account: account, Service: root(resource), Decided: decides(resource), Refusable: root(resource) == refusingService}
+		i, f.run.Records = len(f.run.Records), append(f.run.Records, a)
 	}
 	a := f.run.Records[i]
 	before = a.Base.Value
@@ -234,7 +239,9 @@ func (f *flow) use(resource string, op *wire.Op, account, atomic bool) (before [
 
 func (f *flow) access(verb string, a arguments) {
 	resource, operand := a.words[0], a.words[len(a.words)-1]
-	if f.bases[resource] == nil {
+	if f.bases[resource] == nil && decides(resource) {
+		f.adopt(&wire.Base{Resource: resource, State: wire.Base_ASK_SERVICE, Position: f.machine.cluster.Position})
+	} else if f.bases[resource] == nil {
 		f.adopt(f.probe(&wire.Base{Resource: resource}))
 	}
 	op := &wire.Op{}
@@ -250,15 +257,12 @@ func (f *flow) access(verb string, a arguments) {
 	case "check":
 		op.Kind, op.Min = wire.Op_CHECK, new(f.number(operand))
 	}
-	if before := f.use(resource, op, false, root(resource) == atomicService); verb == "get" {
+	if before := f.use(resource, op, false); verb == "get" {
 		f.say("sees %s=%s", resource, shown(before))
 	} else if op.Refused {
 		f.say("is refused on %s", resource)
 	}
 }
-
-// atomicService is the one whose effects share a lane. A resource's first segment is its service.
-const atomicService = "db"
 
 func entryOp(delta int64) *wire.Op {
 	op := &wire.Op{Kind: wire.Op_ADD, Delta: delta}
@@ -272,7 +276,7 @@ func (f *flow) entry(account string, delta int64) {
 	posting := &wire.Posting{Account: true, Delta: delta, Floor: entryOp(delta).Min, Resources: []string{account}}
 	f.post(posting, fmt.Sprintf("entry %s %+d", account, delta), func() {
 		op := entryOp(delta)
-		f.use(account, op, true, false)
+		f.use(account, op, true)
 		op.Refused = false
 	})
 }
@@ -286,7 +290,7 @@ func (f *flow) balance(a arguments) {
 	f.readAccount(read, func() {
 		f.say("the committed balance of %s is %s", account, shown(f.bases[account].Value))
 		if _, refused := record.Apply(f.bases[account].Value, op); refused || read.Debit == nil {
-			f.use(account, op, true, false)
+			f.use(account, op, true)
 		}
 	})
 }
@@ -329,7 +333,8 @@ func (f *flow) hold(a arguments) {
 	is := func(flag string) bool { return a.named["is"] != "" && strings.Contains(a.named["is"], flag) }
 	f.run.Held = append(f.run.Held, &wire.Held{
 		Service: root(a.words[0]), Payload: fmt.Appendf(nil, "%s's %s", f.id.Workflow, a.words[0]), Resources: a.words, Index: uint32(len(f.run.Held)),
-		Lane: a.named["lane"], Ordered: is("ordered"), Chained: is("chained"), Quoted: is("quoted"), Atomic: root(a.words[0]) == atomicService,
+		Lane: a.named["lane"], Ordered: is("ordered"), Chained: is("chained"), Quoted: is("quoted"),
+		Decided: is("deciding") || root(a.words[0]) == database, Irreversible: is("irreversible"), Refusable: is("refusable"),
 	})
 }
 
@@ -337,6 +342,7 @@ func (f *flow) seal(budget time.Duration) {
 	seal := f.run
 	f.seals++
 	f.run, seal.Number, seal.BudgetMs = &wire.Seal{}, f.seals, uint32(budget.Milliseconds())
+	seal.Decider = f.decider(seal)
 	seal.Result = fmt.Appendf(nil, "%s#%d", f.name, f.commands)
 	f.do(&wire.Command{Body: &wire.Command_Seal{Seal: seal}}, func(r *wire.Reply) {
 		news := map[string]bool{}
@@ -349,6 +355,9 @@ func (f *flow) seal(budget time.Duration) {
 		}
 		for _, i := range r.Stale.Looks {
 			news["the look at "+seal.Looks[i].Resources[0]+" must be repeated"] = true
+		}
+		if v := r.Stale.Verdict; v != nil {
+			news["the verdict is "+v.Kind.String()] = true
 		}
 		if r.Stale.Undone {
 			news["its reversible calls must be made again"] = true

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"cmp"
 	"iter"
 	"slices"
@@ -51,6 +52,12 @@ func sealed(t *try) *wire.Reply {
 }
 
 func (m *Machine) inadmissible(t *try, seal *wire.Seal) *api.Error {
+	if seal.Decider.GetKind() == wire.Decider_CALL && decidingCall(seal) == nil {
+		return api.Errorf(api.Error_INVALID, "workflow %q names a deciding call that it did not make", t.Id.Workflow)
+	}
+	if err := m.shed(t, seal.Decider); err != nil {
+		return err
+	}
 	for _, id := range slices.Concat(seal.Postings, seal.Refusals) {
 		if t.posting(id) == nil {
 			return api.Errorf(api.Error_SERVICE_FAILED, "reversible call %d of workflow %q does not stand", id, t.Id.Workflow)
@@ -135,12 +142,14 @@ func modeOf(a *wire.Access) frontier.Mode {
 	}
 }
 
-// decide takes a seal through the gate and validation, to a commit or a repair.
+// decide takes a seal through the gate and validation, to a commit, an intent or a repair.
 //
 // Whoever has no claim on the footprint can only get a later epoch. So once no
 // older claim conflicts, no earlier conflicting workflow can still arrive.
 func (m *Machine) decide(t *try, gateway uint64, seal *wire.Seal, mayRepair bool) (*wire.Reply, *obstacle) {
 	switch {
+	case t.Intent != nil:
+		return nil, awaitVerdict(seal)
 	case t.Question != nil:
 		return nil, m.standAside(t)
 	case t.undone(seal):
@@ -161,6 +170,9 @@ func (m *Machine) decide(t *try, gateway uint64, seal *wire.Seal, mayRepair bool
 	if o := m.unsettled(t, seal); o != nil {
 		return nil, o
 	}
+	if o := m.awaitIntents(t, seal); o != nil {
+		return nil, o
+	}
 	reply, valid := m.validate(t, seal)
 	switch {
 	case valid && !t.approved(seal):
@@ -170,7 +182,10 @@ func (m *Machine) decide(t *try, gateway uint64, seal *wire.Seal, mayRepair bool
 		if o := m.displaced(t, seal); o != nil {
 			return nil, o
 		}
-		m.commit(t, gateway, seal)
+		if seal.Decider != nil {
+			return nil, m.intend(t, gateway, seal)
+		}
+		m.commit(t, gateway, seal, nil)
 	case mayRepair:
 		m.startRepair(t, seal, reply)
 		return reply, nil
@@ -286,6 +301,9 @@ func (m *Machine) validate(t *try, seal *wire.Seal) (repair *wire.Reply, valid b
 }
 
 func holds(a *wire.Access, current *wire.Base) bool {
+	if a.Decided && bytes.Equal(a.Base.Value, current.Value) {
+		return true // its answers may follow from what the decider made of its own writes
+	}
 	return current.State == wire.Base_KNOWN && record.Holds(a.Base.Value, current.Value, a.Ops)
 }
 

@@ -54,7 +54,7 @@ func (m *Machine) callNext() bool {
 		return false
 	}
 	for _, service := range slices.Sorted(maps.Keys(m.lines)) {
-		if m.outbox.MayCall(service) {
+		if m.lineMoves(service) {
 			first, _ := m.lines[service].Min()
 			m.wake(first.try)
 			return true

@@ -20,6 +20,7 @@ type Machine struct {
 	tries     *table.Table[uint64, try, *try]
 	resources *table.Table[string, resource, *resource]
 	outcomes  *table.Table[string, wire.OutcomeRow, *wire.OutcomeRow]
+	lanes     *table.Table[string, lane, *lane]
 	shelf     *shelf
 	outbox    *outbox.Outbox
 	cluster   *wire.ClusterRow
@@ -32,6 +33,7 @@ type Machine struct {
 	byTicket   map[frontier.Ticket]*try
 	timers     *btree.BTreeG[timer]
 	claims     frontier.Table
+	intents    intentLocks
 	waiters    map[waitKey]map[*wire.Wait]*try
 	holdWaits  int                              // waits for another try's reversible effect
 	lines      map[string]*btree.BTreeG[caller] // by service; none is empty
@@ -71,6 +73,7 @@ func Load(store table.Store) *Machine {
 		tries:      table.Resident[uint64, try](set, 't'),
 		resources:  table.Resident[string, resource](set, 'r'),
 		outcomes:   table.Cold[string, wire.OutcomeRow](set, outcomePrefix, outcomeGaps),
+		lanes:      table.Resident[string, lane](set, 'n'),
 		shelf:      loadShelf(set, 's'),
 		byWorkflow: map[string][]*try{},
 		byLease:    map[uint64]map[*try]bool{},
@@ -89,6 +92,7 @@ func Load(store table.Store) *Machine {
 		m.cluster.Settings = &wire.Settings{}
 	}
 	m.indexTries()
+	m.indexIntents()
 	m.indexResources()
 	return m
 }
@@ -133,6 +137,9 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 	case *wire.Command_Report:
 		m.outbox.Report(gateway, body.Report)
 		return m.blank()
+	case *wire.Command_Verdicts:
+		m.takeVerdicts(body.Verdicts)
+		return m.blank()
 	case *wire.Command_Resolve:
 		return m.resolve(body.Resolve)
 	case *wire.Command_Verdict:
@@ -172,6 +179,7 @@ func (m *Machine) passTime() {
 	m.outbox.Stir()
 	m.outbox.Fit()
 	m.expireLeases()
+	m.tendLanes()
 	m.settle()
 	m.abortIdlers()
 	m.shelve()

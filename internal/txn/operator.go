@@ -39,6 +39,7 @@ func (m *Machine) Recover(certain uint64, takenMs, nowMs int64) {
 	// effect as a repeat. No cluster counts as fast as the microseconds since 1970.
 	restored := max(m.cluster.Position, uint64(nowMs)*1000)
 	m.cluster.Position = restored
+	m.discardIntents()
 	for _, t := range slices.SortedFunc(m.tries.All(), byBirth) {
 		m.abort(t, api.Errorf(api.Error_REQUESTED, "the cluster was restored from a backup"))
 	}

@@ -130,7 +130,7 @@ func (m *Machine) refundDebits(r *resource, amount int64) {
 		switch _, debits := t.entries(r.Name); {
 		case -r.OwedDebits >= amount:
 			return
-		case debits == 0:
+		case debits == 0, t.Intent != nil: // the committed balance covers an intent's debits
 		case t.awaitsPerson():
 			m.yield(t)
 		default:

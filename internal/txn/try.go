@@ -80,6 +80,9 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 		m.inherit(t, command.GetBegin().GetScope())
 	}
 	m.tries.Edit(t.Born)
+	if m.deferCommand(t, gateway, command) {
+		return nil
+	}
 	if abort := command.GetAbort(); abort != nil || reason != nil {
 		return &wire.Reply{Outcome: m.abort(t, cmp.Or(abort.GetReason(), reason))}
 	}
@@ -203,7 +206,12 @@ func (m *Machine) follow(t *try, hop uint32) bool {
 	return hop == t.Hop
 }
 
+// abort ends a try, unless it has an intent. That is only revoked, and there is no outcome yet.
 func (m *Machine) abort(t *try, reason *api.Error) *api.Outcome {
+	if t.Intent != nil {
+		m.revoke(t, reason)
+		return nil
+	}
 	outcome := &api.Outcome{State: api.Outcome_ABORTED, Try: t.Id.Try, Epoch: m.next(), Error: reason}
 	m.cluster.Aborted++
 	m.remember(t, outcome)

@@ -40,7 +40,8 @@ type world struct {
 	effects []*effect // e1, e2, ...
 	service map[string]*stored
 	serial  map[string][]byte // the commits so far, applied one after another
-	tainted bool              // an operator or a stranger has had a hand in the service
+	db      pretendDatabase
+	tainted bool // an operator or a stranger has had a hand in the service
 }
 
 type stored struct {
@@ -168,6 +169,10 @@ func (w *world) effect(id uint64) (*effect, string) {
 }
 
 func (w *world) take(gateway uint64, job *wire.Job) {
+	if job.Intents != nil {
+		w.takeIntents(gateway, job)
+		return
+	}
 	head := job.Effects[0]
 	e, name := w.effect(head.Id)
 	e.job, e.gateway = job, gateway
@@ -176,7 +181,9 @@ func (w *world) take(gateway uint64, job *wire.Job) {
 		for _, write := range each.Writes {
 			parts = append(parts, fmt.Sprintf("%s=%s after v%d", write.Resource, shown(write.Value), write.Version))
 		}
-		if each.Undo {
+		if len(each.Steps) > 0 {
+			parts = append(parts, "the intent of "+each.Workflow)
+		} else if each.Undo {
 			parts = append(parts, "undo "+string(each.Payload))
 		} else if len(each.Payload) > 0 {
 			parts = append(parts, string(each.Payload))
@@ -215,6 +222,9 @@ func (w *world) land(e *effect, name string) *wire.Result {
 	}
 	e.result = &wire.Result{Value: fmt.Appendf(nil, "result-of-%s", name)}
 	for _, each := range e.job.Effects {
+		if len(each.Steps) > 0 {
+			e.result = &wire.Result{Verdict: w.decide(each.Steps)}
+		}
 		for _, write := range each.Writes {
 			s := w.stored(write.Resource)
 			if s.version != write.Version {
@@ -261,7 +271,9 @@ func (w *world) report(e *effect, result *wire.Result) {
 func (w *world) drain() {
 	for {
 		i := slices.IndexFunc(w.effects, func(e *effect) bool { return e.job != nil && w.gateways[e.gateway] })
-		if i < 0 {
+		if i < 0 && w.drainLane() {
+			continue
+		} else if i < 0 {
 			return
 		}
 		w.report(w.effects[i], w.land(w.effects[i], fmt.Sprint("e", i+1)))
@@ -305,7 +317,7 @@ func (w *world) finish() {
 
 func (w *world) checkNothingIsLeft() {
 	m, image := w.machine, table.Memory{}
-	if n := len(m.byWorkflow) + len(m.byLease) + len(m.byTicket) + m.timers.Len() + len(m.waiters) + len(m.turns) + m.holdWaits + len(m.subtrees) + len(m.idle) + len(m.asking); n != 0 {
+	if n := len(m.byWorkflow) + len(m.byLease) + len(m.byTicket) + m.timers.Len() + len(m.waiters) + len(m.turns) + m.holdWaits + len(m.subtrees) + len(m.idle) + len(m.asking) + m.intents.count + len(m.intents.escrow) + len(m.lines); n != 0 {
 		w.t.Errorf("the indexes still have entries: %+v", m)
 	}
 	checkpoint(m, image)
@@ -313,7 +325,7 @@ func (w *world) checkNothingIsLeft() {
 		w.t.Errorf("the machine ends as\n%q\nbut its restarted twin as\n%q", image, w.twinStore)
 	}
 	for key, value := range image {
-		if !strings.Contains("cfoSC", key[:1]) { // the cluster, its configuration, outcomes, services and couriers
+		if !strings.Contains("cfnoSC", key[:1]) { // the cluster, lanes, its configuration, outcomes, services and couriers
 			w.t.Errorf("row %q is left: %q", key, value)
 		}
 	}

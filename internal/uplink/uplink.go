@@ -111,6 +111,9 @@ func (l *Link) Send(c *wire.Command) {
 		panic(err)
 	}
 	lane.submit(call)
+	if c.GetVerdicts() != nil { // workflows are waiting for these
+		lane.depart()
+	}
 }
 
 // Ask puts a query to the leader without logging it. It sets the query's Id.

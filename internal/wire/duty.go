@@ -20,11 +20,19 @@ func PayloadDuty(encoded []byte) string {
 }
 
 // Duty names the duty through which an effect is owed. All the writes of one effect are to one record.
+// An intent for a store goes by its first step.
 func (e *Effect) Duty() string {
-	if len(e.Writes) == 0 {
+	var resource string
+	var steps Steps
+	switch {
+	case len(e.Writes) > 0:
+		resource = e.Writes[0].Resource
+	case steps.UnmarshalVT(e.Steps) == nil && len(steps.Steps) > 0:
+		resource = steps.Steps[0].Resource
+	default:
 		return PayloadDuty(e.Payload)
 	}
-	collection, _, _ := strings.Cut(e.Writes[0].Resource, "/")
+	collection, _, _ := strings.Cut(resource, "/")
 	return RecordsDuty(collection)
 }
 

@@ -79,7 +79,57 @@ var mutants = []mutant{
 		{`if held.Lane != "" {`, "if false {"},
 	}},
 	{name: "own-effects-unordered", file: "internal/txn/commit.go", edits: []edit{
-		{"if held.Atomic || !held.Chained {", "if true {"},
+		{"chain = e.Id", "chain = 0"},
+	}},
+
+	// A service that can refuse a write decides the commit.
+	{name: "commit-without-a-verdict", file: "internal/txn/intent.go", edits: []edit{
+		{"	if v.Kind == wire.Verdict_ACCEPTED {", "if v.Kind == wire.Verdict_ACCEPTED || v.Kind == wire.Verdict_REFUSED {"},
+	}},
+	{name: "lease-ends-an-intent", file: "internal/txn/intent.go", edits: []edit{
+		{"	if v.Kind == wire.Verdict_ACCEPTED {", "if v.Kind == wire.Verdict_ACCEPTED && intent.Revoked == nil {"},
+	}},
+	{name: "busy-forgets-the-abort", file: "internal/txn/intent.go", edits: []edit{
+		{"case intent.Revoked != nil:", "case intent.Revoked != nil && v.Kind != wire.Verdict_BUSY:"},
+	}},
+	{name: "later-hop-passes-an-intent", file: "internal/txn/intent.go", edits: []edit{
+		{"abort == nil && command.Try.Hop <= t.Hop {", "abort == nil {"},
+	}},
+	{name: "intent-pins-nothing", file: "internal/txn/intent.go", edits: []edit{
+		{"	m.pin(t, seal)\n", ""},
+	}},
+	{name: "old-hint-is-believed", file: "internal/txn/intent.go", edits: []edit{
+		{"!hint.known || hint.version <= a.Base.Position", "!hint.known"},
+	}},
+	{name: "no-lock-on-the-id", file: "internal/txn/intentlock.go", edits: []edit{
+		{"if branch.Intent != nil {", "if branch == nil {"},
+	}},
+	{name: "reader-passes-an-intent", file: "internal/txn/intentlock.go", edits: []edit{
+		{"add(frontier.Read, frontier.Read, resource)", "add(frontier.Post, frontier.Read, resource)"},
+	}},
+	{name: "writer-passes-an-intent", file: "internal/txn/intentlock.go", edits: []edit{
+		{"add(frontier.Read, frontier.Read, resource)", "add(frontier.Read, frontier.Post, resource)"},
+	}},
+	{name: "no-claim-while-waiting-for-an-intent", file: "internal/txn/intentlock.go", edits: []edit{
+		{"		m.addClaim(t, &t.Claims, resource, claim)\n", ""},
+	}},
+	{name: "escrow-counts-pending-credits", file: "internal/txn/intentlock.go", edits: []edit{
+		{"if op.Delta < 0 {", "if true {"},
+	}},
+	{name: "no-lock-on-the-ordering-key", file: "internal/txn/intentlock.go", edits: []edit{
+		{"key = frontier.Write", "key = frontier.Add"},
+	}},
+	{name: "verdicts-in-any-order", file: "internal/txn/lane.go", edits: []edit{
+		{"v.Number != l.Decided+1 ||", "v.Number <= l.Decided ||"},
+	}},
+	{name: "late-verdicts-count", file: "internal/txn/lane.go", edits: []edit{
+		{"v.Number != l.Decided+1 ||", "v.Number > l.Decided+1 ||"},
+	}},
+	{name: "mail-does-not-wait-for-writes", file: "internal/txn/commit.go", edits: []edit{
+		{"m.outbox.Add(e, chain, refusable...)", "m.outbox.Add(e, chain)"},
+	}},
+	{name: "giving-up-a-write-releases-mail", file: "internal/outbox/outbox.go", edits: []edit{
+		{"follower.Links.Orphaned = true", ""},
 	}},
 
 	// Serializable.

@@ -240,7 +240,6 @@ func (p *plan) catalog() *catalog.Catalog {
 	must(configuration.Execute(&text, p))
 	c, err := catalog.Parse("tools.toml", text.Bytes())
 	must(err)
-	c.Services["store"].Atomic = p.Atomic
 	p.Approval.configure(c)
 	return c
 }

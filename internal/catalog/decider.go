@@ -1,0 +1,73 @@
+package catalog
+
+// Decider names what must accept the commit of a workflow that calls the tool, or is "" if nothing must.
+// A workflow has at most one: with two, the first could accept and the second refuse.
+func (t *Tool) Decider() string {
+	switch {
+	case t.Decides:
+		return "tool " + t.Name
+	case t.Records != nil && !t.Records.Account && t.Service.Decides, t.InLane(), t.Rechecked:
+		return "service " + t.Service.Name
+	}
+	return ""
+}
+
+// InLane reports whether the tool's effect is applied in its workflow's SQL transaction.
+func (t *Tool) InLane() bool { return t.Service.HasLane && t.Tier == Bufferable }
+
+// Refusable reports whether the tool makes or reads buffered writes that its service may refuse after their commit.
+func (t *Tool) Refusable() bool {
+	buffered := t.Tier == Bufferable || t.Records != nil && !t.Records.Account
+	return buffered && t.Decider() == "" && !t.Service.NeverRefuses
+}
+
+// parseDecides reads whether a held tool decides. Its answer must be one that can be had again after
+// a crash, a refusal too: a commit that rested on a lost answer could be neither made nor aborted.
+func (t *Tool) parseDecides(in *table) {
+	t.Decides = in.flag("decides")
+	switch {
+	case !t.Decides:
+	case t.Tier != Irreversible:
+		in.failf("decides", "is for irreversible tools")
+	case in.has("hold"):
+		in.failf("decides", "is for a tool that has no hold, since a hold brings the no before the commit already")
+	case t.Dedupe != DedupeLookup && (t.Dedupe != DedupeKey || !t.Service.RemembersRefusals):
+		in.failf("decides", `needs dedupe = "lookup", or dedupe = "key" on a service with remembers_refusals = true`)
+	}
+}
+
+// HalfDone says, for each tool that changes something, whether it could leave a workflow half-done.
+func (c *Catalog) HalfDone() (lines []string) {
+	for _, tool := range inOrder(c.Tools) {
+		if how := tool.halfDone(); how != "" {
+			lines = append(lines, "tools."+tool.Name+": can leave a workflow half-done: "+how)
+		} else if tool.Tier != Read {
+			lines = append(lines, "tools."+tool.Name+": cannot leave a workflow half-done, since "+tool.Decider()+" decides the commit")
+		}
+	}
+	return lines
+}
+
+// halfDone says how a committed workflow could be left without the tool's effect, or an aborted one
+// with it, and how to prevent that. It is "" if neither can happen.
+func (t *Tool) halfDone() string {
+	switch {
+	case t.Tier == Read, t.Decider() != "":
+		return ""
+	case t.Tier == Reversible:
+		return "if the service refuses its undo, the effect stays after an abort and is parked; make sure that the undo is always accepted"
+	case t.Hold != nil:
+		return "only if the service refuses it in spite of its hold; it is then parked, and the rest of the workflow stands"
+	case t.Tier == Bufferable && t.Service.NeverRefuses:
+		return "only if the service refuses it in spite of never_refuses; it is then parked, and the rest of the workflow goes out"
+	case t.Tier == Bufferable && t.Records != nil:
+		return "if the service refuses the write, it is parked with the workflow's irreversible effects, while other writes and " +
+			"reversible calls stand; give the service a decide request, or declare never_refuses if it takes every write"
+	case t.Tier == Bufferable:
+		return "if the service refuses the call, it is parked with the workflow's irreversible effects, while other writes and " +
+			"reversible calls stand; give the tool a hold, or declare never_refuses if the service takes every call"
+	case t.Service.HasLane:
+		return `if the database refuses the statement, it is parked and the rest of the workflow stands; use tier = "bufferable"`
+	}
+	return "if the service refuses the call, it is parked and the rest of the workflow stands; give the tool a hold, or decides = true"
+}

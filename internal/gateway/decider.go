@@ -1,0 +1,306 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+
+	"sluice/api"
+	"sluice/internal/catalog"
+	"sluice/internal/record"
+	"sluice/internal/wire"
+)
+
+// A run that uses a database, a store that decides or a deciding call commits only if that
+// decider accepts it (txn/intent.go). Here are the gateway's duties towards a decider: to
+// allow only one, to tell it the run's steps, and to learn from a verdict that sends the run back.
+
+const (
+	// maxStaleVerdicts ends a try that its decider keeps finding stale. Other programs ignore
+	// claims, and a statement that reads the clock never gets the same answer twice.
+	maxStaleVerdicts = 16
+	// maxFindings is how many different values a decider may find after the same writes.
+	maxFindings = 3
+)
+
+// verdicts is what a try has learned from the verdicts that sent it back.
+type verdicts struct {
+	stale, busy int
+	findings    map[[sha256.Size]byte]finding // by Try.history
+}
+
+// finding is what a decider found in a record after a run's earlier writes. It can differ from what those
+// writes said: a database rounds 1.005 to 1.01, fills in a default, or runs a trigger that changes another row.
+type finding struct {
+	value []byte
+	times int
+}
+
+// decided reports whether a record belongs to a service that decides.
+func (g *Gateway) decided(resource string) bool {
+	records, _ := g.Catalog().RecordsOf(resource)
+	return records != nil && !records.Account && records.Service.Decides
+}
+
+// counts reports whether a call is part of its run's footprint.
+func (c *Call) counts() bool { return c.invalid == nil && c.told.kind() != failedTag }
+
+// ordersWith reports whether two held calls must reach their services in the order in which they were made.
+func (c *Call) ordersWith(other *Call) bool {
+	return overlap(c.Resources, other.Resources) || c.Lane != "" && c.Lane == other.Lane
+}
+
+// checkDecider fails a call that would give its run a second decider, or a deciding call that cannot go first.
+func (t *Try) checkDecider(c *Call) *api.Error {
+	decider := c.Tool.Decider()
+	if decider == "" {
+		return nil
+	}
+	if c.Tool.Decides && len(c.Quotes) > 0 {
+		return api.Errorf(api.Error_INVALID, "%s decides the commit, so it is sent first and cannot quote another call's result", c.Tool.Name)
+	}
+	for _, earlier := range t.calls[:c.index] {
+		if !earlier.counts() {
+			continue
+		}
+		switch first := earlier.Tool.Decider(); {
+		case first == decider && !c.Tool.Decides:
+			return nil
+		case first != "":
+			return api.Errorf(api.Error_INVALID, "%s needs %s to decide the commit, but since call %d that is up to %s, and a "+
+				"workflow can have only one decider; use another workflow, or make one of the two reversible or give it a hold",
+				c.Tool.Name, decider, earlier.index, first)
+		case c.Tool.Decides && earlier.Tool.Held() && earlier.stands() && c.ordersWith(earlier):
+			return api.Errorf(api.Error_INVALID, "%s decides the commit, so it would be sent before call %d, %s, which it must follow: call it first",
+				c.Tool.Name, earlier.index, earlier.Tool.Name)
+		}
+	}
+	return nil
+}
+
+// loadDecided reads a record from its decider. The log is not asked, since other programs may have written the
+// record. The position only tells the log which of its hints are newer, so one that is a little old will do.
+func (t *Try) loadDecided(ctx context.Context, c *Call) error {
+	position := t.gateway.status.Load().GetEpoch()
+	if had := t.bases[c.Resources[0]]; had != nil {
+		position = max(position, had.Position)
+	}
+	loaded, err := t.loadFromService(ctx, c, position)
+	if err == nil {
+		t.bases[loaded.Resource] = &base{Base: loaded, firm: true}
+	}
+	return err
+}
+
+// vet fails a write that its decider's types rule out, while the model can still correct it.
+func (t *Try) vet(ctx context.Context, c *Call) error {
+	if c.Tool.Tier != catalog.Bufferable || c.Tool.Decider() == "" {
+		return nil
+	}
+	step := &wire.Step{Op: c.Op}
+	if c.Op == nil {
+		step.Payload = t.payload(c)
+	} else if b := t.bases[c.Resources[0]]; b != nil {
+		step.Resource, step.Before = b.Resource, t.valueBefore(c, b)
+	} else {
+		return nil
+	}
+	var err *api.Error
+	t.unlocked(func() { err = t.gateway.Courier.Vet(ctx, c.Tool, step) })
+	switch {
+	case ctx.Err() != nil:
+		return unavailable(ctx.Err())
+	case err != nil:
+		return err
+	}
+	return nil
+}
+
+// rechecked reports whether the decider can make a read again. It cannot after a
+// reversible call of the same run has changed the answer, as that call is in the database already.
+func (t *Try) rechecked(c *Call) bool {
+	return c.Tool.Rechecked && !slices.ContainsFunc(t.calls[c.index+1:], func(later *Call) bool {
+		if !later.stands() || later.reversible == nil || later.reversible.Tool.Service != c.Tool.Service {
+			return false
+		}
+		return c.overlaps(later) || len(c.Resources) == 0 || len(later.reversible.Resources) == 0
+	})
+}
+
+func (t *Try) sealedLook(c *Call) *wire.Look {
+	l := t.looks[t.name(c)].Look
+	if !t.rechecked(c) {
+		return l
+	}
+	return &wire.Look{Resources: l.Resources, Since: l.Since, Rechecked: true}
+}
+
+// addDecider names a reviewed run's decider in its seal, if it has one, and returns the call of each step.
+// Opaque reads come first, because they saw none of the run's buffered writes.
+func (t *Try) addDecider(seal *wire.Seal) (calls []*Call) {
+	var reads []*Call
+	for _, c := range t.calls {
+		switch {
+		case !c.counts() || c.Tool.Decider() == "":
+		case c.Tool.Decides:
+			seal.Decider = &wire.Decider{Kind: wire.Decider_CALL, Service: c.Tool.Service.Name}
+		case c.Op != nil, c.Tool.Held() && c.stands():
+			calls = append(calls, c)
+		case t.rechecked(c):
+			reads = append(reads, c)
+		}
+	}
+	calls = append(reads, calls...)
+	if len(calls) == 0 {
+		return nil
+	}
+	var steps wire.Steps
+	for _, c := range calls {
+		steps.Steps = append(steps.Steps, t.step(seal, c))
+	}
+	service := calls[0].Tool.Service
+	seal.Decider = &wire.Decider{Kind: wire.Decider_STORE, Service: service.Name, Steps: encode(&steps)}
+	if service.HasLane {
+		seal.Decider.Kind = wire.Decider_LANE
+	}
+	return calls
+}
+
+func (t *Try) step(seal *wire.Seal, c *Call) *wire.Step {
+	if c.Op == nil {
+		step := &wire.Step{Payload: t.payload(c)}
+		if c.Tool.Tier == catalog.Read {
+			step.Result = t.looks[t.name(c)].result
+		}
+		return step
+	}
+	step := &wire.Step{Resource: c.Resources[0], Op: c.opAsTold()}
+	before := t.valueBefore(c, t.bases[step.Resource])
+	_, isInteger := record.Number(before, c.Op.Field)
+	switch c.Op.Kind {
+	case wire.Op_GET:
+		step.Exact, step.Before = true, before
+	case wire.Op_ADD, wire.Op_CHECK:
+		if !isInteger || strings.Contains(c.Op.Field, ".") {
+			step.Exact, step.Before = true, before
+			readExactly(seal, step.Resource)
+		}
+	}
+	return step
+}
+
+// readExactly has the log treat a run as one that read a record's value, and so give its repair a claim.
+func readExactly(seal *wire.Seal, resource string) {
+	for _, a := range seal.Records {
+		if a.Base.Resource == resource && !record.Exact(a.Ops) {
+			a.Ops = slices.Insert(a.Ops, 0, &wire.Op{Kind: wire.Op_GET})
+		}
+	}
+}
+
+// takeVerdict acts on a verdict, or nil, that sent a seal back. The try still has the bases that it sealed with.
+func (t *Try) takeVerdict(ctx context.Context, v *wire.Verdict, steps []*Call) error {
+	var c *Call
+	if step := int(v.GetStep()); step >= 1 && step <= len(steps) {
+		c = steps[step-1]
+	}
+	switch v.GetKind() {
+	case wire.Verdict_STALE:
+		return t.takeStale(v, c, steps)
+	case wire.Verdict_BUSY:
+		return t.awaitUnlocked(ctx, c, steps)
+	}
+	return nil
+}
+
+// takeStale is given the call whose step was stale, or nil if the decider did not say.
+func (t *Try) takeStale(v *wire.Verdict, c *Call, steps []*Call) error {
+	t.verdicts.stale++
+	if t.verdicts.stale >= maxStaleVerdicts {
+		culprit := "what it read"
+		if c != nil {
+			culprit = fmt.Sprintf("the answer to call %d, %s,", c.index, c.Tool.Name)
+		}
+		return api.Errorf(api.Error_OVERLOADED, "%s had changed each of the %d times that workflow %q was to commit: "+
+			"another program keeps writing it, or it depends on the clock", culprit, t.verdicts.stale, t.id.Workflow)
+	}
+	for _, read := range steps {
+		if read.Op == nil && read.Tool.Tier == catalog.Read && (c == nil || c == read) {
+			delete(t.looks, t.name(read))
+		}
+	}
+	if c == nil || c.Op == nil {
+		return nil
+	}
+	history, wrote := t.history(c)
+	if !wrote {
+		return nil // the record itself has changed, and its new value is in the reply
+	}
+	found := finding{v.Found, t.verdicts.findings[history].times + 1}
+	if found.times > maxFindings {
+		return api.Errorf(api.Error_REFUSED_AT_COMMIT, "call %d, %s, reads %s after the workflow's own writes, which leave another value "+
+			"each time, as a default of now() or a sequence does; read it in a later workflow", c.index, c.Tool.Name, c.Resources[0])
+	}
+	if t.verdicts.findings == nil {
+		t.verdicts.findings = map[[sha256.Size]byte]finding{}
+	}
+	t.verdicts.findings[history] = found
+	return nil
+}
+
+// history is a digest of all that a record's value at a call is known to depend on: the run's
+// earlier writes on the decider, and the values of the records that those and the call itself use.
+func (t *Try) history(c *Call) (digest [sha256.Size]byte, wrote bool) {
+	var text []byte
+	for _, earlier := range t.calls[:c.index] {
+		if !earlier.stands() || earlier.Tool.Tier != catalog.Bufferable || earlier.Tool.Decider() == "" {
+			continue
+		}
+		wrote = true
+		text = fmt.Appendf(text, "%q %q %q\n", earlier.Tool.Name, earlier.Arguments, t.baseValue(earlier))
+	}
+	return sha256.Sum256(fmt.Appendf(text, "%q %q", c.Resources[0], t.baseValue(c))), wrote
+}
+
+func (t *Try) baseValue(c *Call) []byte {
+	if c.Op == nil || t.bases[c.Resources[0]] == nil {
+		return nil
+	}
+	return t.bases[c.Resources[0]].Value
+}
+
+// asStored returns what the decider has been seen to hold in c's record just before c, or else predicted.
+// Either is only a guess until the decider has checked it.
+func (t *Try) asStored(c *Call, predicted []byte) []byte {
+	if len(t.verdicts.findings) == 0 || c.Tool.Decider() == "" {
+		return predicted
+	}
+	history, _ := t.history(c)
+	if found, ok := t.verdicts.findings[history]; ok {
+		return found.value
+	}
+	return predicted
+}
+
+// awaitUnlocked waits here, and not in the lane, for another program to give up its lock.
+func (t *Try) awaitUnlocked(ctx context.Context, c *Call, steps []*Call) error {
+	if len(steps) == 0 {
+		return nil
+	}
+	t.verdicts.busy++
+	var resource string
+	if c != nil && c.Op != nil {
+		resource = c.Resources[0]
+	}
+	var err *api.Error
+	t.unlocked(func() { err = t.gateway.Courier.AwaitUnlocked(ctx, steps[0].Tool.Service, resource, t.verdicts.busy) })
+	switch {
+	case ctx.Err() != nil:
+		return unavailable(ctx.Err())
+	case err != nil:
+		return err
+	}
+	return nil
+}

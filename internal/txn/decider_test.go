@@ -1,0 +1,200 @@
+package txn
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"sluice/internal/record"
+	"sluice/internal/wire"
+)
+
+// A resource's first segment is its service. These are the ones that can refuse a write.
+const (
+	database        = "db"   // decides, through a lane
+	decidingStore   = "kv"   // decides, one intent at a time
+	refusingService = "shop" // does not decide
+)
+
+func decides(resource string) bool {
+	return root(resource) == database || root(resource) == decidingStore
+}
+
+// pretendDatabase is the database's side of a lane, and what each gateway's courier holds of it.
+type pretendDatabase struct {
+	most     map[string]int64 // its constraints
+	locked   map[string]bool  // by another program
+	verdicts map[uint64]*wire.Verdict
+	lane     uint64 // the incarnation that those belong to
+	couriers map[uint64]*wire.Job
+}
+
+// decider names the decider of a script's seal. Its steps are whole accesses, which is all that the pretend services need.
+func (f *flow) decider(seal *wire.Seal) *wire.Decider {
+	steps := &wire.Seal{Result: []byte(f.name)}
+	var service string
+	for _, a := range seal.Records {
+		if a.Decided {
+			service, steps.Records = a.Service, append(steps.Records, a)
+		}
+	}
+	for _, held := range seal.Held {
+		if held.Decided && held.Service != database {
+			return &wire.Decider{Kind: wire.Decider_CALL, Service: held.Service}
+		} else if held.Decided {
+			service = database
+		}
+	}
+	if slices.ContainsFunc(seal.Looks, (*wire.Look).GetRechecked) {
+		service = database
+	}
+	encoded, _ := steps.MarshalVT()
+	switch service {
+	case database:
+		return &wire.Decider{Service: service, Steps: encoded}
+	case decidingStore:
+		return &wire.Decider{Kind: wire.Decider_STORE, Service: service, Steps: encoded}
+	}
+	return nil
+}
+
+func (w *world) steps(encoded []byte) *wire.Seal {
+	steps := &wire.Seal{}
+	if err := steps.UnmarshalVT(encoded); err != nil {
+		w.t.Fatal(err)
+	}
+	return steps
+}
+
+func (w *world) stepDatabase(verb string, a arguments) bool {
+	if w.db.most == nil {
+		w.db.most, w.db.locked = map[string]int64{}, map[string]bool{}
+	}
+	gateway := uint64(w.number(cmp.Or(a.named["gateway"], "1")))
+	switch verb {
+	case "constrain":
+		for resource, most := range a.named {
+			w.db.most[resource] = w.number(most)
+		}
+	case "other-writes":
+		for resource, value := range a.named {
+			w.stored(resource).value, w.serial[resource] = []byte(value), []byte(value)
+		}
+	case "other-locks", "other-unlocks":
+		w.db.locked[a.words[0]] = verb == "other-locks"
+	case "apply":
+		for _, v := range w.applyIntents(gateway) {
+			w.printf("the database has %d as %s", v.Number, v.Kind)
+		}
+	case "verdicts":
+		verdicts := w.applyIntents(gateway)
+		w.reportVerdicts(gateway, &wire.Verdicts{Verdicts: verdicts[min(len(verdicts), int(w.number(a.named["skip"]))):]})
+	case "forget-verdicts": // after which the database takes each of those intents for accepted
+		for _, v := range w.db.verdicts {
+			*v = wire.Verdict{Kind: wire.Verdict_ACCEPTED, Number: v.Number}
+		}
+	case "fails", "diverges":
+		w.reportVerdicts(gateway, &wire.Verdicts{Trouble: "the script says so", Diverged: verb == "diverges"})
+	default:
+		return false
+	}
+	return true
+}
+
+// takeIntents prints what is news to a courier.
+func (w *world) takeIntents(gateway uint64, job *wire.Job) {
+	if w.db.couriers == nil {
+		w.db.couriers = map[uint64]*wire.Job{}
+	}
+	had := w.db.couriers[gateway]
+	if had.GetGrant() != job.Grant {
+		had = &wire.Job{Grant: job.Grant, Intents: &wire.Intents{Incarnation: job.Intents.Incarnation}}
+		w.db.couriers[gateway] = had
+	}
+	var news []string
+	for _, intent := range job.Intents.Intents {
+		i := slices.IndexFunc(had.Intents.Intents, func(old *wire.Intent) bool { return old.Number == intent.Number })
+		text := fmt.Sprintf("intent %d, of %s", intent.Number, w.steps(intent.Steps).Result)
+		switch {
+		case i < 0:
+			had.Intents.Intents = append(had.Intents.Intents, intent)
+		case intent.Revoked == had.Intents.Intents[i].Revoked:
+			continue
+		default:
+			had.Intents.Intents[i] = intent
+		}
+		if intent.Revoked {
+			text += ", revoked"
+		}
+		news = append(news, text)
+	}
+	if len(news) > 0 && len(news) < laneIntents {
+		w.printf("gateway %d has %s", gateway, strings.Join(news, "; "))
+	}
+}
+
+// applyIntents has the database decide what a courier holds, and returns the verdicts that it has not reported.
+func (w *world) applyIntents(gateway uint64) (verdicts []*wire.Verdict) {
+	held := w.db.couriers[gateway].GetIntents()
+	if held.GetIncarnation() > w.db.lane {
+		w.db.lane, w.db.verdicts = held.Incarnation, map[uint64]*wire.Verdict{}
+	}
+	for _, intent := range held.GetIntents() {
+		if w.db.verdicts[intent.Number] == nil {
+			v := &wire.Verdict{Kind: wire.Verdict_REVOKED}
+			if !intent.Revoked {
+				v = w.decide(intent.Steps)
+			}
+			v.Number, w.db.verdicts[intent.Number] = intent.Number, v
+		}
+		verdicts = append(verdicts, w.db.verdicts[intent.Number])
+	}
+	return verdicts
+}
+
+// decide applies one intent, or none of it.
+func (w *world) decide(encoded []byte) *wire.Verdict {
+	stale, accepted := &wire.Verdict{Kind: wire.Verdict_STALE}, &wire.Verdict{Kind: wire.Verdict_ACCEPTED}
+	verdict := accepted
+	for _, a := range w.steps(encoded).Records {
+		resource, value := a.Base.Resource, w.stored(a.Base.Resource).value
+		stale.Rows = append(stale.Rows, &wire.Row{Resource: resource, Value: value})
+		if w.db.locked[resource] {
+			return &wire.Verdict{Kind: wire.Verdict_BUSY}
+		}
+		if !record.Holds(a.Base.Value, value, a.Ops) {
+			verdict = stale
+		}
+		for _, op := range a.Ops {
+			value, _ = record.Apply(value, op)
+		}
+		n, _ := record.Number(value, "")
+		if most, constrained := w.db.most[resource]; constrained && n > most && verdict == accepted {
+			verdict = &wire.Verdict{Kind: wire.Verdict_REFUSED, Reason: resource + " breaks its constraint"}
+		}
+		accepted.Rows = append(accepted.Rows, &wire.Row{Resource: resource, Value: value})
+	}
+	if verdict == accepted {
+		for _, row := range accepted.Rows {
+			w.stored(row.Resource).value = row.Value
+		}
+	}
+	return verdict
+}
+
+func (w *world) reportVerdicts(gateway uint64, report *wire.Verdicts) {
+	job := w.db.couriers[gateway]
+	report.Service, report.Incarnation, report.Grant = database, job.GetIntents().GetIncarnation(), job.GetGrant()
+	w.log(gateway, &wire.Command{Body: &wire.Command_Verdicts{Verdicts: report}}, nil)
+}
+
+// drainLane reports whether the lane's courier had verdicts to fetch.
+func (w *world) drainLane() bool {
+	l := w.machine.lanes.Get(database)
+	if l == nil || l.Stopped || len(l.intents) == 0 || !w.gateways[l.Gateway] {
+		return false
+	}
+	w.reportVerdicts(l.Gateway, &wire.Verdicts{Verdicts: w.applyIntents(l.Gateway)})
+	return true
+}
