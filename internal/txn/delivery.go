@@ -23,6 +23,10 @@ func (m courierDesk) Push(gateway uint64, job *wire.Job) {
 			m.sent(e, m.resources.Edit(e.Links.Resources[0]))
 		}
 	}
+	m.push(gateway, job)
+}
+
+func (m *Machine) push(gateway uint64, job *wire.Job) {
 	if m.reply != nil {
 		m.pushed.Jobs = append(m.pushed.Jobs[:0], job)
 		m.reply(gateway, &m.pushed)

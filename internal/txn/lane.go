@@ -147,7 +147,7 @@ func (m *Machine) pushIntents(l *lane, tries ...*try) {
 			ConfigurationVersion: t.seal().ConfigurationVersion,
 		})
 	}
-	courierDesk{m}.Push(l.Gateway, &wire.Job{Grant: l.Grant, Intents: intents})
+	m.push(l.Gateway, &wire.Job{Grant: l.Grant, Intents: intents})
 }
 
 // moveLane gives a lane to the next courier, if there is one.

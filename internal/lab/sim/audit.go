@@ -34,6 +34,8 @@ type audit struct {
 	heard     map[uint64]time.Duration // for each lease, the clock when its last heartbeat was sent
 	leases    []*api.Lease             // the live ones
 	expired   map[uint64]bool
+	revoked   []*try         // those that are open under an expired lease
+	intents   map[uint64]int // the commit request of each seal that has a decider, by the id that its intent would have
 }
 
 type audited struct {
@@ -61,7 +63,7 @@ func (h history) at(key string, index uint64) []byte {
 }
 
 func newAudit(w *world) *audit {
-	a := &audit{world: w, rows: history{}, heard: map[uint64]time.Duration{}, expired: map[uint64]bool{}}
+	a := &audit{world: w, rows: history{}, heard: map[uint64]time.Duration{}, expired: map[uint64]bool{}, intents: map[uint64]int{}}
 	a.applier = core.NewApplier(txn.Load(a.rows), core.Position{}, core.Limits{}) // a checkpoint is always due
 	return a
 }
@@ -99,6 +101,9 @@ func (a *audit) digest(before uint64, reply *wire.Reply) uint64 {
 func (a *audit) commit(e *pb.Entry) {
 	a.checkMajority(core.PositionOf(e))
 	a.traceEntry(e)
+	if a.world.plan.Deciding.InLane() {
+		a.noteIntents(e.Data)
+	}
 	var replies uint64
 	a.applier.Apply(&core.Task{Entries: []*pb.Entry{e}, Leading: true}, func(gateway uint64, reply *wire.Reply) {
 		replies = a.digest(replies+gateway, reply)
@@ -207,13 +212,32 @@ func (a *audit) checkLeases() {
 		}
 	}
 	a.leases = live
+	a.checkRevoked()
 }
 
 func (a *audit) expire(lease uint64) {
 	a.expired[lease] = true
 	for _, open := range a.open() {
-		if a.world.tries[open.Try-1].lease == lease {
-			a.world.fail("%s.%d has outlived its lease", open.Workflow, open.Try)
+		if t := a.world.tries[open.Try-1]; t.lease == lease {
+			t.revoked = true
+			a.revoked = append(a.revoked, t)
+		}
+	}
+}
+
+// checkRevoked lets a try outlive its lease only for as long as it waits for the verdict on an intent.
+func (a *audit) checkRevoked() {
+	if len(a.revoked) == 0 {
+		return
+	}
+	open := a.open()
+	a.revoked = slices.DeleteFunc(a.revoked, func(t *try) bool {
+		return !slices.ContainsFunc(open, func(w *api.Workflow) bool { return w.Try == t.number })
+	})
+	for _, t := range a.revoked {
+		a.world.count("log: an intent outlived its lease")
+		if !a.awaitsVerdict(t) {
+			a.world.fail("%s.%d has outlived its lease", t.flow.id, t.number)
 		}
 	}
 }

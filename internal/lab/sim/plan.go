@@ -22,7 +22,7 @@ type plan struct {
 	Claims                                                 string
 	Lease, CourierLease, Idle, Budget, Queue, RecordMemory time.Duration
 	MaxOpen                                                int
-	Atomic                                                 bool
+	Deciding                                               decidingPlan
 	Services                                               map[string]servicePlan
 
 	Workflows, Steps, Keys, Rivals int
@@ -118,7 +118,10 @@ func (p *plan) drawStorage(d dice) {
 }
 
 func (p *plan) drawRuntime(d dice) {
-	p.Claims, p.Atomic = pick(d, "begin", "lazy", "lazy"), d.chance(0.25)
+	p.Claims = pick(d, "begin", "lazy", "lazy")
+	if d.chance(0.25) {
+		p.Deciding.Store = decidesInLane
+	}
 	p.Lease, p.CourierLease = pick(d, 1000*ms, 3000*ms), pick(d, 500*ms, 2000*ms)
 	p.Idle, p.Budget, p.Queue = pick(d, 2000*ms, 30000*ms), pick(d, 5*ms, 50*ms, 250*ms), pick(d, 100*ms, 3000*ms)
 	p.RecordMemory, p.MaxOpen = pick(d, 100*ms, 500*ms, 30000*ms), pick(d, 6, 1000, 1000, 1000)
@@ -145,8 +148,8 @@ func (p *plan) drawWorkflows(d dice) {
 	for len(p.Tools) < 2 {
 		for _, service := range some(d, 0.35, serviceNames) {
 			for _, t := range some(d, 0.7, tools) {
-				// Nothing orders an irreversible effect with an atomic one, so the catalog rejects the pair.
-				if t.service == service && !(p.Atomic && t.name == "stamp") {
+				// Nothing orders an irreversible effect with one in a lane, so the catalog rejects the pair.
+				if t.service == service && !(p.Deciding.InLane() && t.name == "stamp") {
 					p.Tools = append(p.Tools, t.name)
 				}
 			}

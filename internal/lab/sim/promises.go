@@ -21,6 +21,7 @@ type promises struct {
 	serial   []state          // before the first commit, and after each
 	versions map[stored]bool  // every version of a record that was committed
 	owed     map[*run][]*call // held effects that have not landed, in their run's order
+	early    map[call]int     // held effects that a decider has applied, and whose commit is yet to come
 	standing map[undoable]int // reversible calls that took effect, less those undone
 	kept     map[undoable]int // reversible calls of committed runs
 }
@@ -45,7 +46,8 @@ func undoableOf(c *call) undoable { return undoable{c.tool.name, c.Path, c.Memo,
 func newPromises(w *world) *promises {
 	return &promises{
 		world: w, serial: []state{w.actual},
-		versions: map[stored]bool{}, owed: map[*run][]*call{}, standing: map[undoable]int{}, kept: map[undoable]int{},
+		versions: map[stored]bool{}, owed: map[*run][]*call{}, early: map[call]int{},
+		standing: map[undoable]int{}, kept: map[undoable]int{},
 	}
 }
 
@@ -84,7 +86,7 @@ func (p *promises) committed(outcome *api.Outcome) {
 		w.fail("%v commits after its worker was told that it had not", r)
 	case hop < t.hop:
 		w.fail("%v commits from hop %d, after its worker was told that it is open at hop %d", r, hop, t.hop)
-	case w.audit.expired[t.lease]:
+	case w.audit.expired[t.lease] && !t.revoked:
 		w.fail("%v commits under an expired lease", r)
 	case last >= 0 && outcome.Epoch <= p.commits[last].epoch:
 		w.fail("%v is decided after %v, and has no later epoch", r, p.commits[last].run)
@@ -94,6 +96,7 @@ func (p *promises) committed(outcome *api.Outcome) {
 	if !t.consent.asked { // which gives its claims up
 		p.checkOrder(r)
 	}
+	p.placeOthers(number)
 	t.flow.committed, p.commits = r, append(p.commits, commit{r, outcome.Epoch})
 	p.serial = append(p.serial, p.replay(r, p.serial[len(p.serial)-1]))
 }
@@ -124,6 +127,16 @@ func (p *promises) replay(r *run, s state) state {
 	for _, c := range p.owed[r] {
 		c.tool.do(&s, c)
 	}
+	p.owed[r] = slices.DeleteFunc(p.owed[r], func(c *call) bool {
+		if p.declared(c).Decider() == "" {
+			return false
+		}
+		p.early[*c]--
+		if p.early[*c] < 0 {
+			p.world.fail("%v commits, but its decider has not applied %s %+v", r, c.tool.name, *c)
+		}
+		return true
+	})
 	return s
 }
 
@@ -192,7 +205,14 @@ func (p *promises) footprint(r *run) (accesses []access) {
 func (p *promises) refused(r *run) {
 	p.world.count("call refused")
 	earlier, last := r.calls[:len(r.calls)-1], r.calls[len(r.calls)-1]
-	for _, s := range p.serial[r.try.commitsBefore:] {
+	states := p.serial[r.try.commitsBefore:]
+	if p.world.plan.Deciding.Store != "" && last.tool.root == "stock" { // the database commits first
+		states = nil
+		for _, stock := range p.world.db.history[r.try.stocksBefore:] {
+			states = append(states, state{stock: stock, rounds: p.world.actual.rounds})
+		}
+	}
+	for _, s := range states {
 		for _, m := range earlier {
 			if c := p.immediate(m.call); c != nil && m.stands() {
 				c.tool.do(&s, c)
@@ -254,6 +274,8 @@ func (p *promises) performed(c *call, sent *driver.Call) {
 		}
 	case c.tool.undo != nil:
 		p.standing[key]++
+	case sent.Tool.Decides:
+		p.decidedEarly(c)
 	case sent.Tool.Held():
 		p.released(c)
 		if sent.Tool.Hold != nil && string(sent.Hold) != reference(c) {
@@ -285,14 +307,6 @@ func (p *promises) written(leaf int, r record) {
 	}
 }
 
-// appliedAtomically sees that an atomic service never shows a part of a workflow.
-func (p *promises) appliedAtomically() {
-	w := p.world
-	if !slices.ContainsFunc(p.serial, func(s state) bool { return s.stock == w.actual.stock }) {
-		w.fail("the atomic service holds %v, which is between two commits", w.actual.stock)
-	}
-}
-
 // settled makes the checks that wait until nothing is owed.
 func (p *promises) settled() {
 	w := p.world
@@ -302,7 +316,13 @@ func (p *promises) settled() {
 		}
 		p.checkRemembered(c)
 	}
+	p.placeOthers(-1)
 	var uneven []string
+	for c, n := range p.early {
+		if n != 0 {
+			uneven = append(uneven, fmt.Sprintf("%s %+v took effect for a workflow that did not commit", c.tool.name, c))
+		}
+	}
 	for _, counts := range []map[undoable]int{p.standing, p.kept} {
 		for key := range counts {
 			if p.standing[key] != p.kept[key] {

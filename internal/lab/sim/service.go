@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -27,9 +26,6 @@ type service struct {
 	answers  map[string]remembered // by key
 	void     map[string]bool       // keys that an operator has had it refuse from now on
 	versions [leaves]uint64        // of the accounts
-
-	// If it is atomic: the last effect that it applied, and the last grant that it turned down.
-	applied, turnedDown uint64
 }
 
 type remembered struct {
@@ -150,40 +146,6 @@ func (s *service) store(writes []driver.Write) driver.Answer {
 		s.world.promises.written(leaf, *r)
 	}
 	return driver.Answer{Kind: driver.Done}
-}
-
-// Apply implements driver.Atomic.
-func (c caller) Apply(ctx context.Context, deadline time.Time, job *driver.Job) driver.Answer {
-	c.world.lag(ctx, writeLag)
-	return c.request(ctx, deadline, true, func() driver.Answer {
-		if job.Effects[len(job.Effects)-1].ID <= c.applied {
-			c.world.count("service: an atomic job came again")
-			return driver.Answer{Kind: driver.Done}
-		}
-		if job.Grant <= c.turnedDown || c.flake("service: refused what was owed") {
-			c.turnedDown = max(c.turnedDown, job.Grant)
-			return driver.Answer{Kind: driver.Refused, Reason: "on a whim"}
-		}
-		for _, effect := range job.Effects {
-			if effect.ID > c.applied {
-				c.apply(effect)
-			}
-		}
-		c.world.promises.appliedAtomically()
-		return driver.Answer{Kind: driver.Done}
-	})
-}
-
-func (s *service) apply(effect driver.Effect) {
-	if s.applied = effect.ID; effect.Call != nil {
-		s.perform(effect.Call)
-	}
-	for _, write := range effect.Writes {
-		held := s.world.actual.stock[(&call{Path: write.Key}).leaf()]
-		if !bytes.Equal(held.answer(driver.Done, "").Value, write.Previous) || s.store([]driver.Write{write}).Kind != driver.Done {
-			s.world.fail("effect %d takes %s to hold %q at version %d, but it holds %+v", effect.ID, write.Key, write.Previous, write.Version, held)
-		}
-	}
 }
 
 // Send implements driver.Driver.

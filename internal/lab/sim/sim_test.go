@@ -33,6 +33,7 @@ func TestSeedsThatFoundBugs(t *testing.T) {
 func TestFixedSeeds(t *testing.T) {
 	summary := Sweep(t.Context(), 1, 40, 2, failure(t))
 	for _, path := range []string{
+		"database: a verdict of ACCEPTED", "database: a verdict of STALE", "database: a verdict of REFUSED", "database: another program wrote a row",
 		"workflow: committed", "workflow: repaired", "call refused", "service: compensated a call",
 		"replica: restarted from a checkpoint", "worker: resumed a try on another stream",
 		"workflow: committed with a yes", "log: a seal had yielded its postings",

@@ -31,6 +31,15 @@ type state struct {
 	stock                             [leaves]record
 	funds, cells, rooms, booked, mail numbers
 	tokens                            int64
+	rounds                            bool // the store does not keep every value as it is put
+}
+
+// rounded is what the store makes of a value that is put.
+func (s *state) rounded(n int64) int64 {
+	if s.rounds && n%3 == 0 {
+		return n - 1
+	}
+	return n
 }
 
 type record struct {
@@ -128,7 +137,7 @@ var tools = []*tool{
 	{"check", "store", "stock", checks, false, func(s *state, c *call) (string, bool) { return "true", s.stock[c.leaf()].n >= c.N }, nil},
 	{"reserve", "store", "stock", adds, false, reserve, nil},
 	{"restock", "store", "stock", adds, false, func(s *state, c *call) (string, bool) { return s.stock[c.leaf()].set(s.stock[c.leaf()].n+c.N, true) }, nil},
-	{"put", "store", "stock", writes, false, func(s *state, c *call) (string, bool) { return s.stock[c.leaf()].set(c.N, true) }, nil},
+	{"put", "store", "stock", writes, false, func(s *state, c *call) (string, bool) { return s.stock[c.leaf()].set(s.rounded(c.N), true) }, nil},
 	{"delete", "store", "stock", writes, false, func(s *state, c *call) (string, bool) { return s.stock[c.leaf()].set(0, false) }, nil},
 	{"total", "store", "stock", reads, true, total, nil},
 
@@ -240,6 +249,7 @@ func (p *plan) catalog() *catalog.Catalog {
 	must(configuration.Execute(&text, p))
 	c, err := catalog.Parse("tools.toml", text.Bytes())
 	must(err)
+	p.Deciding.configure(c)
 	p.Approval.configure(c)
 	return c
 }

@@ -40,6 +40,8 @@ type try struct {
 	sentAt, begunAt time.Duration // when its Begin was first sent, and first answered
 	prefix          string        // of its placeholders
 	commitsBefore   int
+	stocksBefore    int  // how many of the database's states were over when it began
+	revoked         bool // it had an intent when its lease expired
 	aborted         bool
 	consent         consent
 }
@@ -69,7 +71,7 @@ func (k *worker) newTry(flow *workflow) *try {
 	k.awaitStream()
 	t := &try{
 		worker: k, flow: flow, number: uint32(len(w.tries) + 1), lease: k.lease, ctx: context.Background(), hangAt: -1,
-		sentAt: w.now, commitsBefore: len(w.promises.commits),
+		sentAt: w.now, commitsBefore: len(w.promises.commits), stocksBefore: len(w.db.history) - 1,
 	}
 	w.tries = append(w.tries, t)
 	switch flow.tries++; {
@@ -106,6 +108,7 @@ func (t *try) play() (final bool) {
 		r = t.abort(r.err)
 	}
 	t.world.promises.told(t, r.outcome)
+	final = final || r.outcome.Error.GetCode() == api.Error_REFUSED_AT_COMMIT
 	return final || r.outcome.State == api.Outcome_COMMITTED || t.flow.denied
 }
 

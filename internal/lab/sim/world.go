@@ -51,6 +51,7 @@ type world struct {
 	workers  []*worker
 	services map[string]*service
 	actual   state
+	db       database
 	abroad   int // requests that have not landed
 
 	workflows  []*workflow
@@ -108,6 +109,7 @@ func (w *world) build() {
 	w.plan.Cramped = aside.chance(0.3)
 	w.plan.Hasty = aside.chance(0.5)
 	w.plan.drawLag(aside)
+	w.plan.drawDeciding(diceOf(w.result.Seed ^ 0xdec1de))
 	w.trace(nil, "%+v", *w.plan)
 	if w.plan.Files {
 		w.count("replica: ran on the real log and Pebble")
@@ -115,6 +117,7 @@ func (w *world) build() {
 	w.catalog, w.awaited = w.plan.catalog(), w.plan.Workflows
 	w.shortcuts = shortcutsOf(w.catalog)
 	w.buildServices()
+	w.buildDatabase()
 	w.audit, w.promises = newAudit(w), newPromises(w)
 	for i := range w.plan.Replicas {
 		w.sites = append(w.sites, &site{host: w.newHost(fmt.Sprint("replica", i+1)), id: uint64(i + 1), disk: newDisk(w.plan), backup: newDisk(w.plan)})
