@@ -114,19 +114,20 @@ func (m *Machine) checkUnused(changed map[string]*wire.Duty, strand bool) *api.E
 
 // checkNothingRemembered refuses to change a collection while the log knows values of it.
 // They came from where it was, and would be read in place of what its new table holds.
+// It knows none of a service that decides.
 func (m *Machine) checkNothingRemembered(changed map[string]bool) *api.Error {
 	if len(changed) == 0 {
 		return nil
 	}
 	remembered := map[string]bool{}
 	for r := range m.resources.All() {
-		remembered[root(r.Name)] = true
+		remembered[root(r.Name)] = remembered[root(r.Name)] || r.Known
 	}
 	for _, page := range m.shelf.pages {
 		for rest := page.Records; len(rest) > 0; {
-			var name []byte
-			name, _, rest = unshelve(rest)
-			remembered[root(string(name))] = true
+			name, r, after := unshelve(rest)
+			collection := root(string(name))
+			remembered[collection], rest = remembered[collection] || r.known, after
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(changed)) {
