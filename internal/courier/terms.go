@@ -3,7 +3,6 @@ package courier
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strconv"
 	"time"
 
@@ -121,13 +120,4 @@ func (e *errand) strand(reason termsChanged) *wire.Result {
 		return ended(wire.Result_IN_DOUBT, "it may have been sent, and now %v", reason)
 	}
 	return unsendable(e.job, reason)
-}
-
-// mayRepeatLostHistory reports whether an atomic job has an effect that a recovery could not vouch for.
-// An operator's retry of its first effect vouches for that one's workflow.
-func mayRepeatLostHistory(job *wire.Job) bool {
-	first := job.Effects[0]
-	return slices.ContainsFunc(job.Effects, func(e *wire.Effect) bool {
-		return e.FirstWallMs == wire.BeforeAnyKey && (e == first || e.Workflow != first.Workflow)
-	})
 }

@@ -92,7 +92,7 @@ func (t *trial) request(address, name string) request {
 	}
 	return func(deadline time.Time) driver.Answer {
 		switch {
-		case tool.Service.Atomic && tool.Tier == catalog.Bufferable:
+		case tool.InLane():
 			return d.(driver.Atomic).Apply(t.Context(), deadline, &driver.Job{Lane: "lane", Grant: 1, Effects: []driver.Effect{effect}})
 		case tool.Records != nil:
 			return d.Store(t.Context(), deadline, tool.Records, effect.Writes)
