@@ -289,7 +289,8 @@ func (f *flow) balance(a arguments) {
 	}
 	f.readAccount(read, func() {
 		f.say("the committed balance of %s is %s", account, shown(f.bases[account].Value))
-		if _, refused := record.Apply(f.bases[account].Value, op); refused || read.Debit == nil {
+		// An entry that was made during the wait may cover the debit, which the run would then have to post.
+		if _, refused := record.Apply(f.bases[account].Value, op); refused && !f.hasEntries() || read.Debit == nil {
 			f.use(account, op, true)
 		}
 	})

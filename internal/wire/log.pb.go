@@ -128,6 +128,55 @@ func (Op_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_wire_log_proto_rawDescGZIP(), []int{17, 0}
 }
 
+type Decider_Kind int32
+
+const (
+	Decider_LANE  Decider_Kind = 0 // a database, which gets its intents in one order, many to a transaction
+	Decider_STORE Decider_Kind = 1 // a record store, which gets each intent in a request of its own
+	Decider_CALL  Decider_Kind = 2 // an irreversible call: the held effect that is marked as decided
+)
+
+// Enum value maps for Decider_Kind.
+var (
+	Decider_Kind_name = map[int32]string{
+		0: "LANE",
+		1: "STORE",
+		2: "CALL",
+	}
+	Decider_Kind_value = map[string]int32{
+		"LANE":  0,
+		"STORE": 1,
+		"CALL":  2,
+	}
+)
+
+func (x Decider_Kind) Enum() *Decider_Kind {
+	p := new(Decider_Kind)
+	*p = x
+	return p
+}
+
+func (x Decider_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Decider_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_log_proto_enumTypes[2].Descriptor()
+}
+
+func (Decider_Kind) Type() protoreflect.EnumType {
+	return &file_internal_wire_log_proto_enumTypes[2]
+}
+
+func (x Decider_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Decider_Kind.Descriptor instead.
+func (Decider_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{22, 0}
+}
+
 type Verdict_Kind int32
 
 const (
@@ -170,11 +219,11 @@ func (x Verdict_Kind) String() string {
 }
 
 func (Verdict_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_wire_log_proto_enumTypes[2].Descriptor()
+	return file_internal_wire_log_proto_enumTypes[3].Descriptor()
 }
 
 func (Verdict_Kind) Type() protoreflect.EnumType {
-	return &file_internal_wire_log_proto_enumTypes[2]
+	return &file_internal_wire_log_proto_enumTypes[3]
 }
 
 func (x Verdict_Kind) Number() protoreflect.EnumNumber {
@@ -183,7 +232,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{24, 0}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type Result_Kind int32
@@ -222,11 +271,11 @@ func (x Result_Kind) String() string {
 }
 
 func (Result_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_wire_log_proto_enumTypes[3].Descriptor()
+	return file_internal_wire_log_proto_enumTypes[4].Descriptor()
 }
 
 func (Result_Kind) Type() protoreflect.EnumType {
-	return &file_internal_wire_log_proto_enumTypes[3]
+	return &file_internal_wire_log_proto_enumTypes[4]
 }
 
 func (x Result_Kind) Number() protoreflect.EnumNumber {
@@ -235,7 +284,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{45, 0}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{49, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -391,6 +440,7 @@ type Command struct {
 	//	*Command_Query
 	//	*Command_Leave
 	//	*Command_Verdict
+	//	*Command_Verdicts
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -609,6 +659,15 @@ func (x *Command) GetVerdict() *api.Verdict {
 	return nil
 }
 
+func (x *Command) GetVerdicts() *Verdicts {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Verdicts); ok {
+			return x.Verdicts
+		}
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -685,6 +744,10 @@ type Command_Verdict struct {
 	Verdict *api.Verdict `protobuf:"bytes,30,opt,name=verdict,proto3,oneof"`
 }
 
+type Command_Verdicts struct {
+	Verdicts *Verdicts `protobuf:"bytes,130,opt,name=verdicts,proto3,oneof"`
+}
+
 func (*Command_Begin) isCommand_Body() {}
 
 func (*Command_Read) isCommand_Body() {}
@@ -720,6 +783,8 @@ func (*Command_Query) isCommand_Body() {}
 func (*Command_Leave) isCommand_Body() {}
 
 func (*Command_Verdict) isCommand_Body() {}
+
+func (*Command_Verdicts) isCommand_Body() {}
 
 // Query changes nothing. Unless it is logged, the leader answers from what it
 // has applied, which is on a majority but may be old.
@@ -1577,8 +1642,9 @@ func (x *Read) GetLoaded() *Base {
 type Look struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Resources     []string               `protobuf:"bytes,1,rep,name=resources,proto3" json:"resources,omitempty"`
-	Since         uint64                 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"` // as a query: also busy if they changed after this position
-	Try           *Try                   `protobuf:"bytes,3,opt,name=try,proto3" json:"try,omitempty"`      // as a query: whose own postings do not count
+	Since         uint64                 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`           // as a query: also busy if they changed after this position
+	Try           *Try                   `protobuf:"bytes,3,opt,name=try,proto3" json:"try,omitempty"`                // as a query: whose own postings do not count
+	Rechecked     bool                   `protobuf:"varint,130,opt,name=rechecked,proto3" json:"rechecked,omitempty"` // in a seal: the decider makes the read again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1632,6 +1698,13 @@ func (x *Look) GetTry() *Try {
 		return x.Try
 	}
 	return nil
+}
+
+func (x *Look) GetRechecked() bool {
+	if x != nil {
+		return x.Rechecked
+	}
+	return false
 }
 
 // Post logs the intent of a reversible call. The reply has the posting, and a
@@ -1889,6 +1962,7 @@ type Seal struct {
 	Decline              *api.Error             `protobuf:"bytes,61,opt,name=decline,proto3" json:"decline,omitempty"`                   // if set, it aborts with this where it would commit
 	Yielded              bool                   `protobuf:"varint,60,opt,name=yielded,proto3" json:"yielded,omitempty"`                  // it only takes up the try's open question again, and must be repaired after the yes
 	Ask                  *Ask                   `protobuf:"bytes,9,opt,name=ask,proto3" json:"ask,omitempty"`                            // set if it may commit only after a person's yes
+	Decider              *Decider               `protobuf:"bytes,130,opt,name=decider,proto3" json:"decider,omitempty"`                  // set if it commits only if a service accepts it
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -2007,6 +2081,13 @@ func (x *Seal) GetAsk() *Ask {
 	return nil
 }
 
+func (x *Seal) GetDecider() *Decider {
+	if x != nil {
+		return x.Decider
+	}
+	return nil
+}
+
 // Ask is what a person must say yes to.
 type Ask struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2082,8 +2163,9 @@ type Access struct {
 	Base          *Base                  `protobuf:"bytes,1,opt,name=base,proto3" json:"base,omitempty"` // for an account that was never read, only the resource
 	Ops           []*Op                  `protobuf:"bytes,2,rep,name=ops,proto3" json:"ops,omitempty"`
 	Account       bool                   `protobuf:"varint,3,opt,name=account,proto3" json:"account,omitempty"`
-	Service       string                 `protobuf:"bytes,4,opt,name=service,proto3" json:"service,omitempty"` // where its writes go, and
-	Atomic        bool                   `protobuf:"varint,5,opt,name=atomic,proto3" json:"atomic,omitempty"`  // whether they share one lane with all of that service's
+	Service       string                 `protobuf:"bytes,4,opt,name=service,proto3" json:"service,omitempty"`        // where its writes go, and
+	Decided       bool                   `protobuf:"varint,5,opt,name=decided,proto3" json:"decided,omitempty"`       // whether that is the seal's decider, which applies them itself, or else
+	Refusable     bool                   `protobuf:"varint,130,opt,name=refusable,proto3" json:"refusable,omitempty"` // whether it may refuse them after the commit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2146,9 +2228,16 @@ func (x *Access) GetService() string {
 	return ""
 }
 
-func (x *Access) GetAtomic() bool {
+func (x *Access) GetDecided() bool {
 	if x != nil {
-		return x.Atomic
+		return x.Decided
+	}
+	return false
+}
+
+func (x *Access) GetRefusable() bool {
+	if x != nil {
+		return x.Refusable
 	}
 	return false
 }
@@ -2257,7 +2346,9 @@ type Held struct {
 	Quoted        bool                   `protobuf:"varint,7,opt,name=quoted,proto3" json:"quoted,omitempty"`                              // a later one needs its result, or
 	QuotedPaths   []string               `protobuf:"bytes,90,rep,name=quoted_paths,json=quotedPaths,proto3" json:"quoted_paths,omitempty"` // only these parts of it, if any are named
 	Index         uint32                 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`                                // of its call
-	Atomic        bool                   `protobuf:"varint,9,opt,name=atomic,proto3" json:"atomic,omitempty"`                              // as in Access, instead of ordered, lane and chained
+	Decided       bool                   `protobuf:"varint,9,opt,name=decided,proto3" json:"decided,omitempty"`                            // it is among the decider's steps, or is the deciding call
+	Refusable     bool                   `protobuf:"varint,130,opt,name=refusable,proto3" json:"refusable,omitempty"`                      // as in Access
+	Irreversible  bool                   `protobuf:"varint,131,opt,name=irreversible,proto3" json:"irreversible,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2355,9 +2446,23 @@ func (x *Held) GetIndex() uint32 {
 	return 0
 }
 
-func (x *Held) GetAtomic() bool {
+func (x *Held) GetDecided() bool {
 	if x != nil {
-		return x.Atomic
+		return x.Decided
+	}
+	return false
+}
+
+func (x *Held) GetRefusable() bool {
+	if x != nil {
+		return x.Refusable
+	}
+	return false
+}
+
+func (x *Held) GetIrreversible() bool {
+	if x != nil {
+		return x.Irreversible
 	}
 	return false
 }
@@ -2367,6 +2472,7 @@ type Stale struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Looks         []uint32               `protobuf:"varint,1,rep,packed,name=looks,proto3" json:"looks,omitempty"` // which must be repeated
 	Undone        bool                   `protobuf:"varint,2,opt,name=undone,proto3" json:"undone,omitempty"`      // its postings were in others' way while it waited for approval, and must be made again
+	Verdict       *Verdict               `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`   // set if it was the decider that sent the seal back
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2413,6 +2519,13 @@ func (x *Stale) GetUndone() bool {
 		return x.Undone
 	}
 	return false
+}
+
+func (x *Stale) GetVerdict() *Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
 }
 
 // Touch says that a try is making calls that need no logging, or that its unary caller has gone or is back.
@@ -2504,6 +2617,314 @@ func (x *Abort) GetReason() *api.Error {
 	return nil
 }
 
+// Decider is the one service whose verdict decides a run's commit.
+type Decider struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          Decider_Kind           `protobuf:"varint,1,opt,name=kind,proto3,enum=sluice.wire.Decider_Kind" json:"kind,omitempty"`
+	Service       string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	Steps         []byte                 `protobuf:"bytes,3,opt,name=steps,proto3" json:"steps,omitempty"` // encoded Steps, at which the state machine never looks
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Decider) Reset() {
+	*x = Decider{}
+	mi := &file_internal_wire_log_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decider) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decider) ProtoMessage() {}
+
+func (x *Decider) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decider.ProtoReflect.Descriptor instead.
+func (*Decider) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Decider) GetKind() Decider_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Decider_LANE
+}
+
+func (x *Decider) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *Decider) GetSteps() []byte {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+// Intents tells a lane's courier of some or all of the intents that have no verdict.
+type Intents struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`               // changes when the lane starts afresh, after a restore or a stop
+	Decided       uint64                 `protobuf:"varint,3,opt,name=decided,proto3" json:"decided,omitempty"`                       // the last number whose verdict the log has applied, and
+	DecidedId     uint64                 `protobuf:"fixed64,4,opt,name=decided_id,json=decidedId,proto3" json:"decided_id,omitempty"` // that intent's id
+	Intents       []*Intent              `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
+	Issued        uint64                 `protobuf:"varint,6,opt,name=issued,proto3" json:"issued,omitempty"` // the last number that has been given out
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Intents) Reset() {
+	*x = Intents{}
+	mi := &file_internal_wire_log_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Intents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Intents) ProtoMessage() {}
+
+func (x *Intents) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Intents.ProtoReflect.Descriptor instead.
+func (*Intents) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Intents) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *Intents) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Intents) GetDecided() uint64 {
+	if x != nil {
+		return x.Decided
+	}
+	return 0
+}
+
+func (x *Intents) GetDecidedId() uint64 {
+	if x != nil {
+		return x.DecidedId
+	}
+	return 0
+}
+
+func (x *Intents) GetIntents() []*Intent {
+	if x != nil {
+		return x.Intents
+	}
+	return nil
+}
+
+func (x *Intents) GetIssued() uint64 {
+	if x != nil {
+		return x.Issued
+	}
+	return 0
+}
+
+// Intent says that a workflow commits if and only if its decider accepts these steps.
+type Intent struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Number               uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Id                   uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	Steps                []byte                 `protobuf:"bytes,3,opt,name=steps,proto3" json:"steps,omitempty"`
+	Revoked              bool                   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	ConfigurationVersion uint64                 `protobuf:"varint,5,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // of its seal
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Intent) Reset() {
+	*x = Intent{}
+	mi := &file_internal_wire_log_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Intent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Intent) ProtoMessage() {}
+
+func (x *Intent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Intent.ProtoReflect.Descriptor instead.
+func (*Intent) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Intent) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Intent) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Intent) GetSteps() []byte {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *Intent) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
+func (x *Intent) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
+	}
+	return 0
+}
+
+// Verdicts is a lane's courier's report.
+type Verdicts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Grant         uint64                 `protobuf:"varint,3,opt,name=grant,proto3" json:"grant,omitempty"`
+	Verdicts      []*Verdict             `protobuf:"bytes,4,rep,name=verdicts,proto3" json:"verdicts,omitempty"`  // consecutive; none if the request failed
+	Trouble       string                 `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`    // why it failed, or why the service is slow
+	Diverged      bool                   `protobuf:"varint,6,opt,name=diverged,proto3" json:"diverged,omitempty"` // the service's history of the lane is not the log's
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Verdicts) Reset() {
+	*x = Verdicts{}
+	mi := &file_internal_wire_log_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Verdicts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Verdicts) ProtoMessage() {}
+
+func (x *Verdicts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
+func (*Verdicts) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Verdicts) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *Verdicts) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Verdicts) GetGrant() uint64 {
+	if x != nil {
+		return x.Grant
+	}
+	return 0
+}
+
+func (x *Verdicts) GetVerdicts() []*Verdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *Verdicts) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
+func (x *Verdicts) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
+	}
+	return false
+}
+
 // Steps is what a run did on the service that decides its commit, in the order in which that service must redo it.
 type Steps struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2514,7 +2935,7 @@ type Steps struct {
 
 func (x *Steps) Reset() {
 	*x = Steps{}
-	mi := &file_internal_wire_log_proto_msgTypes[22]
+	mi := &file_internal_wire_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2947,7 @@ func (x *Steps) String() string {
 func (*Steps) ProtoMessage() {}
 
 func (x *Steps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[22]
+	mi := &file_internal_wire_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2960,7 @@ func (x *Steps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steps.ProtoReflect.Descriptor instead.
 func (*Steps) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Steps) GetSteps() []*Step {
@@ -2566,7 +2987,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_wire_log_proto_msgTypes[23]
+	mi := &file_internal_wire_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2999,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[23]
+	mi := &file_internal_wire_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +3012,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Step) GetResource() string {
@@ -2653,7 +3074,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_wire_log_proto_msgTypes[24]
+	mi := &file_internal_wire_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +3086,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[24]
+	mi := &file_internal_wire_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +3099,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Verdict) GetKind() Verdict_Kind {
@@ -2733,7 +3154,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_wire_log_proto_msgTypes[25]
+	mi := &file_internal_wire_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +3166,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[25]
+	mi := &file_internal_wire_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +3179,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Row) GetResource() string {
@@ -2787,7 +3208,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_wire_log_proto_msgTypes[26]
+	mi := &file_internal_wire_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +3220,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[26]
+	mi := &file_internal_wire_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +3233,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Join) GetSettings() *Settings {
@@ -2847,7 +3268,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_wire_log_proto_msgTypes[27]
+	mi := &file_internal_wire_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +3280,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[27]
+	mi := &file_internal_wire_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +3293,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Configure) GetRequest() *api.ConfigureRequest {
@@ -2903,7 +3324,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_wire_log_proto_msgTypes[28]
+	mi := &file_internal_wire_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2915,7 +3336,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[28]
+	mi := &file_internal_wire_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2928,7 +3349,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -2975,7 +3396,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_wire_log_proto_msgTypes[29]
+	mi := &file_internal_wire_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +3408,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[29]
+	mi := &file_internal_wire_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +3421,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{33}
 }
 
 type Identity struct {
@@ -3013,7 +3434,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_wire_log_proto_msgTypes[30]
+	mi := &file_internal_wire_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3446,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[30]
+	mi := &file_internal_wire_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3459,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Identity) GetCluster() string {
@@ -3074,7 +3495,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_wire_log_proto_msgTypes[31]
+	mi := &file_internal_wire_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +3507,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[31]
+	mi := &file_internal_wire_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +3520,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -3192,7 +3613,7 @@ type Duty struct {
 
 func (x *Duty) Reset() {
 	*x = Duty{}
-	mi := &file_internal_wire_log_proto_msgTypes[32]
+	mi := &file_internal_wire_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3625,7 @@ func (x *Duty) String() string {
 func (*Duty) ProtoMessage() {}
 
 func (x *Duty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[32]
+	mi := &file_internal_wire_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3638,7 @@ func (x *Duty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duty.ProtoReflect.Descriptor instead.
 func (*Duty) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Duty) GetName() string {
@@ -3260,7 +3681,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_wire_log_proto_msgTypes[33]
+	mi := &file_internal_wire_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3693,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[33]
+	mi := &file_internal_wire_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3706,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -3329,7 +3750,7 @@ type Pulse struct {
 
 func (x *Pulse) Reset() {
 	*x = Pulse{}
-	mi := &file_internal_wire_log_proto_msgTypes[34]
+	mi := &file_internal_wire_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3762,7 @@ func (x *Pulse) String() string {
 func (*Pulse) ProtoMessage() {}
 
 func (x *Pulse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[34]
+	mi := &file_internal_wire_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3775,7 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
 func (*Pulse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Pulse) GetLeases() []uint64 {
@@ -3389,7 +3810,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_wire_log_proto_msgTypes[35]
+	mi := &file_internal_wire_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3401,7 +3822,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[35]
+	mi := &file_internal_wire_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3414,7 +3835,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Grant) GetWorker() string {
@@ -3443,7 +3864,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_wire_log_proto_msgTypes[36]
+	mi := &file_internal_wire_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3455,7 +3876,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[36]
+	mi := &file_internal_wire_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3468,7 +3889,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Payload) GetTool() string {
@@ -3511,13 +3932,14 @@ type Effect struct {
 	Parked               *Result                `protobuf:"bytes,12,opt,name=parked,proto3" json:"parked,omitempty"`
 	Grants               uint32                 `protobuf:"varint,13,opt,name=grants,proto3" json:"grants,omitempty"` // how often this generation was given out; above 1, it may have been sent
 	Links                *Links                 `protobuf:"bytes,14,opt,name=links,proto3" json:"links,omitempty"`    // not sent to couriers
+	Steps                []byte                 `protobuf:"bytes,130,opt,name=steps,proto3" json:"steps,omitempty"`   // of an intent for a store that decides, in place of a payload
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_wire_log_proto_msgTypes[37]
+	mi := &file_internal_wire_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3529,7 +3951,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[37]
+	mi := &file_internal_wire_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3542,7 +3964,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -3657,6 +4079,13 @@ func (x *Effect) GetLinks() *Links {
 	return nil
 }
 
+func (x *Effect) GetSteps() []byte {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
 // Links is an effect's place in the outbox.
 type Links struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3668,7 +4097,6 @@ type Links struct {
 	Quoted        bool                   `protobuf:"varint,6,opt,name=quoted,proto3" json:"quoted,omitempty"`
 	QuotedPaths   []string               `protobuf:"bytes,90,rep,name=quoted_paths,json=quotedPaths,proto3" json:"quoted_paths,omitempty"`
 	Batched       bool                   `protobuf:"varint,7,opt,name=batched,proto3" json:"batched,omitempty"`                // may share a job with its neighbours in its only lane
-	Atomic        bool                   `protobuf:"varint,8,opt,name=atomic,proto3" json:"atomic,omitempty"`                  // and never leaves its workflow's other effects there
 	JobSize       uint32                 `protobuf:"varint,9,opt,name=job_size,json=jobSize,proto3" json:"job_size,omitempty"` // fixed when first sent, so that a resend is the same request
 	Moot          bool                   `protobuf:"varint,10,opt,name=moot,proto3" json:"moot,omitempty"`                     // an undo of something that never took effect
 	Gateway       uint64                 `protobuf:"fixed64,11,opt,name=gateway,proto3" json:"gateway,omitempty"`              // the preferred courier
@@ -3678,13 +4106,17 @@ type Links struct {
 	Delta         int64                  `protobuf:"zigzag64,15,opt,name=delta,proto3" json:"delta,omitempty"`
 	SentAt        uint64                 `protobuf:"varint,60,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"` // for an entry or its undo, when a courier first got it
 	Reissued      bool                   `protobuf:"varint,61,opt,name=reissued,proto3" json:"reissued,omitempty"`           // it takes the place of a credit's undo that was refused for want of funds
+	Intent        uint64                 `protobuf:"varint,130,opt,name=intent,proto3" json:"intent,omitempty"`              // its result is the verdict on the try that was born then
+	Refusable     bool                   `protobuf:"varint,131,opt,name=refusable,proto3" json:"refusable,omitempty"`        // a buffered effect that its service may refuse
+	Irreversible  bool                   `protobuf:"varint,132,opt,name=irreversible,proto3" json:"irreversible,omitempty"`
+	Orphaned      bool                   `protobuf:"varint,133,opt,name=orphaned,proto3" json:"orphaned,omitempty"` // it is irreversible, and a refusable effect that it followed was given up
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_wire_log_proto_msgTypes[38]
+	mi := &file_internal_wire_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3696,7 +4128,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[38]
+	mi := &file_internal_wire_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3709,7 +4141,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Links) GetLanes() []string {
@@ -3764,13 +4196,6 @@ func (x *Links) GetQuotedPaths() []string {
 func (x *Links) GetBatched() bool {
 	if x != nil {
 		return x.Batched
-	}
-	return false
-}
-
-func (x *Links) GetAtomic() bool {
-	if x != nil {
-		return x.Atomic
 	}
 	return false
 }
@@ -3838,20 +4263,47 @@ func (x *Links) GetReissued() bool {
 	return false
 }
 
+func (x *Links) GetIntent() uint64 {
+	if x != nil {
+		return x.Intent
+	}
+	return 0
+}
+
+func (x *Links) GetRefusable() bool {
+	if x != nil {
+		return x.Refusable
+	}
+	return false
+}
+
+func (x *Links) GetIrreversible() bool {
+	if x != nil {
+		return x.Irreversible
+	}
+	return false
+}
+
+func (x *Links) GetOrphaned() bool {
+	if x != nil {
+		return x.Orphaned
+	}
+	return false
+}
+
 // Write follows `version` of a record, and makes it version + 1.
 type Write struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Resource      string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`       // empty deletes
-	Previous      []byte                 `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"` // the value that it replaces; for atomic services only
+	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"` // empty deletes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_wire_log_proto_msgTypes[39]
+	mi := &file_internal_wire_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3863,7 +4315,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[39]
+	mi := &file_internal_wire_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3876,7 +4328,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{39}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Write) GetResource() string {
@@ -3900,13 +4352,6 @@ func (x *Write) GetValue() []byte {
 	return nil
 }
 
-func (x *Write) GetPrevious() []byte {
-	if x != nil {
-		return x.Previous
-	}
-	return nil
-}
-
 type Quote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -3919,7 +4364,7 @@ type Quote struct {
 
 func (x *Quote) Reset() {
 	*x = Quote{}
-	mi := &file_internal_wire_log_proto_msgTypes[40]
+	mi := &file_internal_wire_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3931,7 +4376,7 @@ func (x *Quote) String() string {
 func (*Quote) ProtoMessage() {}
 
 func (x *Quote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[40]
+	mi := &file_internal_wire_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3944,7 +4389,7 @@ func (x *Quote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quote.ProtoReflect.Descriptor instead.
 func (*Quote) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{40}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Quote) GetIndex() uint32 {
@@ -3976,19 +4421,19 @@ func (x *Quote) GetTooLarge() bool {
 }
 
 // Job is one request's worth of effects, given to one courier. It has more than
-// one only if they are writes, or the service is atomic.
+// one only if they are writes.
 type Job struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Grant         uint64                 `protobuf:"varint,1,opt,name=grant,proto3" json:"grant,omitempty"`    // new each time the job is given out
-	Effects       []*Effect              `protobuf:"bytes,2,rep,name=effects,proto3" json:"effects,omitempty"` // the first one's id names the job
-	Atomic        bool                   `protobuf:"varint,3,opt,name=atomic,proto3" json:"atomic,omitempty"`  // it comes from the one lane of an atomic service
+	Grant         uint64                 `protobuf:"varint,1,opt,name=grant,proto3" json:"grant,omitempty"`      // new each time the job is given out
+	Effects       []*Effect              `protobuf:"bytes,2,rep,name=effects,proto3" json:"effects,omitempty"`   // the first one's id names the job
+	Intents       *Intents               `protobuf:"bytes,130,opt,name=intents,proto3" json:"intents,omitempty"` // in place of effects
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_wire_log_proto_msgTypes[41]
+	mi := &file_internal_wire_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4000,7 +4445,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[41]
+	mi := &file_internal_wire_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4013,7 +4458,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{41}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -4030,11 +4475,11 @@ func (x *Job) GetEffects() []*Effect {
 	return nil
 }
 
-func (x *Job) GetAtomic() bool {
+func (x *Job) GetIntents() *Intents {
 	if x != nil {
-		return x.Atomic
+		return x.Intents
 	}
-	return false
+	return nil
 }
 
 // Assigned asks for the jobs that were pushed to a gateway and are not reported.
@@ -4048,7 +4493,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_wire_log_proto_msgTypes[42]
+	mi := &file_internal_wire_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4060,7 +4505,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[42]
+	mi := &file_internal_wire_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4073,7 +4518,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{42}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -4104,7 +4549,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_wire_log_proto_msgTypes[43]
+	mi := &file_internal_wire_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4116,7 +4561,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[43]
+	mi := &file_internal_wire_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4129,7 +4574,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{43}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Attempt) GetEffect() uint64 {
@@ -4173,7 +4618,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_wire_log_proto_msgTypes[44]
+	mi := &file_internal_wire_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4185,7 +4630,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[44]
+	mi := &file_internal_wire_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4198,7 +4643,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{44}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -4236,14 +4681,14 @@ type Result struct {
 	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	Balance       *int64                 `protobuf:"zigzag64,4,opt,name=balance,proto3,oneof" json:"balance,omitempty"` // of an account, just after this entry or refusal
 	Version       uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
-	Resource      string                 `protobuf:"bytes,6,opt,name=resource,proto3" json:"resource,omitempty"` // with FOREIGN_WRITE from an atomic service: the record that was changed
+	Verdict       *Verdict               `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"` // with DONE, from a store that decides
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_wire_log_proto_msgTypes[45]
+	mi := &file_internal_wire_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4255,7 +4700,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[45]
+	mi := &file_internal_wire_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4268,7 +4713,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{45}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -4306,11 +4751,11 @@ func (x *Result) GetVersion() uint64 {
 	return 0
 }
 
-func (x *Result) GetResource() string {
+func (x *Result) GetVerdict() *Verdict {
 	if x != nil {
-		return x.Resource
+		return x.Verdict
 	}
-	return ""
+	return nil
 }
 
 // Receipt is a fact that one gateway learned, signed, and left with the worker for the next.
@@ -4326,7 +4771,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_wire_log_proto_msgTypes[46]
+	mi := &file_internal_wire_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4338,7 +4783,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[46]
+	mi := &file_internal_wire_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4351,7 +4796,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{46}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -4397,7 +4842,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"leadership\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xef\x06\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xa5\a\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x03try\x18\x02 \x01(\v2\x10.sluice.wire.TryR\x03try\x12*\n" +
@@ -4419,7 +4864,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\aresolve\x18\x10 \x01(\v2\x19.sluice.v1.ResolveRequestH\x00R\aresolve\x12*\n" +
 	"\x05query\x18\x11 \x01(\v2\x12.sluice.wire.QueryH\x00R\x05query\x12*\n" +
 	"\x05leave\x18\x12 \x01(\v2\x12.sluice.wire.LeaveH\x00R\x05leave\x12.\n" +
-	"\averdict\x18\x1e \x01(\v2\x12.sluice.v1.VerdictH\x00R\averdictB\x06\n" +
+	"\averdict\x18\x1e \x01(\v2\x12.sluice.v1.VerdictH\x00R\averdict\x124\n" +
+	"\bverdicts\x18\x82\x01 \x01(\v2\x15.sluice.wire.VerdictsH\x00R\bverdictsB\x06\n" +
 	"\x04body\"\xe9\x06\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
@@ -4496,11 +4942,12 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x04base\x18\x01 \x01(\v2\x11.sluice.wire.BaseR\x04base\x12%\n" +
 	"\x05debit\x18\x02 \x01(\v2\x0f.sluice.wire.OpR\x05debit\x12\x18\n" +
 	"\aaccount\x18< \x01(\bR\aaccount\x12)\n" +
-	"\x06loaded\x18= \x01(\v2\x11.sluice.wire.BaseR\x06loaded\"^\n" +
+	"\x06loaded\x18= \x01(\v2\x11.sluice.wire.BaseR\x06loaded\"}\n" +
 	"\x04Look\x12\x1c\n" +
 	"\tresources\x18\x01 \x03(\tR\tresources\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\"\n" +
-	"\x03try\x18\x03 \x01(\v2\x10.sluice.wire.TryR\x03try\"6\n" +
+	"\x03try\x18\x03 \x01(\v2\x10.sluice.wire.TryR\x03try\x12\x1d\n" +
+	"\trechecked\x18\x82\x01 \x01(\bR\trechecked\"6\n" +
 	"\x04Post\x12.\n" +
 	"\aposting\x18\x01 \x01(\v2\x14.sluice.wire.PostingR\aposting\"\xad\x03\n" +
 	"\aPosting\x12\x12\n" +
@@ -4522,7 +4969,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05floor\x18> \x01(\x12H\x00R\x05floor\x88\x01\x01B\b\n" +
 	"\x06_floor\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xa9\x03\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xda\x03\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
@@ -4535,19 +4982,21 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\brefusals\x18\b \x03(\x04R\brefusals\x12*\n" +
 	"\adecline\x18= \x01(\v2\x10.sluice.v1.ErrorR\adecline\x12\x18\n" +
 	"\ayielded\x18< \x01(\bR\ayielded\x12\"\n" +
-	"\x03ask\x18\t \x01(\v2\x10.sluice.wire.AskR\x03ask\"\x85\x01\n" +
+	"\x03ask\x18\t \x01(\v2\x10.sluice.wire.AskR\x03ask\x12/\n" +
+	"\adecider\x18\x82\x01 \x01(\v2\x14.sluice.wire.DeciderR\adecider\"\x85\x01\n" +
 	"\x03Ask\x12,\n" +
 	"\apreview\x18\x01 \x01(\v2\x12.sluice.v1.PreviewR\apreview\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x17\n" +
 	"\await_us\x18\x03 \x01(\x03R\x06waitUs\x12\x1f\n" +
 	"\vstops_clock\x18\x04 \x01(\bR\n" +
-	"stopsClock\"\x9e\x01\n" +
+	"stopsClock\"\xbf\x01\n" +
 	"\x06Access\x12%\n" +
 	"\x04base\x18\x01 \x01(\v2\x11.sluice.wire.BaseR\x04base\x12!\n" +
 	"\x03ops\x18\x02 \x03(\v2\x0f.sluice.wire.OpR\x03ops\x12\x18\n" +
 	"\aaccount\x18\x03 \x01(\bR\aaccount\x12\x18\n" +
-	"\aservice\x18\x04 \x01(\tR\aservice\x12\x16\n" +
-	"\x06atomic\x18\x05 \x01(\bR\x06atomic\"\x82\x02\n" +
+	"\aservice\x18\x04 \x01(\tR\aservice\x12\x18\n" +
+	"\adecided\x18\x05 \x01(\bR\adecided\x12\x1d\n" +
+	"\trefusable\x18\x82\x01 \x01(\bR\trefusable\"\x82\x02\n" +
 	"\x02Op\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.sluice.wire.Op.KindR\x04kind\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x14\n" +
@@ -4564,7 +5013,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x06DELETE\x10\x03\x12\a\n" +
 	"\x03ADD\x10\x04B\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\x89\x02\n" +
+	"\x04_max\"\xcf\x02\n" +
 	"\x04Held\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1c\n" +
@@ -4574,15 +5023,47 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\achained\x18\x06 \x01(\bR\achained\x12\x16\n" +
 	"\x06quoted\x18\a \x01(\bR\x06quoted\x12!\n" +
 	"\fquoted_paths\x18Z \x03(\tR\vquotedPaths\x12\x14\n" +
-	"\x05index\x18\b \x01(\rR\x05index\x12\x16\n" +
-	"\x06atomic\x18\t \x01(\bR\x06atomic\"5\n" +
+	"\x05index\x18\b \x01(\rR\x05index\x12\x18\n" +
+	"\adecided\x18\t \x01(\bR\adecided\x12\x1d\n" +
+	"\trefusable\x18\x82\x01 \x01(\bR\trefusable\x12#\n" +
+	"\firreversible\x18\x83\x01 \x01(\bR\firreversible\"f\n" +
 	"\x05Stale\x12\x14\n" +
 	"\x05looks\x18\x01 \x03(\rR\x05looks\x12\x16\n" +
-	"\x06undone\x18\x02 \x01(\bR\x06undone\"\x1f\n" +
+	"\x06undone\x18\x02 \x01(\bR\x06undone\x12/\n" +
+	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\"\x1f\n" +
 	"\x05Touch\x12\x16\n" +
 	"\x06absent\x18\x01 \x01(\bR\x06absent\"1\n" +
 	"\x05Abort\x12(\n" +
-	"\x06reason\x18\x01 \x01(\v2\x10.sluice.v1.ErrorR\x06reason\"0\n" +
+	"\x06reason\x18\x01 \x01(\v2\x10.sluice.v1.ErrorR\x06reason\"\x8f\x01\n" +
+	"\aDecider\x12-\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Decider.KindR\x04kind\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
+	"\x05steps\x18\x03 \x01(\fR\x05steps\"%\n" +
+	"\x04Kind\x12\b\n" +
+	"\x04LANE\x10\x00\x12\t\n" +
+	"\x05STORE\x10\x01\x12\b\n" +
+	"\x04CALL\x10\x02\"\xc5\x01\n" +
+	"\aIntents\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
+	"\adecided\x18\x03 \x01(\x04R\adecided\x12\x1d\n" +
+	"\n" +
+	"decided_id\x18\x04 \x01(\x06R\tdecidedId\x12-\n" +
+	"\aintents\x18\x05 \x03(\v2\x13.sluice.wire.IntentR\aintents\x12\x16\n" +
+	"\x06issued\x18\x06 \x01(\x04R\x06issued\"\x95\x01\n" +
+	"\x06Intent\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05steps\x18\x03 \x01(\fR\x05steps\x12\x18\n" +
+	"\arevoked\x18\x04 \x01(\bR\arevoked\x123\n" +
+	"\x15configuration_version\x18\x05 \x01(\x04R\x14configurationVersion\"\xc4\x01\n" +
+	"\bVerdicts\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
+	"\x05grant\x18\x03 \x01(\x04R\x05grant\x120\n" +
+	"\bverdicts\x18\x04 \x03(\v2\x14.sluice.wire.VerdictR\bverdicts\x12\x18\n" +
+	"\atrouble\x18\x05 \x01(\tR\atrouble\x12\x1a\n" +
+	"\bdiverged\x18\x06 \x01(\bR\bdiverged\"0\n" +
 	"\x05Steps\x12'\n" +
 	"\x05steps\x18\x01 \x03(\v2\x11.sluice.wire.StepR\x05steps\"\xb8\x01\n" +
 	"\x04Step\x12\x1a\n" +
@@ -4661,7 +5142,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1c\n" +
 	"\targuments\x18\x02 \x01(\fR\targuments\x12\x12\n" +
-	"\x04hold\x18\x03 \x01(\fR\x04hold\"\xa2\x04\n" +
+	"\x04hold\x18\x03 \x01(\fR\x04hold\"\xb9\x04\n" +
 	"\x06Effect\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -4683,7 +5164,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x10deadline_wall_ns\x18\v \x01(\x03R\x0edeadlineWallNs\x12+\n" +
 	"\x06parked\x18\f \x01(\v2\x13.sluice.wire.ResultR\x06parked\x12\x16\n" +
 	"\x06grants\x18\r \x01(\rR\x06grants\x12(\n" +
-	"\x05links\x18\x0e \x01(\v2\x12.sluice.wire.LinksR\x05links\"\xcc\x03\n" +
+	"\x05links\x18\x0e \x01(\v2\x12.sluice.wire.LinksR\x05links\x12\x15\n" +
+	"\x05steps\x18\x82\x01 \x01(\fR\x05steps\"\xb4\x04\n" +
 	"\x05Links\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\tR\x05lanes\x12\x1c\n" +
 	"\tfollowers\x18\x02 \x03(\x04R\tfollowers\x12\x1a\n" +
@@ -4692,8 +5174,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x12\x16\n" +
 	"\x06quoted\x18\x06 \x01(\bR\x06quoted\x12!\n" +
 	"\fquoted_paths\x18Z \x03(\tR\vquotedPaths\x12\x18\n" +
-	"\abatched\x18\a \x01(\bR\abatched\x12\x16\n" +
-	"\x06atomic\x18\b \x01(\bR\x06atomic\x12\x19\n" +
+	"\abatched\x18\a \x01(\bR\abatched\x12\x19\n" +
 	"\bjob_size\x18\t \x01(\rR\ajobSize\x12\x12\n" +
 	"\x04moot\x18\n" +
 	" \x01(\bR\x04moot\x12\x18\n" +
@@ -4703,21 +5184,24 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\aaccount\x18\x0e \x01(\bR\aaccount\x12\x14\n" +
 	"\x05delta\x18\x0f \x01(\x12R\x05delta\x12\x17\n" +
 	"\asent_at\x18< \x01(\x04R\x06sentAt\x12\x1a\n" +
-	"\breissued\x18= \x01(\bR\breissued\"o\n" +
+	"\breissued\x18= \x01(\bR\breissued\x12\x17\n" +
+	"\x06intent\x18\x82\x01 \x01(\x04R\x06intent\x12\x1d\n" +
+	"\trefusable\x18\x83\x01 \x01(\bR\trefusable\x12#\n" +
+	"\firreversible\x18\x84\x01 \x01(\bR\firreversible\x12\x1b\n" +
+	"\borphaned\x18\x85\x01 \x01(\bR\borphanedJ\x04\b\b\x10\t\"S\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1a\n" +
-	"\bprevious\x18\x04 \x01(\fR\bprevious\"f\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"f\n" +
 	"\x05Quote\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x12\n" +
 	"\x04path\x18Z \x01(\tR\x04path\x12\x1b\n" +
-	"\ttoo_large\x18[ \x01(\bR\btooLarge\"b\n" +
+	"\ttoo_large\x18[ \x01(\bR\btooLarge\"{\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\x04R\x05grant\x12-\n" +
-	"\aeffects\x18\x02 \x03(\v2\x13.sluice.wire.EffectR\aeffects\x12\x16\n" +
-	"\x06atomic\x18\x03 \x01(\bR\x06atomic\":\n" +
+	"\aeffects\x18\x02 \x03(\v2\x13.sluice.wire.EffectR\aeffects\x12/\n" +
+	"\aintents\x18\x82\x01 \x01(\v2\x14.sluice.wire.IntentsR\aintents\":\n" +
 	"\bAssigned\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"y\n" +
@@ -4732,14 +5216,14 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x06result\x18\x03 \x01(\v2\x13.sluice.wire.ResultR\x06result\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
-	"generation\"\x85\x02\n" +
+	"generation\"\x9a\x02\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1d\n" +
 	"\abalance\x18\x04 \x01(\x12H\x00R\abalance\x88\x01\x01\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x1a\n" +
-	"\bresource\x18\x06 \x01(\tR\bresource\">\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x12/\n" +
+	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\">\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04DONE\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\f\n" +
@@ -4765,180 +5249,193 @@ func file_internal_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_wire_log_proto_rawDescData
 }
 
-var file_internal_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_internal_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_internal_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
-	(Verdict_Kind)(0),                   // 2: sluice.wire.Verdict.Kind
-	(Result_Kind)(0),                    // 3: sluice.wire.Result.Kind
-	(*Entry)(nil),                       // 4: sluice.wire.Entry
-	(*Batch)(nil),                       // 5: sluice.wire.Batch
-	(*Command)(nil),                     // 6: sluice.wire.Command
-	(*Query)(nil),                       // 7: sluice.wire.Query
-	(*Reply)(nil),                       // 8: sluice.wire.Reply
-	(*Try)(nil),                         // 9: sluice.wire.Try
-	(*Begin)(nil),                       // 10: sluice.wire.Begin
-	(*Base)(nil),                        // 11: sluice.wire.Base
-	(*Probe)(nil),                       // 12: sluice.wire.Probe
-	(*Read)(nil),                        // 13: sluice.wire.Read
-	(*Look)(nil),                        // 14: sluice.wire.Look
-	(*Post)(nil),                        // 15: sluice.wire.Post
-	(*Posting)(nil),                     // 16: sluice.wire.Posting
-	(*Undo)(nil),                        // 17: sluice.wire.Undo
-	(*Seal)(nil),                        // 18: sluice.wire.Seal
-	(*Ask)(nil),                         // 19: sluice.wire.Ask
-	(*Access)(nil),                      // 20: sluice.wire.Access
-	(*Op)(nil),                          // 21: sluice.wire.Op
-	(*Held)(nil),                        // 22: sluice.wire.Held
-	(*Stale)(nil),                       // 23: sluice.wire.Stale
-	(*Touch)(nil),                       // 24: sluice.wire.Touch
-	(*Abort)(nil),                       // 25: sluice.wire.Abort
-	(*Steps)(nil),                       // 26: sluice.wire.Steps
-	(*Step)(nil),                        // 27: sluice.wire.Step
-	(*Verdict)(nil),                     // 28: sluice.wire.Verdict
-	(*Row)(nil),                         // 29: sluice.wire.Row
-	(*Join)(nil),                        // 30: sluice.wire.Join
-	(*Configure)(nil),                   // 31: sluice.wire.Configure
-	(*Configuration)(nil),               // 32: sluice.wire.Configuration
-	(*Leave)(nil),                       // 33: sluice.wire.Leave
-	(*Identity)(nil),                    // 34: sluice.wire.Identity
-	(*Settings)(nil),                    // 35: sluice.wire.Settings
-	(*Duty)(nil),                        // 36: sluice.wire.Duty
-	(*ServiceLimits)(nil),               // 37: sluice.wire.ServiceLimits
-	(*Pulse)(nil),                       // 38: sluice.wire.Pulse
-	(*Grant)(nil),                       // 39: sluice.wire.Grant
-	(*Payload)(nil),                     // 40: sluice.wire.Payload
-	(*Effect)(nil),                      // 41: sluice.wire.Effect
-	(*Links)(nil),                       // 42: sluice.wire.Links
-	(*Write)(nil),                       // 43: sluice.wire.Write
-	(*Quote)(nil),                       // 44: sluice.wire.Quote
-	(*Job)(nil),                         // 45: sluice.wire.Job
-	(*Assigned)(nil),                    // 46: sluice.wire.Assigned
-	(*Attempt)(nil),                     // 47: sluice.wire.Attempt
-	(*Report)(nil),                      // 48: sluice.wire.Report
-	(*Result)(nil),                      // 49: sluice.wire.Result
-	(*Receipt)(nil),                     // 50: sluice.wire.Receipt
-	(*api.ResolveRequest)(nil),          // 51: sluice.v1.ResolveRequest
-	(*api.Verdict)(nil),                 // 52: sluice.v1.Verdict
-	(*api.GetOutcomeRequest)(nil),       // 53: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 54: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 55: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 56: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 57: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 58: sluice.v1.ListParkedRequest
-	(*api.ListResolutionsRequest)(nil),  // 59: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 60: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 61: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 62: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 63: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 64: sluice.v1.Status
-	(*api.HotResource)(nil),             // 65: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 66: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 67: sluice.v1.ListWorkflowsResponse
-	(*api.ListResolutionsResponse)(nil), // 68: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 69: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 70: sluice.v1.Preview
-	(*api.ConfigureRequest)(nil),        // 71: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 72: sluice.v1.Revision
+	(Decider_Kind)(0),                   // 2: sluice.wire.Decider.Kind
+	(Verdict_Kind)(0),                   // 3: sluice.wire.Verdict.Kind
+	(Result_Kind)(0),                    // 4: sluice.wire.Result.Kind
+	(*Entry)(nil),                       // 5: sluice.wire.Entry
+	(*Batch)(nil),                       // 6: sluice.wire.Batch
+	(*Command)(nil),                     // 7: sluice.wire.Command
+	(*Query)(nil),                       // 8: sluice.wire.Query
+	(*Reply)(nil),                       // 9: sluice.wire.Reply
+	(*Try)(nil),                         // 10: sluice.wire.Try
+	(*Begin)(nil),                       // 11: sluice.wire.Begin
+	(*Base)(nil),                        // 12: sluice.wire.Base
+	(*Probe)(nil),                       // 13: sluice.wire.Probe
+	(*Read)(nil),                        // 14: sluice.wire.Read
+	(*Look)(nil),                        // 15: sluice.wire.Look
+	(*Post)(nil),                        // 16: sluice.wire.Post
+	(*Posting)(nil),                     // 17: sluice.wire.Posting
+	(*Undo)(nil),                        // 18: sluice.wire.Undo
+	(*Seal)(nil),                        // 19: sluice.wire.Seal
+	(*Ask)(nil),                         // 20: sluice.wire.Ask
+	(*Access)(nil),                      // 21: sluice.wire.Access
+	(*Op)(nil),                          // 22: sluice.wire.Op
+	(*Held)(nil),                        // 23: sluice.wire.Held
+	(*Stale)(nil),                       // 24: sluice.wire.Stale
+	(*Touch)(nil),                       // 25: sluice.wire.Touch
+	(*Abort)(nil),                       // 26: sluice.wire.Abort
+	(*Decider)(nil),                     // 27: sluice.wire.Decider
+	(*Intents)(nil),                     // 28: sluice.wire.Intents
+	(*Intent)(nil),                      // 29: sluice.wire.Intent
+	(*Verdicts)(nil),                    // 30: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 31: sluice.wire.Steps
+	(*Step)(nil),                        // 32: sluice.wire.Step
+	(*Verdict)(nil),                     // 33: sluice.wire.Verdict
+	(*Row)(nil),                         // 34: sluice.wire.Row
+	(*Join)(nil),                        // 35: sluice.wire.Join
+	(*Configure)(nil),                   // 36: sluice.wire.Configure
+	(*Configuration)(nil),               // 37: sluice.wire.Configuration
+	(*Leave)(nil),                       // 38: sluice.wire.Leave
+	(*Identity)(nil),                    // 39: sluice.wire.Identity
+	(*Settings)(nil),                    // 40: sluice.wire.Settings
+	(*Duty)(nil),                        // 41: sluice.wire.Duty
+	(*ServiceLimits)(nil),               // 42: sluice.wire.ServiceLimits
+	(*Pulse)(nil),                       // 43: sluice.wire.Pulse
+	(*Grant)(nil),                       // 44: sluice.wire.Grant
+	(*Payload)(nil),                     // 45: sluice.wire.Payload
+	(*Effect)(nil),                      // 46: sluice.wire.Effect
+	(*Links)(nil),                       // 47: sluice.wire.Links
+	(*Write)(nil),                       // 48: sluice.wire.Write
+	(*Quote)(nil),                       // 49: sluice.wire.Quote
+	(*Job)(nil),                         // 50: sluice.wire.Job
+	(*Assigned)(nil),                    // 51: sluice.wire.Assigned
+	(*Attempt)(nil),                     // 52: sluice.wire.Attempt
+	(*Report)(nil),                      // 53: sluice.wire.Report
+	(*Result)(nil),                      // 54: sluice.wire.Result
+	(*Receipt)(nil),                     // 55: sluice.wire.Receipt
+	(*api.ResolveRequest)(nil),          // 56: sluice.v1.ResolveRequest
+	(*api.Verdict)(nil),                 // 57: sluice.v1.Verdict
+	(*api.GetOutcomeRequest)(nil),       // 58: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 59: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 60: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 61: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 62: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 63: sluice.v1.ListParkedRequest
+	(*api.ListResolutionsRequest)(nil),  // 64: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 65: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 66: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 67: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 68: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 69: sluice.v1.Status
+	(*api.HotResource)(nil),             // 70: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 71: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 72: sluice.v1.ListWorkflowsResponse
+	(*api.ListResolutionsResponse)(nil), // 73: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 74: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 75: sluice.v1.Preview
+	(*api.ConfigureRequest)(nil),        // 76: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 77: sluice.v1.Revision
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
-	5,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
-	6,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
-	9,  // 2: sluice.wire.Command.try:type_name -> sluice.wire.Try
-	10, // 3: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
-	13, // 4: sluice.wire.Command.read:type_name -> sluice.wire.Read
-	14, // 5: sluice.wire.Command.look:type_name -> sluice.wire.Look
-	15, // 6: sluice.wire.Command.post:type_name -> sluice.wire.Post
-	17, // 7: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
-	18, // 8: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	24, // 9: sluice.wire.Command.touch:type_name -> sluice.wire.Touch
-	25, // 10: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	30, // 11: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	31, // 12: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	38, // 13: sluice.wire.Command.pulse:type_name -> sluice.wire.Pulse
-	39, // 14: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	47, // 15: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
-	48, // 16: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	51, // 17: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	7,  // 18: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	33, // 19: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	52, // 20: sluice.wire.Command.verdict:type_name -> sluice.v1.Verdict
-	9,  // 21: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Try
-	9,  // 22: sluice.wire.Query.peek:type_name -> sluice.wire.Try
-	12, // 23: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	14, // 24: sluice.wire.Query.quiet:type_name -> sluice.wire.Look
-	46, // 25: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	53, // 26: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	54, // 27: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	55, // 28: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	56, // 29: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	57, // 30: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	58, // 31: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	59, // 32: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	60, // 33: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	61, // 34: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	62, // 35: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	63, // 36: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	11, // 37: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	16, // 38: sluice.wire.Reply.postings:type_name -> sluice.wire.Posting
-	45, // 39: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	23, // 40: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	34, // 41: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	32, // 42: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	64, // 43: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	65, // 44: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	66, // 45: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	67, // 46: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	41, // 47: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	68, // 48: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	69, // 49: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	0,  // 50: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	11, // 51: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	11, // 52: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	21, // 53: sluice.wire.Read.debit:type_name -> sluice.wire.Op
-	11, // 54: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	9,  // 55: sluice.wire.Look.try:type_name -> sluice.wire.Try
-	16, // 56: sluice.wire.Post.posting:type_name -> sluice.wire.Posting
-	49, // 57: sluice.wire.Posting.result:type_name -> sluice.wire.Result
-	20, // 58: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	14, // 59: sluice.wire.Seal.looks:type_name -> sluice.wire.Look
-	22, // 60: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	62, // 61: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	19, // 62: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	70, // 63: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	11, // 64: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	21, // 65: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,  // 66: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	62, // 67: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	27, // 68: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	21, // 69: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	49, // 70: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	2,  // 71: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	29, // 72: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	35, // 73: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	34, // 74: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	71, // 75: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	35, // 76: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	36, // 77: sluice.wire.Configuration.duties:type_name -> sluice.wire.Duty
-	72, // 78: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	37, // 79: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	36, // 80: sluice.wire.Settings.duties:type_name -> sluice.wire.Duty
-	43, // 81: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	44, // 82: sluice.wire.Effect.quotes:type_name -> sluice.wire.Quote
-	49, // 83: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	42, // 84: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	41, // 85: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	49, // 86: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	3,  // 87: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	11, // 88: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	14, // 89: sluice.wire.Receipt.look:type_name -> sluice.wire.Look
-	49, // 90: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	91, // [91:91] is the sub-list for method output_type
-	91, // [91:91] is the sub-list for method input_type
-	91, // [91:91] is the sub-list for extension type_name
-	91, // [91:91] is the sub-list for extension extendee
-	0,  // [0:91] is the sub-list for field type_name
+	6,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
+	7,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
+	10, // 2: sluice.wire.Command.try:type_name -> sluice.wire.Try
+	11, // 3: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
+	14, // 4: sluice.wire.Command.read:type_name -> sluice.wire.Read
+	15, // 5: sluice.wire.Command.look:type_name -> sluice.wire.Look
+	16, // 6: sluice.wire.Command.post:type_name -> sluice.wire.Post
+	18, // 7: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
+	19, // 8: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
+	25, // 9: sluice.wire.Command.touch:type_name -> sluice.wire.Touch
+	26, // 10: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	35, // 11: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	36, // 12: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	43, // 13: sluice.wire.Command.pulse:type_name -> sluice.wire.Pulse
+	44, // 14: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	52, // 15: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
+	53, // 16: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	56, // 17: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	8,  // 18: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	38, // 19: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	57, // 20: sluice.wire.Command.verdict:type_name -> sluice.v1.Verdict
+	30, // 21: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	10, // 22: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Try
+	10, // 23: sluice.wire.Query.peek:type_name -> sluice.wire.Try
+	13, // 24: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	15, // 25: sluice.wire.Query.quiet:type_name -> sluice.wire.Look
+	51, // 26: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	58, // 27: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	59, // 28: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	60, // 29: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	61, // 30: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	62, // 31: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	63, // 32: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	64, // 33: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	65, // 34: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	66, // 35: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	67, // 36: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	68, // 37: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	12, // 38: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	17, // 39: sluice.wire.Reply.postings:type_name -> sluice.wire.Posting
+	50, // 40: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	24, // 41: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	39, // 42: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	37, // 43: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	69, // 44: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	70, // 45: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	71, // 46: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	72, // 47: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	46, // 48: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	73, // 49: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	74, // 50: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	0,  // 51: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	12, // 52: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	12, // 53: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	22, // 54: sluice.wire.Read.debit:type_name -> sluice.wire.Op
+	12, // 55: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	10, // 56: sluice.wire.Look.try:type_name -> sluice.wire.Try
+	17, // 57: sluice.wire.Post.posting:type_name -> sluice.wire.Posting
+	54, // 58: sluice.wire.Posting.result:type_name -> sluice.wire.Result
+	21, // 59: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	15, // 60: sluice.wire.Seal.looks:type_name -> sluice.wire.Look
+	23, // 61: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	67, // 62: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	20, // 63: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	27, // 64: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	75, // 65: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	12, // 66: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	22, // 67: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	1,  // 68: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	33, // 69: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	67, // 70: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	2,  // 71: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	29, // 72: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	33, // 73: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	32, // 74: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	22, // 75: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	54, // 76: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	3,  // 77: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	34, // 78: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	40, // 79: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	39, // 80: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	76, // 81: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	40, // 82: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	41, // 83: sluice.wire.Configuration.duties:type_name -> sluice.wire.Duty
+	77, // 84: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	42, // 85: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	41, // 86: sluice.wire.Settings.duties:type_name -> sluice.wire.Duty
+	48, // 87: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	49, // 88: sluice.wire.Effect.quotes:type_name -> sluice.wire.Quote
+	54, // 89: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	47, // 90: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	46, // 91: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	28, // 92: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	54, // 93: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	4,  // 94: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	33, // 95: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	12, // 96: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	15, // 97: sluice.wire.Receipt.look:type_name -> sluice.wire.Look
+	54, // 98: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	99, // [99:99] is the sub-list for method output_type
+	99, // [99:99] is the sub-list for method input_type
+	99, // [99:99] is the sub-list for extension type_name
+	99, // [99:99] is the sub-list for extension extendee
+	0,  // [0:99] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -4965,6 +5462,7 @@ func file_internal_wire_log_proto_init() {
 		(*Command_Query)(nil),
 		(*Command_Leave)(nil),
 		(*Command_Verdict)(nil),
+		(*Command_Verdicts)(nil),
 	}
 	file_internal_wire_log_proto_msgTypes[3].OneofWrappers = []any{
 		(*Query_Peek)(nil),
@@ -4984,14 +5482,14 @@ func file_internal_wire_log_proto_init() {
 	}
 	file_internal_wire_log_proto_msgTypes[12].OneofWrappers = []any{}
 	file_internal_wire_log_proto_msgTypes[17].OneofWrappers = []any{}
-	file_internal_wire_log_proto_msgTypes[45].OneofWrappers = []any{}
+	file_internal_wire_log_proto_msgTypes[49].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_log_proto_rawDesc), len(file_internal_wire_log_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   47,
+			NumEnums:      5,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

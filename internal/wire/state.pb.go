@@ -281,6 +281,7 @@ type TryRow struct {
 	Since          uint64                 `protobuf:"varint,24,opt,name=since,proto3" json:"since,omitempty"`                                          // the birth of an earlier try whose seniority in a deadlock it has, or 0
 	BegunOn        uint64                 `protobuf:"fixed64,25,opt,name=begun_on,json=begunOn,proto3" json:"begun_on,omitempty"`                      // the gateway of its last Begin at this hop, or 0
 	Astride        bool                   `protobuf:"varint,26,opt,name=astride,proto3" json:"astride,omitempty"`                                      // another gateway has begun it at this hop too, so it is never absent
+	Intent         *Pending               `protobuf:"bytes,130,opt,name=intent,proto3" json:"intent,omitempty"`                                        // set from its intent until the verdict
 	Contested      string                 `protobuf:"bytes,27,opt,name=contested,proto3" json:"contested,omitempty"`                                   // a resource that it needs to itself, as a deadlock or a run of its id has shown, or empty
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -526,11 +527,228 @@ func (x *TryRow) GetAstride() bool {
 	return false
 }
 
+func (x *TryRow) GetIntent() *Pending {
+	if x != nil {
+		return x.Intent
+	}
+	return nil
+}
+
 func (x *TryRow) GetContested() string {
 	if x != nil {
 		return x.Contested
 	}
 	return ""
+}
+
+// Pending is an intent that has no verdict yet. Its seal is the try's one wait.
+type Pending struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // in its lane, if it has one
+	Effect        uint64                 `protobuf:"varint,2,opt,name=effect,proto3" json:"effect,omitempty"` // whose result is the verdict, if there is one
+	SinceUs       int64                  `protobuf:"varint,3,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
+	Revoked       *api.Error             `protobuf:"bytes,4,opt,name=revoked,proto3" json:"revoked,omitempty"`   // why the try aborts unless it is accepted
+	Owed          []string               `protobuf:"bytes,5,rep,name=owed,proto3" json:"owed,omitempty"`         // the resources on which it counts as an undelivered effect
+	Deferred      []*Wait                `protobuf:"bytes,6,rep,name=deferred,proto3" json:"deferred,omitempty"` // aborts, and commands of later hops, which are executed after the verdict
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pending) Reset() {
+	*x = Pending{}
+	mi := &file_internal_wire_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pending) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pending) ProtoMessage() {}
+
+func (x *Pending) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pending.ProtoReflect.Descriptor instead.
+func (*Pending) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Pending) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Pending) GetEffect() uint64 {
+	if x != nil {
+		return x.Effect
+	}
+	return 0
+}
+
+func (x *Pending) GetSinceUs() int64 {
+	if x != nil {
+		return x.SinceUs
+	}
+	return 0
+}
+
+func (x *Pending) GetRevoked() *api.Error {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
+}
+
+func (x *Pending) GetOwed() []string {
+	if x != nil {
+		return x.Owed
+	}
+	return nil
+}
+
+func (x *Pending) GetDeferred() []*Wait {
+	if x != nil {
+		return x.Deferred
+	}
+	return nil
+}
+
+// LaneRow is the numbered stream of one database's intents.
+type LaneRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // as in Intents, as are the next two
+	Decided       uint64                 `protobuf:"varint,3,opt,name=decided,proto3" json:"decided,omitempty"`
+	DecidedId     uint64                 `protobuf:"fixed64,4,opt,name=decided_id,json=decidedId,proto3" json:"decided_id,omitempty"`
+	Gateway       uint64                 `protobuf:"fixed64,5,opt,name=gateway,proto3" json:"gateway,omitempty"` // its courier, or 0
+	Grant         uint64                 `protobuf:"varint,6,opt,name=grant,proto3" json:"grant,omitempty"`
+	ProgressUs    int64                  `protobuf:"varint,7,opt,name=progress_us,json=progressUs,proto3" json:"progress_us,omitempty"` // when there was last a verdict, or the courier was sent every intent
+	Trouble       string                 `protobuf:"bytes,8,opt,name=trouble,proto3" json:"trouble,omitempty"`                          // as last reported
+	FailingUs     int64                  `protobuf:"varint,9,opt,name=failing_us,json=failingUs,proto3" json:"failing_us,omitempty"`    // since when its courier's requests have failed, or 0
+	FullUs        int64                  `protobuf:"varint,10,opt,name=full_us,json=fullUs,proto3" json:"full_us,omitempty"`            // since when seals have been waiting for room
+	Stopped       bool                   `protobuf:"varint,11,opt,name=stopped,proto3" json:"stopped,omitempty"`                        // its intents are parked for an operator
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LaneRow) Reset() {
+	*x = LaneRow{}
+	mi := &file_internal_wire_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LaneRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LaneRow) ProtoMessage() {}
+
+func (x *LaneRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LaneRow.ProtoReflect.Descriptor instead.
+func (*LaneRow) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LaneRow) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *LaneRow) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *LaneRow) GetDecided() uint64 {
+	if x != nil {
+		return x.Decided
+	}
+	return 0
+}
+
+func (x *LaneRow) GetDecidedId() uint64 {
+	if x != nil {
+		return x.DecidedId
+	}
+	return 0
+}
+
+func (x *LaneRow) GetGateway() uint64 {
+	if x != nil {
+		return x.Gateway
+	}
+	return 0
+}
+
+func (x *LaneRow) GetGrant() uint64 {
+	if x != nil {
+		return x.Grant
+	}
+	return 0
+}
+
+func (x *LaneRow) GetProgressUs() int64 {
+	if x != nil {
+		return x.ProgressUs
+	}
+	return 0
+}
+
+func (x *LaneRow) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
+func (x *LaneRow) GetFailingUs() int64 {
+	if x != nil {
+		return x.FailingUs
+	}
+	return 0
+}
+
+func (x *LaneRow) GetFullUs() int64 {
+	if x != nil {
+		return x.FullUs
+	}
+	return 0
+}
+
+func (x *LaneRow) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
 }
 
 // Setback is what a try leaves to the next try of its id, if it lost a deadlock, or if its question expired and it has a contested resource.
@@ -544,7 +762,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_internal_wire_state_proto_msgTypes[3]
+	mi := &file_internal_wire_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +774,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[3]
+	mi := &file_internal_wire_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +787,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Setback) GetSince() uint64 {
@@ -599,7 +817,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_wire_state_proto_msgTypes[4]
+	mi := &file_internal_wire_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +829,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[4]
+	mi := &file_internal_wire_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +842,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Question) GetAsk() *Ask {
@@ -666,7 +884,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_wire_state_proto_msgTypes[5]
+	mi := &file_internal_wire_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +896,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[5]
+	mi := &file_internal_wire_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +909,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Claim) GetResource() string {
@@ -731,7 +949,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_internal_wire_state_proto_msgTypes[6]
+	mi := &file_internal_wire_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +961,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[6]
+	mi := &file_internal_wire_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +974,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Wait) GetGateway() uint64 {
@@ -829,7 +1047,7 @@ type ResourceRow struct {
 
 func (x *ResourceRow) Reset() {
 	*x = ResourceRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[7]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +1059,7 @@ func (x *ResourceRow) String() string {
 func (*ResourceRow) ProtoMessage() {}
 
 func (x *ResourceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[7]
+	mi := &file_internal_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +1072,7 @@ func (x *ResourceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceRow.ProtoReflect.Descriptor instead.
 func (*ResourceRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ResourceRow) GetName() string {
@@ -963,7 +1181,7 @@ type PageRow struct {
 
 func (x *PageRow) Reset() {
 	*x = PageRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1193,7 @@ func (x *PageRow) String() string {
 func (*PageRow) ProtoMessage() {}
 
 func (x *PageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[8]
+	mi := &file_internal_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1206,7 @@ func (x *PageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRow.ProtoReflect.Descriptor instead.
 func (*PageRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PageRow) GetNumber() uint64 {
@@ -1059,7 +1277,7 @@ type Reckoning struct {
 
 func (x *Reckoning) Reset() {
 	*x = Reckoning{}
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1289,7 @@ func (x *Reckoning) String() string {
 func (*Reckoning) ProtoMessage() {}
 
 func (x *Reckoning) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[9]
+	mi := &file_internal_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1302,7 @@ func (x *Reckoning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reckoning.ProtoReflect.Descriptor instead.
 func (*Reckoning) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reckoning) GetUncommitted() int64 {
@@ -1213,7 +1431,7 @@ type Reconciliation struct {
 
 func (x *Reconciliation) Reset() {
 	*x = Reconciliation{}
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1443,7 @@ func (x *Reconciliation) String() string {
 func (*Reconciliation) ProtoMessage() {}
 
 func (x *Reconciliation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[10]
+	mi := &file_internal_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1456,7 @@ func (x *Reconciliation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconciliation.ProtoReflect.Descriptor instead.
 func (*Reconciliation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reconciliation) GetStartedAt() uint64 {
@@ -1288,7 +1506,7 @@ type Unchanged struct {
 
 func (x *Unchanged) Reset() {
 	*x = Unchanged{}
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1518,7 @@ func (x *Unchanged) String() string {
 func (*Unchanged) ProtoMessage() {}
 
 func (x *Unchanged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[11]
+	mi := &file_internal_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1531,7 @@ func (x *Unchanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unchanged.ProtoReflect.Descriptor instead.
 func (*Unchanged) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Unchanged) GetResource() string {
@@ -1348,7 +1566,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1578,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[12]
+	mi := &file_internal_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1591,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reading) GetAccount() string {
@@ -1402,7 +1620,7 @@ type OutcomeRow struct {
 
 func (x *OutcomeRow) Reset() {
 	*x = OutcomeRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1632,7 @@ func (x *OutcomeRow) String() string {
 func (*OutcomeRow) ProtoMessage() {}
 
 func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[13]
+	mi := &file_internal_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1645,7 @@ func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRow.ProtoReflect.Descriptor instead.
 func (*OutcomeRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OutcomeRow) GetOutcome() *api.Outcome {
@@ -1468,7 +1686,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1698,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[14]
+	mi := &file_internal_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1711,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Pointer) GetEffect() uint64 {
@@ -1519,7 +1737,7 @@ type ServiceRow struct {
 
 func (x *ServiceRow) Reset() {
 	*x = ServiceRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1749,7 @@ func (x *ServiceRow) String() string {
 func (*ServiceRow) ProtoMessage() {}
 
 func (x *ServiceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[15]
+	mi := &file_internal_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1762,7 @@ func (x *ServiceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRow.ProtoReflect.Descriptor instead.
 func (*ServiceRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ServiceRow) GetName() string {
@@ -1617,7 +1835,7 @@ type JobRow struct {
 
 func (x *JobRow) Reset() {
 	*x = JobRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1847,7 @@ func (x *JobRow) String() string {
 func (*JobRow) ProtoMessage() {}
 
 func (x *JobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[16]
+	mi := &file_internal_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1860,7 @@ func (x *JobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRow.ProtoReflect.Descriptor instead.
 func (*JobRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JobRow) GetEffect() uint64 {
@@ -1698,7 +1916,7 @@ type CourierRow struct {
 
 func (x *CourierRow) Reset() {
 	*x = CourierRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1928,7 @@ func (x *CourierRow) String() string {
 func (*CourierRow) ProtoMessage() {}
 
 func (x *CourierRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[17]
+	mi := &file_internal_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1941,7 @@ func (x *CourierRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CourierRow.ProtoReflect.Descriptor instead.
 func (*CourierRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CourierRow) GetGateway() uint64 {
@@ -1777,7 +1995,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\"\x9d\b\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xcc\b\n" +
 	"\x06TryRow\x120\n" +
 	"\breadings\x18< \x03(\v2\x14.sluice.wire.ReadingR\breadings\x12\x1f\n" +
 	"\vsnapshot_at\x18? \x01(\x04R\n" +
@@ -1811,8 +2029,32 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06absent\x18\x17 \x01(\bR\x06absent\x12\x14\n" +
 	"\x05since\x18\x18 \x01(\x04R\x05since\x12\x19\n" +
 	"\bbegun_on\x18\x19 \x01(\x06R\abegunOn\x12\x18\n" +
-	"\aastride\x18\x1a \x01(\bR\aastride\x12\x1c\n" +
-	"\tcontested\x18\x1b \x01(\tR\tcontested\";\n" +
+	"\aastride\x18\x1a \x01(\bR\aastride\x12-\n" +
+	"\x06intent\x18\x82\x01 \x01(\v2\x14.sluice.wire.PendingR\x06intent\x12\x1c\n" +
+	"\tcontested\x18\x1b \x01(\tR\tcontested\"\xc3\x01\n" +
+	"\aPending\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06effect\x18\x02 \x01(\x04R\x06effect\x12\x19\n" +
+	"\bsince_us\x18\x03 \x01(\x03R\asinceUs\x12*\n" +
+	"\arevoked\x18\x04 \x01(\v2\x10.sluice.v1.ErrorR\arevoked\x12\x12\n" +
+	"\x04owed\x18\x05 \x03(\tR\x04owed\x12-\n" +
+	"\bdeferred\x18\x06 \x03(\v2\x11.sluice.wire.WaitR\bdeferred\"\xbb\x02\n" +
+	"\aLaneRow\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
+	"\adecided\x18\x03 \x01(\x04R\adecided\x12\x1d\n" +
+	"\n" +
+	"decided_id\x18\x04 \x01(\x06R\tdecidedId\x12\x18\n" +
+	"\agateway\x18\x05 \x01(\x06R\agateway\x12\x14\n" +
+	"\x05grant\x18\x06 \x01(\x04R\x05grant\x12\x1f\n" +
+	"\vprogress_us\x18\a \x01(\x03R\n" +
+	"progressUs\x12\x18\n" +
+	"\atrouble\x18\b \x01(\tR\atrouble\x12\x1d\n" +
+	"\n" +
+	"failing_us\x18\t \x01(\x03R\tfailingUs\x12\x17\n" +
+	"\afull_us\x18\n" +
+	" \x01(\x03R\x06fullUs\x12\x18\n" +
+	"\astopped\x18\v \x01(\bR\astopped\";\n" +
 	"\aSetback\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\"\x86\x01\n" +
@@ -1942,63 +2184,69 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*ClusterRow)(nil),     // 0: sluice.wire.ClusterRow
 	(*LeaseRow)(nil),       // 1: sluice.wire.LeaseRow
 	(*TryRow)(nil),         // 2: sluice.wire.TryRow
-	(*Setback)(nil),        // 3: sluice.wire.Setback
-	(*Question)(nil),       // 4: sluice.wire.Question
-	(*Claim)(nil),          // 5: sluice.wire.Claim
-	(*Wait)(nil),           // 6: sluice.wire.Wait
-	(*ResourceRow)(nil),    // 7: sluice.wire.ResourceRow
-	(*PageRow)(nil),        // 8: sluice.wire.PageRow
-	(*Reckoning)(nil),      // 9: sluice.wire.Reckoning
-	(*Reconciliation)(nil), // 10: sluice.wire.Reconciliation
-	(*Unchanged)(nil),      // 11: sluice.wire.Unchanged
-	(*Reading)(nil),        // 12: sluice.wire.Reading
-	(*OutcomeRow)(nil),     // 13: sluice.wire.OutcomeRow
-	(*Pointer)(nil),        // 14: sluice.wire.Pointer
-	(*ServiceRow)(nil),     // 15: sluice.wire.ServiceRow
-	(*JobRow)(nil),         // 16: sluice.wire.JobRow
-	(*CourierRow)(nil),     // 17: sluice.wire.CourierRow
-	(*Identity)(nil),       // 18: sluice.wire.Identity
-	(*Settings)(nil),       // 19: sluice.wire.Settings
-	(*api.Resolution)(nil), // 20: sluice.v1.Resolution
-	(*api.Verdict)(nil),    // 21: sluice.v1.Verdict
-	(*Try)(nil),            // 22: sluice.wire.Try
-	(*Posting)(nil),        // 23: sluice.wire.Posting
-	(*Ask)(nil),            // 24: sluice.wire.Ask
-	(*Op)(nil),             // 25: sluice.wire.Op
-	(*Command)(nil),        // 26: sluice.wire.Command
-	(*api.Outcome)(nil),    // 27: sluice.v1.Outcome
+	(*Pending)(nil),        // 3: sluice.wire.Pending
+	(*LaneRow)(nil),        // 4: sluice.wire.LaneRow
+	(*Setback)(nil),        // 5: sluice.wire.Setback
+	(*Question)(nil),       // 6: sluice.wire.Question
+	(*Claim)(nil),          // 7: sluice.wire.Claim
+	(*Wait)(nil),           // 8: sluice.wire.Wait
+	(*ResourceRow)(nil),    // 9: sluice.wire.ResourceRow
+	(*PageRow)(nil),        // 10: sluice.wire.PageRow
+	(*Reckoning)(nil),      // 11: sluice.wire.Reckoning
+	(*Reconciliation)(nil), // 12: sluice.wire.Reconciliation
+	(*Unchanged)(nil),      // 13: sluice.wire.Unchanged
+	(*Reading)(nil),        // 14: sluice.wire.Reading
+	(*OutcomeRow)(nil),     // 15: sluice.wire.OutcomeRow
+	(*Pointer)(nil),        // 16: sluice.wire.Pointer
+	(*ServiceRow)(nil),     // 17: sluice.wire.ServiceRow
+	(*JobRow)(nil),         // 18: sluice.wire.JobRow
+	(*CourierRow)(nil),     // 19: sluice.wire.CourierRow
+	(*Identity)(nil),       // 20: sluice.wire.Identity
+	(*Settings)(nil),       // 21: sluice.wire.Settings
+	(*api.Resolution)(nil), // 22: sluice.v1.Resolution
+	(*api.Verdict)(nil),    // 23: sluice.v1.Verdict
+	(*Try)(nil),            // 24: sluice.wire.Try
+	(*Posting)(nil),        // 25: sluice.wire.Posting
+	(*api.Error)(nil),      // 26: sluice.v1.Error
+	(*Ask)(nil),            // 27: sluice.wire.Ask
+	(*Op)(nil),             // 28: sluice.wire.Op
+	(*Command)(nil),        // 29: sluice.wire.Command
+	(*api.Outcome)(nil),    // 30: sluice.v1.Outcome
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
-	18, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	19, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	20, // 2: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	21, // 3: sluice.wire.ClusterRow.verdicts:type_name -> sluice.v1.Verdict
-	12, // 4: sluice.wire.TryRow.readings:type_name -> sluice.wire.Reading
-	11, // 5: sluice.wire.TryRow.unchanged:type_name -> sluice.wire.Unchanged
-	22, // 6: sluice.wire.TryRow.id:type_name -> sluice.wire.Try
-	5,  // 7: sluice.wire.TryRow.scope:type_name -> sluice.wire.Claim
-	5,  // 8: sluice.wire.TryRow.claims:type_name -> sluice.wire.Claim
-	23, // 9: sluice.wire.TryRow.postings:type_name -> sluice.wire.Posting
-	6,  // 10: sluice.wire.TryRow.waits:type_name -> sluice.wire.Wait
-	4,  // 11: sluice.wire.TryRow.question:type_name -> sluice.wire.Question
-	21, // 12: sluice.wire.TryRow.yes:type_name -> sluice.v1.Verdict
-	24, // 13: sluice.wire.Question.ask:type_name -> sluice.wire.Ask
-	25, // 14: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	26, // 15: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	9,  // 16: sluice.wire.ResourceRow.reckoning:type_name -> sluice.wire.Reckoning
-	10, // 17: sluice.wire.Reckoning.running:type_name -> sluice.wire.Reconciliation
-	27, // 18: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	3,  // 19: sluice.wire.OutcomeRow.setback:type_name -> sluice.wire.Setback
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	20, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	21, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	22, // 2: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	23, // 3: sluice.wire.ClusterRow.verdicts:type_name -> sluice.v1.Verdict
+	14, // 4: sluice.wire.TryRow.readings:type_name -> sluice.wire.Reading
+	13, // 5: sluice.wire.TryRow.unchanged:type_name -> sluice.wire.Unchanged
+	24, // 6: sluice.wire.TryRow.id:type_name -> sluice.wire.Try
+	7,  // 7: sluice.wire.TryRow.scope:type_name -> sluice.wire.Claim
+	7,  // 8: sluice.wire.TryRow.claims:type_name -> sluice.wire.Claim
+	25, // 9: sluice.wire.TryRow.postings:type_name -> sluice.wire.Posting
+	8,  // 10: sluice.wire.TryRow.waits:type_name -> sluice.wire.Wait
+	6,  // 11: sluice.wire.TryRow.question:type_name -> sluice.wire.Question
+	23, // 12: sluice.wire.TryRow.yes:type_name -> sluice.v1.Verdict
+	3,  // 13: sluice.wire.TryRow.intent:type_name -> sluice.wire.Pending
+	26, // 14: sluice.wire.Pending.revoked:type_name -> sluice.v1.Error
+	8,  // 15: sluice.wire.Pending.deferred:type_name -> sluice.wire.Wait
+	27, // 16: sluice.wire.Question.ask:type_name -> sluice.wire.Ask
+	28, // 17: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	29, // 18: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	11, // 19: sluice.wire.ResourceRow.reckoning:type_name -> sluice.wire.Reckoning
+	12, // 20: sluice.wire.Reckoning.running:type_name -> sluice.wire.Reconciliation
+	30, // 21: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	5,  // 22: sluice.wire.OutcomeRow.setback:type_name -> sluice.wire.Setback
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }
@@ -2007,14 +2255,14 @@ func file_internal_wire_state_proto_init() {
 		return
 	}
 	file_internal_wire_log_proto_init()
-	file_internal_wire_state_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_wire_state_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

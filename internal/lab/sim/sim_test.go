@@ -3,8 +3,10 @@ package sim
 import (
 	"context"
 	"crypto/sha256"
+	"maps"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 )
@@ -33,13 +35,35 @@ func TestSeedsThatFoundBugs(t *testing.T) {
 func TestFixedSeeds(t *testing.T) {
 	summary := Sweep(t.Context(), 1, 40, 2, failure(t))
 	for _, path := range []string{
-		"database: a verdict of ACCEPTED", "database: a verdict of STALE", "database: a verdict of REFUSED", "database: another program wrote a row",
 		"workflow: committed", "workflow: repaired", "call refused", "service: compensated a call",
 		"replica: restarted from a checkpoint", "worker: resumed a try on another stream",
 		"workflow: committed with a yes", "log: a seal had yielded its postings",
 		"outbox: read back an effect that had spilled", "log: a page of the shelf expired",
 	} {
 		if summary.Paths[path].Times == 0 {
+			t.Errorf("no seed reached %q", path)
+		}
+	}
+}
+
+// Few seeds have a database and use its rows, so these are picked out.
+func TestSeedsWithADatabase(t *testing.T) {
+	reached := map[string]int{}
+	for seed, found := uint64(1), 0; found < 60; seed++ {
+		plan := drawPlan(diceOf(seed))
+		if !plan.Deciding.InLane() || !slices.Contains(plan.Tools, "restock") || plan.Files {
+			continue
+		}
+		found++
+		result := Run(seed, nil)
+		failure(t)(result)
+		maps.Insert(reached, maps.All(result.Paths))
+	}
+	for _, path := range []string{
+		"a verdict of ACCEPTED", "a verdict of STALE", "a verdict of REFUSED", "a verdict of BUSY", "a verdict of REVOKED",
+		"another program wrote a row", "gave a stored verdict again",
+	} {
+		if reached["database: "+path] == 0 {
 			t.Errorf("no seed reached %q", path)
 		}
 	}
