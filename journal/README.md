@@ -37,7 +37,7 @@ measurement or a counter-example overturned it, the entry says so.
 | evidence | |
 | --- | --- |
 | [bugs](bugs.md) | every bug that a test or a reader found |
-| [checker](checker.md), [simulator](simulator.md), [mutants](mutants.md) | how it is tested, and that the tests can fail |
+| [checker](checker.md), [checking PostgreSQL](checking-postgres.md), [simulator](simulator.md), [mutants](mutants.md) | how it is tested, and that the tests can fail |
 | [fault-runs](fault-runs.md), [separate-machines](separate-machines.md), [outage](outage.md) | faults at full load |
 
 | the edges | |

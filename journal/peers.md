@@ -1,9 +1,26 @@
 # Comparing Sluice with DBOS and Restate
 
 The target is a quarter of the cheapest peer's CPU per workflow, at the same rate, with Sluice replicated
-three times. [peers/README.md](../peers/README.md) has the method and the table. **It is met narrowly, in five rounds of six.**
+three times. [peers/README.md](../peers/README.md) has the method and the table. **Like for like it is missed: Sluice uses 0.44 to 0.46 of DBOS's CPU at 300 a second.**
+We had reported it as met, from runs in which the peers did more work than Sluice.
 
-## Cost
+## Like for like
+
+The peers recorded every model step, which Sluice keeps in the worker's memory. They also called the stubs over HTTP/2, long after Sluice's gateways had
+moved to the cheaper HTTP/1.1. The README admitted the first without measuring it, and did not mention the second. Now no system records model steps unless
+`--record-model` asks the peers to, and one function (`stub.NeedsHTTP2`) chooses the version of HTTP for all of them. The alternative was to have Sluice record model steps too, but it has no such mode.
+
+CPU ms per commit at scale 0.1 for 40 s, as servers + workers. The systems took turns on a shared 32-core machine, at load averages of 7 to 71.
+
+| seed | Sluice | DBOS | Restate | Sluice ÷ DBOS | Sluice ÷ Restate |
+| --- | --- | --- | --- | --- | --- |
+| 3545599518 | 5.6 + 1.8 | 7.2 + 8.7 | 11.5 + 9.2 | 0.46 | 0.36 |
+| 3545599519 | 5.3 + 1.7 | 7.7 + 8.0 | 11.5 + 9.3 | 0.45 | 0.34 |
+| 3545599520 | 5.1 + 1.7 | 6.6 + 9.0 | 11.3 + 9.2 | 0.44 | 0.33 |
+
+DBOS is now the cheaper peer. This rate is lower than those below, and is harder on Sluice's fixed costs, so the two tables do not isolate the correction.
+
+## Cost, when only the peers recorded model steps and used HTTP/2
 
 CPU ms per commit on tidewater.toml for 40 s, as servers + workers, on a 32-core VM that ran nothing else (63b750f, and at 0.15 its parent).
 *Host wait* is how long its cores waited for the host's during the round, in core-seconds.
@@ -19,6 +36,8 @@ CPU ms per commit on tidewater.toml for 40 s, as servers + workers, on a 32-core
 
 The ratios come from figures rounded to 0.1 ms. We expected DBOS to be the cheaper peer and to hold 1,000 a second. It was neither here:
 Restate committed 945 to 975 a second, with a p99 of 0.6 to 1.5 s. Why DBOS fell behind was not looked into, and no rate between the two was tried.
+
+On a Xeon, at 7c6126d and 1,000 a second, all three held the rate, and Sluice used 3.7 ms a commit against DBOS's 17.4 and Restate's 17.8.
 
 ## Earlier, on a shared machine
 
@@ -66,5 +85,5 @@ commits 0.1 times a second, and the popular manifests and stock queue up as well
 | DBOS, 64 | 19.8 | 13 s | 53 |
 
 Restate got 8 partitions, between the cheap end and the default, and DBOS 64 connections for the higher rates.
-Both are judgement. The README's `--forget-model` should make the peers cheaper still, and was not measured.
+Both are judgement.
 Temporal was not tried.
