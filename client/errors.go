@@ -36,13 +36,22 @@ func (e *CallError) Unwrap() error { return e.Cause }
 // other than its function's own error.
 type AbortedError struct {
 	Workflow string
-	Cause    error // an *api.Error, a context's cause, or ErrClosed
+	Cause    error // an *api.Error, a *CommitRefusedError, a context's cause, or ErrClosed
 }
 
 func (e *AbortedError) Error() string {
 	return fmt.Sprintf("this try of workflow %q aborted: %v", e.Workflow, e.Cause)
 }
 func (e *AbortedError) Unwrap() error { return e.Cause }
+
+// CommitRefusedError is the Cause of an [AbortedError] when a service that decides commits said no,
+// as a database does to a write that violates a constraint. The workflow is not tried again.
+type CommitRefusedError struct {
+	Cause *api.Error // its Message has the service's words
+}
+
+func (e *CommitRefusedError) Error() string { return e.Cause.Error() }
+func (e *CommitRefusedError) Unwrap() error { return e.Cause }
 
 // UnknownOutcomeError says that the context ended, or the client was closed, while
 // a commit was unanswered. The workflow may have committed, or may yet. Run the

@@ -155,6 +155,8 @@ func (t *try) end(outcome *api.Outcome) {
 	switch {
 	case outcome.GetState() == api.Outcome_COMMITTED:
 		t.cancel(errCommitted)
+	case outcome.GetError().GetCode() == api.Error_REFUSED_AT_COMMIT:
+		t.cancel(&CommitRefusedError{Cause: outcome.Error})
 	case outcome.GetError() != nil:
 		t.cancel(outcome.Error)
 	default:

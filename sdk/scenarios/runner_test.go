@@ -33,8 +33,8 @@ type answer struct {
 }
 
 type failure struct {
-	Type, Code string
-	Retryable  bool
+	Type, Code, Reason string
+	Retryable          bool
 }
 
 // A runner is the harness's end of a runner process.

@@ -35,6 +35,8 @@ def write(event, **members):
 
 
 def describe(error):
+    if isinstance(error, sluice.CommitRefusedError):
+        return {"type": "commit_refused", "retryable": error.retryable, "reason": error.reason}
     kind = ERROR_TYPES.get(type(error), "own")
     if kind in ("call", "aborted"):
         return {"type": kind, "code": error.code.name, "retryable": error.retryable}

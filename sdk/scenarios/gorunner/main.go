@@ -201,6 +201,9 @@ func describe(err error) object {
 		return nil
 	}
 	_, retryable := client.Retryable(err)
+	if refused, ok := errors.AsType[*client.CommitRefusedError](err); ok {
+		return object{"type": "commit_refused", "retryable": retryable, "reason": refused.Cause.Message}
+	}
 	described := object{"type": "own", "retryable": retryable}
 	if cause, ok := errors.AsType[*api.Error](err); ok {
 		described["code"] = cause.Code.String()

@@ -60,6 +60,16 @@ export class AbortedError extends Error {
 }
 
 /**
+ * A service that decides commits said no, as a database does to a write that violates
+ * a constraint. The workflow is not tried again.
+ */
+export class CommitRefusedError extends AbortedError {
+  override name = "CommitRefusedError";
+  /** The service's words. */
+  readonly reason = describe(this.cause);
+}
+
+/**
  * The caller's signal fired, or the client was closed, while a commit was unanswered.
  * The workflow may have committed, or may yet. Run the same id again to settle it.
  */

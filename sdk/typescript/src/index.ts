@@ -12,7 +12,7 @@
  * @module
  */
 export { type Client, connect, type Tool } from "./client.js";
-export { AbortedError, CallError, causeOf, ClosedError, type Code, RefusedError, SluiceError, UnknownOutcomeError } from "./errors.js";
+export { AbortedError, CallError, causeOf, ClosedError, type Code, CommitRefusedError, RefusedError, SluiceError, UnknownOutcomeError } from "./errors.js";
 export { ExactNumber } from "./json.js";
 export type { Config } from "./link.js";
 export type { TlsOptions } from "./stream.js";

@@ -1,6 +1,6 @@
 import { create } from "@bufbuild/protobuf";
 import { type Context, jitter, Latch } from "./context.js";
-import { AbortedError, causeOf, describe, fromWire, SluiceError } from "./errors.js";
+import { AbortedError, causeOf, CommitRefusedError, describe, fromWire, SluiceError } from "./errors.js";
 import * as pb from "./gen/sluice_pb.js";
 import { heartbeatMs } from "./link.js";
 import type { Body, Handler, Stream } from "./stream.js";
@@ -91,7 +91,8 @@ export class OpenTry {
   }
 
   aborted(): AbortedError {
-    return new AbortedError(this.job.id, this.life.cause, this.job.link.excuse());
+    const refused = this.outcome?.error?.code === pb.Error_Code.REFUSED_AT_COMMIT;
+    return new (refused ? CommitRefusedError : AbortedError)(this.job.id, this.life.cause, this.job.link.excuse());
   }
 
   /**

@@ -4,7 +4,7 @@ import { once } from "node:events";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Latch } from "../src/context.js";
-import { AbortedError, causeOf, ClosedError, type Config, connect, RefusedError, type Tx, UnknownOutcomeError } from "../src/index.js";
+import { AbortedError, causeOf, ClosedError, type Config, connect, ExactNumber, RefusedError, type Tx, UnknownOutcomeError } from "../src/index.js";
 
 const { GATEWAYS, SHOP, TLS_GATEWAY, TLS_CA } = process.env as Record<string, string>;
 const patienceMs = 120_000;
@@ -111,4 +111,72 @@ test("a crowd on one record loses no update, and is repaired from its transcript
   const repairs = results.reduce((sum, result) => sum + result.repairs, 0);
   assert.ok(replayed > 0 && committing >= size + repairs, `${repairs} repairs, ${replayed} replayed, ${committing} commits`);
   assert.equal((await client.run({ id: "crowd" }, (tx) => tx.call("get", { key: "crowd" }))).value, 10 + size);
+});
+
+async function abortsAsUnfinished(order: string, leaveBehind: (tx: Tx) => unknown): Promise<void> {
+  const running = client.run({ id: order }, async (tx) => {
+    await tx.call("charge", { order });
+    await leaveBehind(tx);
+  });
+  await assert.rejects(running, (error) => error instanceof AbortedError && /before it had awaited/.test(error.message));
+  await expectEffects(order, ["charge()", "refund()"]);
+}
+
+test("a refusal that nobody awaited aborts the try, and not the process", () =>
+  abortsAsUnfinished("unread", async (tx) => {
+    void tx.call("reserve", { key: "unread", qty: 11 });
+    await tx.call("get", { key: "unread" }); // which is answered after it
+  }));
+
+test("code that has just been answered cannot lose its next call to the commit", () =>
+  abortsAsUnfinished("sibling", async (tx) => {
+    const read = tx.call("get", { key: "sibling" });
+    const sibling = async () => {
+      await read;
+      for (let i = 0; i < 100; i++) await null; // as the layers of a framework do
+      await tx.call("book", { order: "sibling" });
+    };
+    sibling().catch(() => {});
+    await read;
+  }));
+
+const overwrite = (key: string) => client.run({ id: `${key}/other` }, (tx) => tx.call("put", { key, value: 20 }));
+
+test("each run has its own copy of the input, and a step beside a call is remembered", async () => {
+  const ship = client.workflow(async (tx, parcels: string[]) => {
+    const [thought] = await Promise.all([tx.step("think", null, () => ({ run: tx.run, at: new Date(5) })), tx.call("get", { key: "copy" })]);
+    while (parcels.length > 0) await tx.call("book", { order: "copy", text: parcels.pop() });
+    if (tx.run === 1) await overwrite("copy");
+    return thought;
+  });
+  const parcels = ["crate"];
+  const { value, repairs } = await ship("copy", parcels);
+  assert.deepEqual([value, repairs, parcels], [{ run: 1, at: new Date(5) }, 1, ["crate"]]);
+  await expectEffects("copy", ["book(crate)"]);
+});
+
+test("values that would lose their meaning are refused", async () => {
+  class Reply {
+    get text(): string {
+      return "hello";
+    }
+  }
+  await client.run({ id: "lossy" }, async (tx) => {
+    for (const value of [new Reply(), new Set([1]), NaN, new Date(NaN), () => 1]) {
+      await assert.rejects(tx.step("input", { value }, () => 1), /the input of step input.value is/);
+    }
+    await assert.rejects(tx.step("result", null, () => [new Reply()]), /the result of step result\[0\] is a Reply/);
+  });
+});
+
+test("no number is rounded", async () => {
+  const numbers = [1790112233445566771n, new ExactNumber("12345678901234567.89"), new ExactNumber("1e400"), 0.1 + 0.2, 7, '"1790112233445566771'];
+  await client.run({ id: "numbers" }, () => numbers);
+  assert.deepEqual((await client.outcome("numbers")).result, numbers);
+  assert.throws(() => Number(numbers[1]), TypeError);
+});
+
+test("an observer that fails does not hide the commit", async () => {
+  const observe = { ended: () => assert.fail("the metrics server is down") };
+  assert.equal((await client.run({ id: "observer", observe }, () => 1)).value, 1);
 });

@@ -1,7 +1,7 @@
 // Plays the shared scenarios with the TypeScript SDK. sdk/scenarios/README.md has the protocol.
 import { EventEmitter, on, once } from "node:events";
 import { createInterface } from "node:readline";
-import { AbortedError, CallError, causeOf, connect, type Placeholder, RefusedError, type Tx, UnknownOutcomeError } from "../src/index.js";
+import { AbortedError, CallError, causeOf, CommitRefusedError, connect, type Placeholder, RefusedError, type Tx, UnknownOutcomeError } from "../src/index.js";
 
 interface Order {
   op: string;
@@ -92,6 +92,7 @@ function expand(value: unknown): unknown {
 }
 
 function describe(error: unknown): object {
+  if (error instanceof CommitRefusedError) return { type: "commit_refused", retryable: causeOf(error)?.retryable, reason: error.reason };
   const types = { unknown: UnknownOutcomeError, aborted: AbortedError, refused: RefusedError, call: CallError };
   const type = Object.entries(types).find(([, type]) => error instanceof type)?.[0] ?? "own";
   return { type, code: causeOf(error)?.code, retryable: causeOf(error)?.retryable };

@@ -82,6 +82,17 @@ class AbortedError(SluiceError):
         self._caused_by(cause)
 
 
+class CommitRefusedError(AbortedError):
+    """A service that decides commits said no, as a database does to a write that violates a constraint.
+
+    `reason` has the service's words. The workflow is not tried again.
+    """
+
+    def __init__(self, workflow: str, cause: BaseException):
+        super().__init__(workflow, cause)
+        self.reason = str(cause)
+
+
 class UnknownOutcomeError(SluiceError):
     """The caller gave up, or closed the client, while a commit was unanswered.
 

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from typing import Any, Literal
 
 from . import sluice_pb2 as pb
-from ._errors import AbortedError, Code, SluiceError, from_wire
+from ._errors import AbortedError, Code, CommitRefusedError, SluiceError, from_wire
 from ._link import Link
 from ._run import Entry, Run, fire
 from ._stream import Handler, Stream
@@ -70,7 +70,8 @@ class TryState:
 
     def aborted(self) -> AbortedError:
         assert self.cause is not None
-        error = AbortedError(self.workflow, self.cause)
+        refused = self.outcome is not None and self.outcome.error.code == pb.Error.REFUSED_AT_COMMIT
+        error = (CommitRefusedError if refused else AbortedError)(self.workflow, self.cause)
         if self.link.stream is None and not self.link.closed:
             error.add_note(self.link.last_error)
         return error

@@ -1,0 +1,176 @@
+"""Mistakes that only Python code can make, none of which may commit half of a workflow or alter a value."""
+
+import asyncio
+import contextlib
+import dataclasses
+import os
+import subprocess
+import sys
+from decimal import Decimal
+
+import pydantic
+import pytest
+from conftest import PATIENCE_SECONDS
+
+import sluice
+
+
+@contextlib.contextmanager
+def aborts_as_unfinished(order):
+    with pytest.raises(sluice.AbortedError, match="the function returned while"):
+        yield
+    assert order.settled() == (10, ["charge()", "refund()"])
+
+
+def test_a_refusal_that_nobody_read_aborts(client, order):
+    def function(tx):
+        tx.start("reserve", order.key(qty=11))
+        tx.call("get", order.key())  # which is answered after it
+        tx.call("charge", order.text())
+        tx.call("book", order.text())
+
+    with aborts_as_unfinished(order):
+        client.run(function, id=order.id)
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+def test_a_forgotten_await_aborts(async_client, order):
+    async def function(tx):
+        await tx.call("charge", order.text())
+        tx.call("book", order.text())
+
+    with aborts_as_unfinished(order):
+        asyncio.run(async_client.run(function, id=order.id))
+
+
+def test_a_task_whose_refusal_nobody_retrieved_aborts(async_client, order):
+    async def function(tx):
+        await tx.call("charge", order.text())
+        await asyncio.wait([asyncio.create_task(tx.call("reserve", order.key(qty=11)))])
+
+    with aborts_as_unfinished(order):
+        asyncio.run(async_client.run(function, id=order.id))
+
+
+def test_catching_a_refusal_around_gather_leaves_no_sibling_half_done(async_client, order):
+    async def function(tx):
+        charged = asyncio.Event()
+
+        async def ship():
+            await tx.call("charge", order.text())
+            charged.set()
+            await asyncio.sleep(PATIENCE_SECONDS)
+            await tx.call("book", order.text())
+
+        async def reserve():
+            await charged.wait()
+            await tx.call("reserve", order.key(qty=11))
+
+        with contextlib.suppress(sluice.RefusedError):
+            await asyncio.gather(ship(), reserve())
+
+    with aborts_as_unfinished(order):
+        asyncio.run(async_client.run(function, id=order.id))
+
+
+def test_a_step_that_is_gathered_with_a_call_is_remembered(async_client, order):
+    async def function(tx):
+        thought, _ = await asyncio.gather(
+            tx.step("think", None, lambda: asyncio.sleep(0, tx.run)), tx.call("get", order.key())
+        )
+        if tx.run == 1:
+            await asyncio.to_thread(order.overwrite, 20)
+        return thought, tx.run
+
+    assert asyncio.run(async_client.run(function, id=order.id)).value == (1, 2)
+
+
+def test_each_run_has_its_own_copy_of_the_arguments(client, order):
+    @client.workflow(order.id)
+    def ship(tx, parcels):
+        tx.call("get", order.key())
+        while parcels:
+            tx.call("book", order.text(parcels.pop()))
+        if tx.run == 1:
+            order.overwrite(20)
+
+    parcels = ["crate"]
+    assert ship(parcels).repairs == 1
+    assert (parcels, order.settled()) == (["crate"], (20, ["book(crate)"]))
+
+
+def test_step_inputs_of_different_classes_are_different(client, order):
+    decisions = [dataclasses.make_dataclass(name, ["order"])(1) for name in ("Approve", "Reject")]
+
+    def function(tx):
+        tx.call("get", order.key())
+        if tx.run == 1:
+            order.overwrite(20)
+        return tx.step("explain", decisions[tx.run - 1], lambda: tx.run)
+
+    assert client.run(function, id=order.id).value == 2
+
+
+class Base(pydantic.BaseModel):
+    count: int = 1
+
+
+class Derived(Base):
+    more: int = 2
+
+
+class Holder(pydantic.BaseModel):
+    items: list[Base] = []
+    secret: pydantic.SecretStr | None = None
+    ratio: float = 0.5
+
+
+class Private(Base):
+    _hidden: int = 3
+
+
+@pytest.mark.parametrize(
+    "value",
+    [Holder(items=[Derived()]), Holder(secret="s"), Holder(ratio=float("nan")), Private(), {1: "a"}, {"a"}],
+    ids=["subclass", "secret", "nan", "private", "key", "set"],
+)
+def test_input_that_json_would_lose_is_refused(client, order, value):
+    with pytest.raises(TypeError):
+        client.run(lambda tx: None, id=order.id, input=value)
+
+
+def test_models_and_decimals_come_back_as_they_went(client, order):
+    value = [Holder(items=[Base()]), Decimal("12345678901234567.89"), 0.1, 2**70]
+    client.run(lambda tx: value, id=order.id)
+    assert client.outcome(order.id).value == [{"items": [{"count": 1}], "secret": None, "ratio": 0.5}, *value[1:]]
+
+
+def test_an_observer_that_fails_does_not_hide_the_commit(client, order):
+    class Broken(sluice.Observer):
+        def ended(self, try_, outcome, error):
+            raise OSError("the metrics server is down")
+
+    assert client.run(lambda tx: 1, id=order.id, observer=Broken()).value == 1
+
+
+FORKING = """
+import os, signal, sys, sluice
+
+client = sluice.Client(os.environ["SLUICE_GATEWAYS"], connect_timeout=120)
+if os.fork() == 0:
+    signal.alarm(60)  # so that a child that hangs does not outlive the test
+    for use in (lambda: client.run(lambda tx: 1, id=sys.argv[1], give_up_after=1), lambda: client.outcome("any")):
+        try:
+            use()
+        except sluice.SluiceError as error:
+            print("fork" in str(error), flush=True)
+    client.close()
+    os._exit(0)
+print(os.wait()[1], client.run(lambda tx: 2, id=sys.argv[1]).value)
+"""
+
+
+def test_a_client_from_before_a_fork_is_refused_and_serves_the_parent_still(order):
+    command = [sys.executable, "-c", FORKING, order.id]
+    printed = subprocess.check_output(command, env=os.environ, text=True, timeout=PATIENCE_SECONDS)
+    assert printed.split() == ["True", "True", "0", "2"]
