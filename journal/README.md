@@ -9,6 +9,7 @@ measurement or a counter-example overturned it, the entry says so.
 | [frontiers-and-sealing](frontiers-and-sealing.md) | the sources, and what is taken from each |
 | [race](race.md) | six rules for ordering, raced on the real cluster |
 | [repair](repair.md) | one round trip for a stale workflow, and what the gateway trusts |
+| [unfinished-work](unfinished-work.md) | calls inside steps, unawaited calls, changed inputs and lossy values in the SDKs |
 | [hand-over](hand-over.md) | why the hot record fell off a cliff, and its ceiling |
 | [deadlocks](deadlocks.md) | why a retry keeps its age, and queues for what it lost; taking turns on an account; a seed that is still late |
 | [accounts](accounts.md) | exact balances while entries are always pending |

@@ -17,7 +17,9 @@ request = { path = "/wire/{order}" }
 // Operate runs one of an operator's commands through the last gateway, and returns what it printed.
 func (r *Rig) Operate(t testing.TB, arguments ...string) (string, error) {
 	arguments = append(arguments, "--gateway", r.Gateways[len(r.Gateways)-1].Addr)
-	out, err := exec.CommandContext(t.Context(), r.binary, arguments...).CombinedOutput()
+	cmd := exec.CommandContext(t.Context(), r.binary, arguments...)
+	cmd.Env = append(cmd.Environ(), "SLUICE_TOKEN="+r.operatorToken)
+	out, err := cmd.CombinedOutput()
 	return string(out), err
 }
 

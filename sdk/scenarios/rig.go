@@ -30,6 +30,9 @@ type Rig struct {
 	Admin *cluster.Admin
 
 	binary string
+	// Set by RequireTokens.
+	operatorToken string
+	gatewayFlags  []string
 }
 
 // Build compiles a command of this module, and returns its path.
@@ -79,7 +82,7 @@ func (r *Rig) GatewayList() string { return strings.Join(r.GatewayAddrs(), ",") 
 func (r *Rig) Restart(t testing.TB, gateway *cluster.Process) {
 	t.Helper()
 	gateway.Kill()
-	must(t, gateway.Start())
+	must(t, gateway.Start(r.gatewayFlags...))
 	must(t, cluster.AwaitHTTP(t.Context(), "http://"+gateway.Addr+"/ready"))
 }
 
@@ -88,9 +91,9 @@ func (r *Rig) Drain(t testing.TB) {
 	t.Helper()
 	owed := func(s *api.ServiceStatus) bool { return s.Owed+s.InFlight > 0 }
 	Await(t, "the outbox to empty", func() bool {
-		status, err := r.Admin.Status(t.Context())
+		status, err := r.Admin.Status(r.asOperator(t.Context()))
 		if status.GetParked() > 0 {
-			parked, _ := r.Admin.Parked(t.Context())
+			parked, _ := r.Admin.Parked(r.asOperator(t.Context()))
 			t.Fatalf("effects are parked: %v", parked)
 		}
 		return err == nil && status.Open == 0 && !slices.ContainsFunc(status.Services, owed)

@@ -50,9 +50,10 @@ type runner struct {
 	ended  bool
 }
 
-func startRunner(t *testing.T, command []string, gateways string) *runner {
+func startRunner(t *testing.T, command []string, gateways string, environment ...string) *runner {
 	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Args, cmd.Stderr = append(cmd.Args, gateways), os.Stderr
+	cmd.Env = append(cmd.Environ(), environment...)
 	input, err := cmd.StdinPipe()
 	must(t, err)
 	output, err := cmd.StdoutPipe()

@@ -62,6 +62,7 @@ func testRunner(t *testing.T, command ...string) {
 		}
 	}
 	t.Run("approval", func(t *testing.T) { testApproval(t, binary, command) })
+	t.Run("bank", func(t *testing.T) { testWithABank(t, binary, command) })
 	t.Run("return-to-a-gateway", func(t *testing.T) {
 		rig, shop := StartShop(t, binary, time.Minute)
 		returnToAGateway(stage{startRunner(t, command, rig.GatewayList()), rig, shop, "return"})

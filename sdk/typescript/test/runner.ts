@@ -20,7 +20,7 @@ interface Order {
 }
 
 const client = await connect({ gateways: process.argv[2].split(","), token: process.env.SLUICE_TOKEN, signal: AbortSignal.timeout(60_000) });
-const inboxes = new EventEmitter();
+const inboxes = new EventEmitter().setMaxListeners(0);
 let lastFn = 0;
 
 write({ event: "ready", tools: client.tools.map((tool) => tool.name) });

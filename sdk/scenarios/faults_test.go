@@ -1,0 +1,173 @@
+package scenarios
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"sluice/internal/lab/cluster"
+)
+
+// testWithABank has a cluster of its own, with tokens, accounts and approvals, whose replicas it kills and pauses.
+func testWithABank(t *testing.T, binary string, command []string) {
+	bank := newBank(t)
+	rig, shop := StartShop(t, binary, time.Minute, WireTool, bank.tools())
+	token := rig.RequireTokens(t, "agents")
+	r := startRunner(t, command, rig.GatewayList(), "SLUICE_TOKEN="+token)
+	numbersAreNotRounded(stage{r, rig, shop, "numbers"}, bank)
+	anotherInputsCommit(stage{r, rig, shop, "another-input"})
+	callsInsideAStepThatIsApproved(stage{r, rig, shop, "approved-step"}, bank)
+	mistakesUnderFaults(stage{r, rig, shop, "counter"}, bank)
+}
+
+func numbersAreNotRounded(s stage, bank *bank) {
+	j, f := s.begin()
+	f.call("invoice", object{})
+	f.start(object{"tool": "archive", "arguments": object{}, "with": "copy"})
+	equal(s.t, "the error of archive", f.answers()[0].Error, failure{})
+	f.finish(nil)
+	j.committed()
+	s.rig.Drain(s.t)
+	equal(s.t, "what was archived", strings.TrimSpace(bank.lastArchived()), `{"copy":`+invoice+`}`)
+}
+
+func debit(account string) object { return call("debit", object{"account": account, "amount": 1}) }
+
+func (s stage) leader() (leader *cluster.Process) {
+	Await(s.t, "a leader", func() bool {
+		leader = s.rig.Leader(s.t.Context())
+		return leader != nil
+	})
+	return leader
+}
+
+func (s stage) restartLeader() {
+	leader := s.leader()
+	leader.Kill()
+	must(s.t, leader.Start())
+	Await(s.t, "the old leader to catch up", func() bool { return s.rig.CaughtUp(s.t.Context(), leader) })
+}
+
+// The repair makes the same effects, so the yes stands. Had it dropped the step's, it would commit without them.
+func callsInsideAStepThatIsApproved(s stage, bank *bank) {
+	play := func(f fn) {
+		f.call("get", s.key())
+		f.stepWithCalls(nil, debit(s.name), call("wire", s.text("")))
+		f.finish(nil)
+	}
+	j, f := s.begin()
+	play(f)
+	id := "agents:" + s.name
+	digest := s.rig.Asked(s.t, id)
+	s.interfere(7)
+	s.restartLeader()
+	s.rig.Judge(s.t, "approve", id, digest)
+	play(j.entered())
+	j.committed()
+	s.expect(7, "wire()")
+	equal(s.t, "money spent", bank.spent(s.name), 1)
+}
+
+// A sale is a workflow that pays and books inside a step, and counts itself in a record that all sales share.
+type sale struct {
+	id      string
+	mistake object // an order that it obeys before it returns, if any
+	error   failure
+}
+
+// A crowd plays many sales at once, by answering each of the runner's events.
+type crowd struct {
+	stage
+	sales     []*sale
+	byJob     map[int]*sale
+	runs      map[int]*saleRun // by fn
+	open      int
+	committed int
+}
+
+type saleRun struct {
+	*sale
+	answered int
+}
+
+// Half of the sales make a mistake, and must leave nothing behind. The others must have each effect once.
+func mistakesUnderFaults(s stage, bank *bank) {
+	c := &crowd{stage: s, byJob: map[int]*sale{}, runs: map[int]*saleRun{}}
+	c.sell()
+	s.restartLeader()
+	for _, gateway := range s.rig.Gateways {
+		c.sell()
+		s.rig.Restart(s.t, gateway)
+	}
+	c.sell()
+	paused := s.leader()
+	paused.Pause()
+	c.sell()
+	paused.Resume()
+	c.sell()
+	for c.open > 0 {
+		c.react()
+	}
+
+	s.expect(10 + c.committed)
+	equal(s.t, "money spent", bank.spent(s.name), c.committed)
+	for _, sale := range c.sales {
+		want := []any{failure{}, []string{"book()"}}
+		if sale.mistake != nil {
+			want = []any{invalid, []string{}}
+		}
+		equal(s.t, "the error and effects of "+sale.id, []any{sale.error, s.shop.Effects(sale.id)}, want)
+	}
+}
+
+// sell keeps 16 sales open until 20 more have committed.
+func (c *crowd) sell() {
+	mistakes := []object{nil, {"op": "change_input"}, nil, {"op": "step", "name": "think", "background": true}}
+	for goal := c.committed + 20; c.committed < goal; c.react() {
+		for ; c.open < 16; c.open++ {
+			next := &sale{id: fmt.Sprint("sale-", len(c.sales)), mistake: mistakes[len(c.sales)%len(mistakes)]}
+			c.sales = append(c.sales, next)
+			c.byJob[c.run(object{"id": next.id, "input": object{"parcels": 1}, "max_tries": 100}).id] = next
+		}
+	}
+}
+
+func (c *crowd) react() {
+	e := c.next(func(event) bool { return true })
+	f := fn{c.runner, e}
+	switch e.Event {
+	case "entered":
+		c.runs[e.Fn] = &saleRun{sale: c.byJob[e.Job]}
+		f.tell("step", object{"name": "agent", "calls": []object{debit(c.name), call("book", object{"order": c.byJob[e.Job].id})}})
+	case "answered":
+		c.goOn(f, c.runs[e.Fn])
+	case "thinking":
+		f.finish(nil)
+	case "done":
+		c.open--
+		c.byJob[e.Job].error = e.Error
+		if e.Error == (failure{}) {
+			c.committed++
+		}
+	}
+}
+
+func (c *crowd) goOn(f fn, run *saleRun) {
+	run.answered++
+	switch last := f.Answers[0]; {
+	case last.Error != failure{}:
+		f.throw()
+	case run.answered == 1:
+		f.start(call("get", c.key()))
+	case run.answered == 2:
+		f.start(call("put", c.value(int(last.Value.(float64))+1)))
+	case run.mistake == nil:
+		f.finish(nil)
+	default:
+		f.tell(run.mistake["op"].(string), run.mistake)
+		if run.mistake["background"] == nil { // or else once the step is thinking
+			f.finish(nil)
+		}
+	}
+}
