@@ -2998,6 +2998,7 @@ type ServiceStatus struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Owed          uint64                 `protobuf:"varint,2,opt,name=owed,proto3" json:"owed,omitempty"`                         // effects and compensations in the outbox
 	InFlight      uint64                 `protobuf:"varint,3,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"` // requests that couriers are working on
+	Postponed     uint64                 `protobuf:"varint,90,opt,name=postponed,proto3" json:"postponed,omitempty"`              // those of owed that have failed, and wait for their next try
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3049,6 +3050,13 @@ func (x *ServiceStatus) GetOwed() uint64 {
 func (x *ServiceStatus) GetInFlight() uint64 {
 	if x != nil {
 		return x.InFlight
+	}
+	return 0
+}
+
+func (x *ServiceStatus) GetPostponed() uint64 {
+	if x != nil {
+		return x.Postponed
 	}
 	return 0
 }
@@ -5269,11 +5277,12 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\aFOREIGN\x10d\"@\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\fconnected_ms\x18\x02 \x01(\x03R\vconnectedMs\"T\n" +
+	"\fconnected_ms\x18\x02 \x01(\x03R\vconnectedMs\"r\n" +
 	"\rServiceStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04owed\x18\x02 \x01(\x04R\x04owed\x12\x1b\n" +
-	"\tin_flight\x18\x03 \x01(\x04R\binFlight\"G\n" +
+	"\tin_flight\x18\x03 \x01(\x04R\binFlight\x12\x1c\n" +
+	"\tpostponed\x18Z \x01(\x04R\tpostponed\"G\n" +
 	"\x12GetActivityRequest\x12\x1b\n" +
 	"\twindow_ms\x18\x01 \x01(\rR\bwindowMs\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xd7\x01\n" +

@@ -2363,6 +2363,13 @@ func (m *ServiceStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Postponed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Postponed))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.InFlight != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InFlight))
 		i--
@@ -5159,6 +5166,9 @@ func (m *ServiceStatus) SizeVT() (n int) {
 	}
 	if m.InFlight != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InFlight))
+	}
+	if m.Postponed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Postponed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11640,6 +11650,25 @@ func (m *ServiceStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InFlight |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Postponed", wireType)
+			}
+			m.Postponed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Postponed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

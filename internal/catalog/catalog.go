@@ -68,6 +68,7 @@ type Service struct {
 
 	Timeout      time.Duration // of one request
 	ReadPatience time.Duration // how long a read is retried
+	RetryFor     time.Duration // how long an effect may fail while the service is up, before it is parked
 	MaxAnswer    int           // bytes
 
 	Dedupe      Dedupe        // the default for its tools
@@ -152,6 +153,8 @@ type Tool struct {
 	Records *Records // nil for an opaque tool
 	// Hold is a reversible opaque tool that runs at the call, with the same arguments.
 	Hold *Tool
+	// Lifetime is how long the service keeps a reversible tool's effect, or 0 for ever.
+	Lifetime time.Duration
 	// CommutesWith is sorted, and lists a tool if either of the two declares the other.
 	CommutesWith []string
 	// Ordered says that a held tool's effects go out after all earlier ones on their resources.
@@ -172,11 +175,12 @@ type Tool struct {
 	undoCommutes, answerCommutes bool
 	serializedWith               []string // named in commutes_with, to no effect
 
-	schema       *schema
-	maxArguments int
-	resources    []*template.Text
-	order        *template.Text
-	op           *operation
+	schema                              *schema
+	maxArguments                        int
+	resources                           []*template.Text
+	declaresResources, declaresLifetime bool
+	order                               *template.Text
+	op                                  *operation
 }
 
 // Held reports whether a call is kept until the commit and answered with a placeholder.

@@ -43,6 +43,7 @@ func (c *Catalog) Warnings() (warnings []string) {
 		}
 		switch {
 		case tool.Records != nil || len(tool.resources) > 0:
+		case slices.ContainsFunc(tools, func(other *Tool) bool { return other.Hold == tool }): // it gets that tool's
 		case tool.Tier == Read && slices.ContainsFunc(tools, writes):
 			warn("it has no resources, so a workflow can commit on an answer that a write has made stale")
 		case tool.Tier != Read && slices.ContainsFunc(tools, reads):
@@ -60,6 +61,9 @@ func (c *Catalog) Warnings() (warnings []string) {
 		}
 		if tool.Tier == Reversible && tool.Dedupe == DedupeNone {
 			warn(`it is reversible with dedupe = "none", so each unanswered call or undo needs an operator`)
+		}
+		for _, warning := range tool.holdWarnings() {
+			warn("%s", warning)
 		}
 		if tool.trustsAnySuccess() {
 			warn(`it declares no sign of "done", so any 2xx counts, even one whose body says "ok": false`)

@@ -96,6 +96,7 @@ func parseService(name string, t *table) *Service {
 		DrainRate:    t.integer("drain_rate", 0, 0, 1_000_000),
 		Timeout:      t.duration("timeout", 10*time.Second, time.Millisecond, time.Hour),
 		ReadPatience: t.duration("read_patience", 30*time.Second, 0, time.Hour),
+		RetryFor:     t.duration("retry_for", 30*time.Minute, time.Second, 30*day),
 		MaxAnswer:    t.integer("max_answer", 256<<10, 256, 1<<20),
 		KeyLifetime:  t.duration("key_lifetime", day, time.Second, 3650*day),
 		ClockError:   t.duration("clock_error", time.Second, 0, time.Hour),

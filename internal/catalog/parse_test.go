@@ -23,7 +23,7 @@ func opaque(name, more string) string {
 	return "[tools." + name + "]\nservice = 's'\nrequest = { path = '/' }\n" + more + "\n"
 }
 
-const reversible = "tier = 'reversible'\nundo = { path = '/' }\n"
+const reversible = "tier = 'reversible'\nlifetime = 'forever'\nundo = { path = '/' }\n"
 
 const database = `
 [services.db]
@@ -61,6 +61,7 @@ var mistakes = map[string]string{
 	"[services.s.lookup]\npath = '/'":                                                   "services.s.lookup.found: is required",
 	"[services.s.lookup]\npath = '/'\nfound.has = ['id']\nnot_seen.status = [404]":      "services.s.lookup.not_seen: needs a condition on the body",
 	"[services.m]\ndriver = 'mcp'\ncommand = ['m']\nerrors_refuse = true":               "services.m.errors_refuse: is no longer accepted",
+	opaque("a", "hold = 'b'") + opaque("b", "tier = 'reversible'\nundo.path = '/'"):     "tools.a.hold: tools.b must say how long",
 	"[services.s.refused]\nstatus = 404":                                                "services.s.refused.status: must be a list",
 	opaque("x", "tier = 'reversible'\nundo = { path = '/', done.status = [204, 404] }"): "tools.x.undo.done: a status outside 2xx needs",
 

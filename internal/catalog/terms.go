@@ -16,7 +16,7 @@ import (
 //
 // Every key of a tool's table is among its terms unless it is listed here, so a key that is added
 // later is guarded by default. These decide only whether a call is accepted.
-var admissionKeys = []string{"description", "retired", "approval", "schema"}
+var admissionKeys = []string{"description", "retired", "approval", "schema", "lifetime"}
 
 // dedupeKeys are a service's part in the terms. Its other keys say where it is and how it
 // behaves, which must be able to change while effects are owed to it.

@@ -103,6 +103,8 @@ func (c *Catalog) parseOpaqueTool(tool *Tool, t *table) {
 	}
 	tool.Dedupe = parseDedupe(t, tool.Service)
 	if tool.Tier == Reversible {
+		tool.Lifetime = parseLifetime(t)
+		tool.declaresResources, tool.declaresLifetime = t.has("resources"), t.has("lifetime")
 		parseReversible(tool, t, "@arguments", "@key")
 		tool.undoCommutes, tool.answerCommutes = t.flag("undo_commutes"), t.flag("answer_commutes")
 		return
@@ -215,6 +217,9 @@ func (c *Catalog) relate(tool *Tool, t *table) {
 
 func (c *Catalog) findHold(t *table, name string) *Tool {
 	if tool := c.Tools[name]; tool != nil && tool.Records == nil && tool.Tier == Reversible {
+		if !tool.declaresLifetime {
+			t.failf("hold", `tools.%s must say how long its service keeps a hold: lifetime = "15m", say, or "forever"`, name)
+		}
 		return tool
 	}
 	t.failf("hold", "must name a reversible tool that is not a record tool, not %q", name)

@@ -31,7 +31,7 @@ type passenger struct {
 
 // gatherable returns the writes of a job that may share a request.
 func (c *Courier) gatherable(job *wire.Job) (b batch, ok bool) {
-	if first := job.Effects[0]; len(first.Writes) == 0 || first.Grants > 1 {
+	if first := job.Effects[0]; len(first.Writes) == 0 || first.Grants > 1 || first.Failing != nil {
 		return b, false // one that may have been sent would likely stop the others with a mismatch
 	}
 	c = c.latest.Load()
@@ -95,7 +95,7 @@ func (p *Pool) lead(v *convoy) {
 }
 
 func (c *Courier) storeOnce(ctx context.Context, records *catalog.Records, writes []driver.Write, seed uint64) driver.Answer {
-	e := &errand{Courier: c.latest.Load(), seed: seed}
+	e := &errand{Courier: c.latest.Load(), seed: seed, kind: requestKind{name: records.Name}}
 	e.aim(records.Service)
 	if e.awaitTurn(ctx) != nil {
 		return driver.Answer{Kind: driver.Retry}

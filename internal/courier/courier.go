@@ -51,7 +51,8 @@ type Config struct {
 // configuration, and hands new work to the latest: see Reconfigure.
 type Courier struct {
 	config   Config
-	breakers map[string]*breaker // by service
+	breakers map[string]*health // by service
+	leaving  *atomic.Bool
 	latest   *atomic.Pointer[Courier]
 }
 
@@ -60,13 +61,13 @@ func New(config Config) *Courier {
 	if config.Clock == nil {
 		config.Clock = systemClock{}
 	}
-	c := &Courier{config: config, breakers: map[string]*breaker{}, latest: new(atomic.Pointer[Courier])}
+	c := &Courier{config: config, breakers: map[string]*health{}, leaving: new(atomic.Bool), latest: new(atomic.Pointer[Courier])}
 	c.latest.Store(c)
 	for name := range config.Catalog.Services {
 		if config.Drivers[name] == nil {
 			panic("courier: no driver for service " + name)
 		}
-		c.breakers[name] = &breaker{}
+		c.breakers[name] = &health{answered: map[requestKind]time.Time{}}
 	}
 	return c
 }
@@ -75,8 +76,27 @@ func New(config Config) *Courier {
 // Log.Send and returns. It fails, and reports nothing, only if ctx ends or with
 // ErrNotOurs.
 func (c *Courier) Deliver(ctx context.Context, job *wire.Job) (*wire.Result, []*api.ServiceWait, error) {
+	return c.deliver(ctx, job, patient)
+}
+
+// Call is Deliver for a reversible call that a workflow is waiting for. If the call has been
+// failing for the service's read patience, Call hands the job back and fails. Post it again then.
+func (c *Courier) Call(ctx context.Context, job *wire.Job) (*wire.Result, []*api.ServiceWait, error) {
+	return c.deliver(ctx, job, caller)
+}
+
+func (c *Courier) deliver(ctx context.Context, job *wire.Job, by holder) (*wire.Result, []*api.ServiceWait, error) {
 	first := job.Effects[0]
-	e := &errand{Courier: c.latest.Load(), seed: first.Id, job: job}
+	e := &errand{Courier: c.latest.Load(), seed: first.Id, job: job, holder: by, uncertain: first.Grants > 1}
+	if f := first.Failing; f != nil {
+		e.failing = wire.Failing{Count: f.Count, FirstWallMs: f.FirstWallMs, LastWallMs: f.LastWallMs, BlamedMs: f.BlamedMs}
+	}
+	if len(first.Writes) > 0 {
+		e.kind.name, _, _ = strings.Cut(first.Writes[0].Resource, "/")
+	}
+	if by == caller {
+		e.began = e.now()
+	}
 	var result *wire.Result
 	err := e.checkTerms(ctx)
 	switch {
@@ -90,6 +110,12 @@ func (c *Courier) Deliver(ctx context.Context, job *wire.Job) (*wire.Result, []*
 	}
 	if changed, ok := errors.AsType[termsChanged](err); ok {
 		result, err = e.strand(changed), nil
+	}
+	if errors.Is(err, keepsFailing{}) {
+		result, err = e.park(), nil
+	}
+	if pause, ok := errors.AsType[postponed](err); ok {
+		e.handBack(time.Duration(pause))
 	}
 	if err != nil {
 		return nil, e.waits, err

@@ -31,7 +31,7 @@ func (e *errand) decide(ctx context.Context, job *wire.Job) (*wire.Result, error
 			return nil, err
 		}
 		if effect.FirstWallMs != 0 && e.deadline().After(forgotten) {
-			e.breaker.forgo()
+			e.breaker().forgo()
 			return ended(wire.Result_IN_DOUBT, "there was no verdict within the key's lifetime of %s", service.KeyLifetime), nil
 		}
 		verdicts, answer := e.askDecider(ctx, batch)

@@ -23,24 +23,39 @@ const (
 
 var errOutOfPatience = errors.New("no answer within its read_patience")
 
+// holder says who waits for an errand, and so whether its job may be handed back.
+type holder int
+
+const (
+	patient holder = iota // never hands it back
+	pooled
+	caller // a workflow that has made a reversible call
+)
+
 // errand is the requests that one job or one read makes, and their pacing.
 type errand struct {
 	*Courier
 	job     *wire.Job // nil for a read
 	service *catalog.Service
 	driver  driver.Driver
-	breaker *breaker
+	health  *health
+	kind    requestKind // of its next request
+	holder  holder
+	began   time.Time // only if a caller holds it
 	seed    uint64    // of its jitter
 	giveUp  time.Time // zero for never
 
 	waits      []*api.ServiceWait
-	failures   int
+	failing    wire.Failing  // carried on from the job's earlier couriers
+	justFailed bool          // the next request is a retry, and must pause first
+	uncertain  bool          // some request of the job may have taken effect
+	reversible bool          // it is a reversible call, and not the undo of one
 	reason     string        // of the last failure
 	retryAfter time.Duration // what the last answer asked for
 }
 
 func (e *errand) aim(service *catalog.Service) {
-	e.service, e.driver, e.breaker = service, e.config.Drivers[service.Name], e.breakers[service.Name]
+	e.service, e.driver, e.health = service, e.config.Drivers[service.Name], e.breakers[service.Name]
 }
 
 func (e *errand) now() time.Time { return e.config.Clock.Now() }
@@ -53,23 +68,41 @@ func (e *errand) awaitTurn(ctx context.Context) error {
 	if err := e.followConfiguration(); err != nil {
 		return err
 	}
-	pause := e.retryAfter
-	if e.failures > 1 {
-		pause = max(pause, e.jitter(min(firstBackoff<<min(e.failures-2, 16), maxBackoff)))
-	}
-	if e.failures > 0 {
-		if err := e.sleep(ctx, pause); err != nil {
+	if e.justFailed {
+		if err := e.backOff(ctx); err != nil {
 			return err
 		}
 	}
 	for {
-		if pause = e.breaker.admit(e.now()); pause == 0 {
+		pause := e.breaker().admit(e.now())
+		switch {
+		case pause == 0:
 			return ctx.Err()
+		case e.holder == pooled && e.leaving.Load():
+			return postponed(0)
 		}
 		if err := e.sleep(ctx, e.jitter(pause)); err != nil {
 			return err
 		}
 	}
+}
+
+func (e *errand) backOff(ctx context.Context) error {
+	e.justFailed = false
+	pause := e.retryAfter
+	if count := e.failing.Count; count > 1 {
+		pause = max(pause, e.jitter(min(firstBackoff<<min(count-2, 16), maxBackoff)))
+	}
+	if err := e.afterFailure(pause); err != nil {
+		return err
+	}
+	if err := e.sleep(ctx, pause); err != nil {
+		return err
+	}
+	if e.callerHasWaited() {
+		return postponed(maxBackoff) // its gateway takes it again at once, unless its try is over
+	}
+	return nil
 }
 
 func (e *errand) sleep(ctx context.Context, pause time.Duration) error {
@@ -93,9 +126,12 @@ func (e *errand) ask(ctx context.Context, deadline time.Time, request func(deadl
 	start := e.now()
 	answer := request(deadline)
 	end := e.now()
-	if answered(answer) || ctx.Err() == nil { // one that was dropped says nothing of its service
-		e.breaker.record(end, answered(answer))
+	if answered(answer) {
+		e.health.noteAnswer(e.kind, end)
+	} else if ctx.Err() == nil { // one that was dropped says nothing of its service
+		e.noteFailure(answer, end)
 	}
+	e.uncertain = e.uncertain || answer.Kind != driver.Retry
 	if len(e.waits) < maxWaits {
 		e.waits = append(e.waits, &api.ServiceWait{
 			Answered:  answered(answer),
@@ -104,8 +140,8 @@ func (e *errand) ask(ctx context.Context, deadline time.Time, request func(deadl
 		})
 	}
 	e.retryAfter = min(answer.RetryAfter, maxRetryAfter)
-	if !answered(answer) {
-		e.failures++
+	e.justFailed = !answered(answer)
+	if e.justFailed {
 		e.reason = answer.Reason
 	}
 	return answer

@@ -111,7 +111,7 @@ func (p *Pool) start(job *wire.Job) {
 
 func (p *Pool) deliver(ctx context.Context, job *wire.Job, began time.Time) {
 	stack.Reserve()
-	result, _, _ := p.courier.Deliver(ctx, job) // it reports for itself, or the job is another's
+	result, _, _ := p.courier.deliver(ctx, job, pooled) // it reports for itself, or the job is another's
 	p.end(job, result, began)
 }
 

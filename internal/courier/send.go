@@ -34,6 +34,7 @@ func (e *errand) send(ctx context.Context, job *wire.Job) (*wire.Result, error) 
 		return unsendable(job, err), nil
 	}
 	e.aim(call.Tool.Service)
+	e.kind, e.reversible = requestKind{name: call.Tool.Name, undo: call.Undo}, !call.Tool.Held() && !call.Undo
 	d := &delivery{
 		errand: e, effect: effect.Id, grant: job.Grant, call: call,
 		firstGiven: time.UnixMilli(effect.FirstWallMs),
@@ -49,7 +50,7 @@ func (e *errand) send(ctx context.Context, job *wire.Job) (*wire.Result, error) 
 	case catalog.DedupeLookup:
 		return d.withLookup(ctx)
 	}
-	return d.atMostOnce(ctx)
+	return d.atMostOnce(ctx, effect.HarmlessAttempts)
 }
 
 // unsendable ends a job that no request can be made for. An earlier courier may
@@ -101,7 +102,7 @@ func (d *delivery) underKey(ctx context.Context, copyAbroad bool) (*wire.Result,
 		}
 		deadline := d.deadline()
 		if d.forgottenBy(deadline) {
-			d.breaker.forgo()
+			d.breaker().forgo()
 			return ended(wire.Result_IN_DOUBT, "there was no answer within the key's lifetime of %s", d.service.KeyLifetime), nil
 		}
 		switch answer := d.sendOnce(ctx, deadline); {
@@ -152,6 +153,8 @@ func (d *delivery) withLookup(ctx context.Context) (*wire.Result, error) {
 // resolve finds out what became of the last logged attempt. It returns no
 // result if that never took effect, and never will.
 func (d *delivery) resolve(ctx context.Context) (*wire.Result, error) {
+	d.uncertain, d.kind.lookup = true, true
+	defer func() { d.kind.lookup = false }()
 	dead := d.logged.Add(d.service.ClockError)
 	for {
 		if err := d.awaitTurn(ctx); err != nil {
@@ -197,12 +200,17 @@ func (d *delivery) tooEarlyBy(answer driver.Answer, asked time.Time) time.Durati
 }
 
 // atMostOnce sends again only after an attempt that is known to have had no effect.
-func (d *delivery) atMostOnce(ctx context.Context) (*wire.Result, error) {
-	if d.attempts > 0 {
+func (d *delivery) atMostOnce(ctx context.Context, harmlessAttempts uint32) (*wire.Result, error) {
+	d.uncertain = d.attempts > harmlessAttempts
+	if d.uncertain {
 		return ended(wire.Result_IN_DOUBT, "an earlier courier may have sent it, and service %s cannot deduplicate", d.service.Name), nil
 	}
 	for {
 		answer, err := d.attempt(ctx)
+		if answer.Kind == driver.Retry { // or the next courier would have to doubt it
+			attempt := &wire.Attempt{Effect: d.effect, Number: d.attempts, DeadlineWallNs: d.logged.UnixNano(), NoEffect: true}
+			d.config.Log.Send(&wire.Command{Body: &wire.Command_Attempt{Attempt: attempt}})
+		}
 		switch {
 		case err != nil:
 			return nil, err

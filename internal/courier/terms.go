@@ -40,7 +40,7 @@ func (c *Courier) Reconfigure(tools *catalog.Catalog, drivers map[string]driver.
 			next.breakers[name] = before.breakers[name]
 		}
 	}
-	next.latest = c.latest
+	next.latest, next.leaving = c.latest, c.leaving
 	c.latest.Store(next)
 }
 

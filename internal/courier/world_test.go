@@ -168,11 +168,17 @@ func (w *world) Do(_ context.Context, command *wire.Command) (*wire.Reply, error
 func (w *world) sendCommand(command *wire.Command) {
 	w.step()
 	defer w.step()
+	if attempt, effect := command.GetAttempt(), w.job.Effects[0]; attempt.GetNoEffect() {
+		if attempt.Number == effect.Attempts {
+			effect.HarmlessAttempts = attempt.Number
+		}
+		return
+	}
 	report := command.GetReport()
 	if w.report == nil && report.Grant == w.job.Grant {
 		w.report = report
 	}
-	if report.Result.Kind == wire.Result_DONE {
+	if report.Result != nil && report.Result.Kind == wire.Result_DONE {
 		w.dones = append(w.dones, report)
 	}
 }

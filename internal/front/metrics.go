@@ -56,6 +56,7 @@ func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
 		m := samples{out, prometheus.Labels{"service": service.Name}}
 		m.gauge("outbox_owed", "Effects and compensations that a service is owed.", service.Owed)
 		m.gauge("outbox_in_flight", "Requests to it that couriers are working on.", service.InFlight)
+		m.gauge("outbox_postponed", "Effects that have failed, and wait for their next try.", service.Postponed)
 		if configured := c.gateway.Catalog().Services[service.Name]; configured != nil {
 			m.gauge("outbox_limit", "Its max_backlog, at which new effects are refused.", uint64(configured.MaxBacklog))
 		}

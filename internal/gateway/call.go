@@ -159,7 +159,7 @@ func (c *Call) bind(tool *catalog.Tool, name, arguments string) (err *api.Error)
 	}
 	switch {
 	case tool.Hold != nil:
-		c.reversible, err = tool.Hold.Bind(arguments)
+		c.reversible, err = c.BindHold()
 	case tool.Tier == catalog.Reversible:
 		c.reversible = c.Call
 	}

@@ -128,8 +128,9 @@ func (t *Try) decide(ctx context.Context, r *api.CommitRequest) (err error) {
 		for _, i := range reply.Stale.Looks {
 			delete(t.looks, looks[i])
 		}
-		if reply.Stale.Undone {
-			if err := t.withdraw(ctx, nil, func(*wire.Posting) bool { return true }); err != nil {
+		if stale := reply.Stale; stale.Undone || len(stale.Aged) > 0 {
+			remake := func(p *wire.Posting) bool { return stale.Undone || slices.Contains(stale.Aged, p.Effect) }
+			if err := t.withdraw(ctx, nil, remake); err != nil {
 				return err
 			}
 		}
@@ -275,6 +276,9 @@ func (t *Try) held(c *Call) *wire.Held {
 		Service: c.Tool.Service.Name, Payload: t.payload(c), Resources: c.Resources, Index: uint32(c.index),
 		Lane: c.Lane, Ordered: c.Tool.Ordered, Irreversible: c.Tool.Tier == catalog.Irreversible,
 		Decided: c.Tool.Decider() != "", Refusable: c.Tool.Refusable(),
+	}
+	if c.reversible != nil {
+		held.Hold = t.posting(c).Effect
 	}
 	held.QuotedPaths = t.quotedPaths(c)
 	held.Quoted = len(held.QuotedPaths) > 0

@@ -258,7 +258,7 @@ func (t *Try) awaitMove(ctx context.Context) error {
 // deliver returns nil if the call has no answer after all. Posting it again then says what became of it.
 func (t *Try) deliver(c *Call, job *wire.Job) (result *wire.Result) {
 	var waits []*api.ServiceWait
-	t.unlocked(func() { result, waits, _ = t.gateway.Courier.Deliver(t.gateway.life, job) })
+	t.unlocked(func() { result, waits, _ = t.gateway.Courier.Call(t.gateway.life, job) })
 	c.waits = append(c.waits, waits...)
 	if result.GetKind() == wire.Result_IN_DOUBT {
 		return nil
@@ -275,6 +275,7 @@ func (t *Try) newPosting(c *Call) *wire.Posting {
 		p.Account, p.Delta, p.Floor = true, call.Op.Delta, call.Op.Min
 	} else {
 		p.Tool, p.Commutes = call.Tool.Name, call.Tool.CommutesWith
+		p.FreshForMs = call.Tool.Lifetime.Milliseconds() / 2 // the other half is for delivering what it holds
 	}
 	return p
 }

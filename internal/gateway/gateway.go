@@ -188,6 +188,7 @@ func (g *Gateway) returnUnsent(ctx context.Context) {
 
 // Leave asks for no more jobs, and returns how many of this gateway's have no logged result yet.
 func (g *Gateway) Leave(ctx context.Context) (jobs uint32, err error) {
+	g.Courier.Leave()
 	g.returnUnsent(ctx)
 	answered := g.answered.Load() // their reports are ahead of this in the line
 	reply, err := g.Uplink.Do(ctx, &wire.Command{Body: &wire.Command_Leave{Leave: &wire.Leave{}}})

@@ -43,10 +43,11 @@ func (o *Outbox) Dispatch() {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(o.stirred)) {
-		for s := o.service(name); s.Head < s.Tail && o.hasRoom(s) && o.spend(s); s.Head++ {
-			key := queueKey(name, s.Head)
-			id := o.queues.Get(key).Effect
-			o.queues.Delete(key)
+		for s := o.service(name); o.hasRoom(s); {
+			id := o.next(s)
+			if id == 0 {
+				break
+			}
 			// While it queued, a late report may have finished it, or a resumed call taken it.
 			if e := o.edit(id); e != nil && e.Parked == nil && o.jobs.Get(id) == nil {
 				o.push(e)
@@ -115,6 +116,7 @@ func (o *Outbox) Reclaim(gateway uint64, workflow string, payload []byte) {
 }
 
 func (o *Outbox) grant(e *wire.Effect, gateway uint64, direct bool) (grant uint64) {
+	o.resume(e)
 	if e.Grants++; e.Grants == 1 {
 		e.FirstWallMs = o.owner.WallMs()
 	}
@@ -162,7 +164,8 @@ func (o *Outbox) recall(id uint64) {
 	}
 	o.jobs.Delete(id)
 	s := o.peek(job.Service)
-	if o.unindex(s, job); s.Head < s.Tail {
+	o.unindex(s, job)
+	if s.Head < s.Tail || o.firstDue(s.Name) != 0 {
 		o.stirred[job.Service] = true
 	}
 }
@@ -197,6 +200,7 @@ func (o *Outbox) describe(job *wire.Job, head *wire.Effect, grant uint64) *wire.
 			Id: e.Id, Workflow: e.Workflow, Service: e.Service, Payload: e.Payload, Writes: e.Writes, Steps: e.Steps,
 			Undo: e.Undo, Quotes: e.Quotes, Generation: e.Generation, FirstWallMs: e.FirstWallMs,
 			Attempts: e.Attempts, DeadlineWallNs: e.DeadlineWallNs, Grants: e.Grants,
+			Failing: e.Failing, HarmlessAttempts: e.HarmlessAttempts,
 		}
 	}
 	return job
@@ -227,6 +231,12 @@ func (o *Outbox) jobsOf(gateway uint64) (jobs []*wire.JobRow) {
 // Attempt logs that a job's courier may send it once more. It grants each
 // attempt to one sender only, who is told apart by the deadline.
 func (o *Outbox) Attempt(a *wire.Attempt) (granted bool) {
+	if a.NoEffect { // which is true whoever says it
+		if e := o.edit(a.Effect); e != nil && e.Attempts == a.Number && e.DeadlineWallNs == a.DeadlineWallNs {
+			e.HarmlessAttempts = a.Number
+		}
+		return true
+	}
 	if job := o.jobs.Get(a.Effect); job == nil || job.Grant != a.Grant {
 		return false
 	}
@@ -242,12 +252,12 @@ func (o *Outbox) Attempt(a *wire.Attempt) (granted bool) {
 // job's present courier, because that one may be about to deliver it.
 func (o *Outbox) Report(gateway uint64, r *wire.Report) {
 	e := o.edit(r.Effect)
-	if e == nil || e.Generation != r.Generation || e.Grants == 0 || r.Result == nil {
+	if e == nil || e.Generation != r.Generation || e.Grants == 0 || r.Result == nil && r.Postponement.GetFailing() == nil {
 		return
 	}
-	kind, job := r.Result.Kind, o.jobs.Get(e.Id)
+	kind, job := r.Result.GetKind(), o.jobs.Get(e.Id)
 	switch {
-	case kind == wire.Result_DONE:
+	case r.Result != nil && kind == wire.Result_DONE:
 		o.finishJob(e, r.Result)
 	case job == nil:
 	case job.Grant != r.Grant:
@@ -256,6 +266,8 @@ func (o *Outbox) Report(gateway uint64, r *wire.Report) {
 			o.recall(e.Id)
 			o.ready(e)
 		}
+	case r.Result == nil:
+		o.postpone(e, r.Postponement)
 	case kind == wire.Result_REFUSED && (e.Links.Try != 0 && !e.Undo || e.Links.Intent != 0):
 		o.finishJob(e, r.Result) // an answer to a call, which owes nothing
 	default:

@@ -13,6 +13,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/google/btree"
+
 	"sluice/internal/table"
 	"sluice/internal/wire"
 )
@@ -35,19 +37,22 @@ type Owner interface {
 
 // Outbox is every effect, compensation and reversible call that is not known to be delivered.
 type Outbox struct {
-	owner    Owner
-	effects  *table.Table[uint64, effect, *effect]
-	lanes    *table.Table[string, wire.Pointer, *wire.Pointer]
-	queues   *table.Table[string, wire.Pointer, *wire.Pointer]
-	parked   *table.Table[uint64, wire.Pointer, *wire.Pointer]
-	services *table.Table[string, service, *service]
-	jobs     *table.Table[uint64, wire.JobRow, *wire.JobRow]
-	couriers *table.Table[uint64, wire.CourierRow, *wire.CourierRow]
+	owner     Owner
+	effects   *table.Table[uint64, effect, *effect]
+	lanes     *table.Table[string, wire.Pointer, *wire.Pointer]
+	queues    *table.Table[string, wire.Pointer, *wire.Pointer]
+	parked    *table.Table[uint64, wire.Pointer, *wire.Pointer]
+	services  *table.Table[string, service, *service]
+	jobs      *table.Table[uint64, wire.JobRow, *wire.JobRow]
+	couriers  *table.Table[uint64, wire.CourierRow, *wire.CourierRow]
+	postponed *table.Table[uint64, wire.PostponedRow, *wire.PostponedRow]
+	spans     *table.Table[uint64, wire.SpanRow, *wire.SpanRow]
 
-	load    map[uint64]int      // jobs by gateway
-	direct  map[string][]uint64 // the effects of direct jobs, by workflow
-	stirred map[string]bool     // services that may have work and room for it
-	leaving int                 // couriers that take no more jobs
+	due     map[string]*btree.BTreeG[dueEffect] // the postponed effects, by service
+	load    map[uint64]int                      // jobs by gateway
+	direct  map[string][]uint64                 // the effects of direct jobs, by workflow
+	stirred map[string]bool                     // services that may have work and room for it
+	leaving int                                 // couriers that take no more jobs
 	flow    flow
 
 	given wire.Job // the job last given out, whose memory the next one uses
@@ -56,20 +61,26 @@ type Outbox struct {
 // Load opens the outbox's tables, whose prefixes are capital letters.
 func Load(set *table.Set, owner Owner) *Outbox {
 	o := &Outbox{
-		owner:    owner,
-		effects:  table.Spilling[uint64, effect](set, 'E', leastKept),
-		lanes:    table.Spilling[string, wire.Pointer](set, 'L', leastKept),
-		queues:   table.Spilling[string, wire.Pointer](set, 'Q', leastKept),
-		parked:   table.Resident[uint64, wire.Pointer](set, 'P'),
-		services: table.Resident[string, service](set, 'S'),
-		jobs:     table.Resident[uint64, wire.JobRow](set, 'J'),
-		couriers: table.Resident[uint64, wire.CourierRow](set, 'C'),
-		load:     map[uint64]int{},
-		direct:   map[string][]uint64{},
-		stirred:  map[string]bool{},
+		owner:     owner,
+		effects:   table.Spilling[uint64, effect](set, 'E', leastKept),
+		lanes:     table.Spilling[string, wire.Pointer](set, 'L', leastKept),
+		queues:    table.Spilling[string, wire.Pointer](set, 'Q', leastKept),
+		parked:    table.Resident[uint64, wire.Pointer](set, 'P'),
+		services:  table.Resident[string, service](set, 'S'),
+		jobs:      table.Resident[uint64, wire.JobRow](set, 'J'),
+		couriers:  table.Resident[uint64, wire.CourierRow](set, 'C'),
+		postponed: table.Resident[uint64, wire.PostponedRow](set, 'W'),
+		spans:     table.Resident[uint64, wire.SpanRow](set, 'N'),
+		due:       map[string]*btree.BTreeG[dueEffect]{},
+		load:      map[uint64]int{},
+		direct:    map[string][]uint64{},
+		stirred:   map[string]bool{},
 	}
 	for job := range o.jobs.All() {
 		o.index(o.peek(job.Service), job)
+	}
+	for row := range o.postponed.All() {
+		o.indexPostponed(row)
 	}
 	o.countLeaving()
 	return o
@@ -103,6 +114,7 @@ func (o *Outbox) edit(id uint64) *wire.Effect { return o.effects.Edit(id).messag
 func (o *Outbox) New(id uint64, service string) *wire.Effect {
 	s := o.service(service)
 	s.Owed++
+	o.countInSpan(id, +1)
 	e := o.effects.Insert(id)
 	e.Id, e.Service, e.Links = id, s.Name, &e.links // all its effects share one copy of a service's name
 	return &e.Effect
@@ -137,10 +149,14 @@ func (o *Outbox) follow(e *wire.Effect, id uint64) *wire.Effect {
 		return nil
 	}
 	first := o.edit(id)
-	if first != nil {
-		first.Links.Followers = append(first.Links.Followers, e.Id)
+	if first == nil {
+		return nil
+	}
+	if followers := first.Links.Followers; len(followers) == 0 || followers[len(followers)-1] != e.Id {
+		first.Links.Followers = append(followers, e.Id)
 		e.Links.Blockers++
 	}
+	e.Links.Stalled = e.Links.Stalled || first.Links.Stalled && e.Undo
 	return first
 }
 
@@ -161,6 +177,8 @@ func (o *Outbox) finishJob(head *wire.Effect, result *wire.Result) {
 
 // finish removes one effect. Its follower inJob is finished next, and needs no release.
 func (o *Outbox) finish(e *wire.Effect, result *wire.Result, inJob uint64) {
+	o.resume(e)
+	o.countInSpan(e.Id, -1)
 	o.effects.Delete(e.Id)
 	o.service(e.Service).Owed--
 	o.flow.finished++
@@ -181,10 +199,9 @@ func (o *Outbox) finish(e *wire.Effect, result *wire.Result, inJob uint64) {
 		if e.Links.Refusable && result.Kind != wire.Result_DONE && follower.Links.Irreversible {
 			follower.Links.Orphaned = true
 		}
-		if follower.Links.Blockers--; follower.Links.Blockers == 0 {
-			o.ready(follower)
-		}
+		o.unblock(follower)
 	}
+	o.releaseNextUndo(e)
 }
 
 func (o *Outbox) service(name string) *service {

@@ -11,6 +11,7 @@ func (o *Outbox) Park(e *wire.Effect, reason *wire.Result) {
 	o.recall(e.Id)
 	e.Parked = reason
 	o.parked.Insert(e.Id).Effect = e.Id
+	o.stall(e)
 	o.owner.Parked(e)
 }
 
@@ -51,6 +52,7 @@ func (o *Outbox) Retry(id, configurationVersion uint64) {
 	}
 	e.ConfigurationVersion = configurationVersion
 	e.Generation++
+	e.Failing, e.HarmlessAttempts = nil, 0
 	e.Parked, e.Grants, e.Attempts, e.DeadlineWallNs = nil, 0, 0, 0
 	o.ready(e)
 }

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -75,7 +76,7 @@ func TestManyAddsToALargeRecordAreRefused(t *testing.T) {
 
 func TestOnlyExpiredOutcomesAreSwept(t *testing.T) {
 	w := newWorld(t)
-	for _, line := range []string{"old: seal", "tick 30m", "new: seal", "tick 30m"} {
+	for _, line := range []string{"old: seal", "owed: hold mail/1", "owed: seal", "tick 30m", "new: seal", "tick 30m"} {
 		w.step(line)
 	}
 	var kept []string
@@ -85,7 +86,7 @@ func TestOnlyExpiredOutcomesAreSwept(t *testing.T) {
 			kept = append(kept, string(key[len(prefix):]))
 		}
 	})
-	if len(kept) != 1 || kept[0] != "new" {
+	if !slices.Equal(slices.Sorted(slices.Values(kept)), []string{"new", "owed"}) {
 		t.Errorf("kept %q", kept)
 	}
 }

@@ -14,6 +14,7 @@ const (
 	recordLane   = "r"
 	resourceLane = "o"
 	keyLane      = "k"
+	undoLane     = "u"
 )
 
 // commit gives a validated run its epoch, puts its effects in the outbox, and ends its other branches.
@@ -93,6 +94,7 @@ func (m *Machine) release(t *try, gateway uint64, seal *wire.Seal, decided []byt
 			}
 			e := m.effect(t, gateway, held.Service)
 			describeHeld(e, held)
+			e.Links.Hold = t.holdOf(held)
 			for _, resource := range held.Resources {
 				m.owe(e, m.resource(m.asWatched(resource)))
 			}

@@ -56,6 +56,9 @@ func (m courierDesk) Finished(e *wire.Effect, result *wire.Result) {
 		}
 		m.delivered(e, r)
 	}
+	if e.Links.Hold != nil && result.Kind != wire.Result_DONE {
+		m.releaseHold(e)
+	}
 	if t := m.tries.Edit(e.Links.Try); t != nil {
 		t.Undoing--
 		m.wake(t)

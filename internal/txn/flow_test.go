@@ -66,7 +66,9 @@ func (f *flow) step(verb string, a arguments) {
 	case "balance":
 		f.balance(a)
 	case "call":
-		f.post(&wire.Posting{Tool: a.words[0], Resources: a.words[1:], Commutes: strings.Fields(a.named["commutes"])}, strings.Join(a.words, " "), nil)
+		p := &wire.Posting{Tool: a.words[0], Resources: a.words[1:], Commutes: strings.Fields(a.named["commutes"])}
+		p.FreshForMs = f.duration(a.named["fresh"]).Milliseconds()
+		f.post(p, strings.Join(a.words, " "), nil)
 	case "undo":
 		id := f.named(a.words[0]).id
 		if f.hasEntries() {
@@ -337,6 +339,9 @@ func (f *flow) hold(a arguments) {
 		Lane: a.named["lane"], Ordered: is("ordered"), Chained: is("chained"), Quoted: is("quoted"),
 		Decided: is("deciding") || root(a.words[0]) == database, Irreversible: is("irreversible"), Refusable: is("refusable"),
 	})
+	if hold := a.named["with"]; hold != "" {
+		f.run.Held[len(f.run.Held)-1].Hold = f.named(hold).id
+	}
 }
 
 func (f *flow) seal(budget time.Duration) {
@@ -359,6 +364,9 @@ func (f *flow) seal(budget time.Duration) {
 		}
 		if v := r.Stale.Verdict; v != nil {
 			news["the verdict is "+v.Kind.String()] = true
+		}
+		if len(r.Stale.Aged) > 0 {
+			news["a hold is near its expiry"] = true
 		}
 		if r.Stale.Undone {
 			news["its reversible calls must be made again"] = true

@@ -276,7 +276,8 @@ func (m *Machine) validate(t *try, seal *wire.Seal) (repair *wire.Reply, valid b
 	// A gateway that has not heard of a new configuration would leave out an approval or an order that it adds.
 	repair, valid = m.blank(), seal.ConfigurationVersion == m.configurationVersion()
 	repair.ConfigurationVersion = m.configurationVersion()
-	repair.Stale = &wire.Stale{Undone: t.undone(seal)}
+	repair.Stale = &wire.Stale{Undone: t.undone(seal), Aged: m.aged(t, seal)}
+	valid = valid && len(repair.Stale.Aged) == 0
 	for _, a := range seal.Records {
 		if a.Base == nil {
 			continue

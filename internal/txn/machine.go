@@ -188,10 +188,10 @@ func (m *Machine) passTime() {
 
 // Sweep says which stored rows are past their time, and may be deleted at leisure.
 func (m *Machine) Sweep() (prefix []byte, expired func(value []byte) bool) {
-	now := m.now()
+	now, mayOwe := m.now(), m.outbox.MayOweAny()
 	return []byte{outcomePrefix}, func(value []byte) bool {
 		row, err := table.Decode[wire.OutcomeRow](value)
-		return err == nil && row.ExpiresUs <= now
+		return err == nil && row.ExpiresUs <= now && !mayOwe(row.Outcome.GetEpoch(), row.LastEffect)
 	}
 }
 

@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"slices"
+	"strconv"
 
 	"sluice/api"
 	"sluice/internal/frontier"
@@ -59,6 +60,9 @@ func (m *Machine) post(t *try, gateway, command uint64, p *wire.Posting, waited 
 	e.Payload = p.Payload
 	e.Links.Try, e.Links.Resources, e.Links.Account, e.Links.Delta = t.Born, p.Resources, p.Account, p.Delta
 	p.Effect, p.Result = e.Id, nil
+	if p.FreshForMs != 0 {
+		p.MadeWallMs = m.wallMs
+	}
 	for _, name := range p.Resources {
 		if r := m.resource(name); p.Account {
 			m.enter(t, p, e, r)
@@ -197,13 +201,27 @@ func (m *Machine) compensate(t *try, p *wire.Posting, after uint64) (effect uint
 		m.owe(e, r)
 	}
 	t.Undoing++
+	e.Links.Lanes = undoLanes(t, p)
+	m.outbox.Prefer(e, after)
 	if p.Result == nil {
-		m.outbox.Add(e, p.Effect, after)
+		m.outbox.Add(e, p.Effect)
 	} else {
 		e.Quotes = []*wire.Quote{{Result: p.Result.Value}}
-		m.outbox.Add(e, 0, after)
+		m.outbox.Add(e, 0)
 	}
 	return e.Id
+}
+
+// undoLanes keep an undo behind its try's earlier ones on the same service, or under the same first segment of a resource.
+func undoLanes(t *try, p *wire.Posting) []string {
+	prefix := undoLane + strconv.FormatUint(t.Born, 10)
+	lanes := []string{prefix + " " + p.Service}
+	for _, name := range p.Resources {
+		if lane := prefix + "/" + root(name); !slices.Contains(lanes, lane) {
+			lanes = append(lanes, lane)
+		}
+	}
+	return lanes
 }
 
 // keep makes a posting final.

@@ -120,7 +120,9 @@ func (m *Machine) summary() *api.Status {
 		Workers: uint32(m.leases.Len()), Gateways: uint32(m.outbox.Couriers()), Approvals: uint64(len(m.asking)),
 	}
 	for _, name := range m.outbox.Services() {
-		s.Services = append(s.Services, &api.ServiceStatus{Name: name, Owed: m.outbox.Owed(name), InFlight: uint64(m.outbox.InFlight(name))})
+		s.Services = append(s.Services, &api.ServiceStatus{
+			Name: name, Owed: m.outbox.Owed(name), InFlight: uint64(m.outbox.InFlight(name)), Postponed: uint64(m.outbox.Postponed(name)),
+		})
 	}
 	return s
 }

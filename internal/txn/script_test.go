@@ -131,6 +131,14 @@ func (w *world) stepCourier(verb string, a arguments) bool {
 		}
 	case "refuse", "doubt":
 		w.report(w.sending(a.words[0]), &wire.Result{Kind: failures[verb], Reason: "the script says so"})
+	case "postpone":
+		e := w.sending(a.words[0])
+		postponement := &wire.Postponement{
+			PauseUs: w.duration(a.named["pause"]).Microseconds(), Stalled: a.named["is"] == "stalled", Failing: &wire.Failing{Count: 3},
+		}
+		report := &wire.Report{Effect: e.id, Grant: e.job.Grant, Generation: e.job.Effects[0].Generation, Postponement: postponement}
+		e.job = nil
+		w.log(e.gateway, &wire.Command{Body: &wire.Command_Report{Report: report}}, nil)
 	case "keep-copy": // of a job, for a courier that will wake up with it
 		copied := *w.sending(a.words[0])
 		w.effects = append(w.effects, &copied)

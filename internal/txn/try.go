@@ -244,11 +244,17 @@ func (m *Machine) remember(t *try, outcome *api.Outcome) {
 }
 
 func (m *Machine) storeOutcome(key string, outcome *api.Outcome, digest uint64) {
-	*m.outcomes.Insert(key) = wire.OutcomeRow{Outcome: outcome, Digest: digest, ExpiresUs: m.now() + m.settings().OutcomeMemoryUs}
+	row := m.outcomes.Insert(key)
+	*row = wire.OutcomeRow{Outcome: outcome, Digest: digest, ExpiresUs: m.now() + m.settings().OutcomeMemoryUs}
+	if outcome.State == api.Outcome_COMMITTED {
+		row.LastEffect = m.cluster.Position
+	}
 }
 
+// outcome keeps a commit past its time while one of its effects is owed. Otherwise someone who
+// saw that the effect had not appeared could run the id again, and both would then be delivered.
 func (m *Machine) outcome(key string) *wire.OutcomeRow {
-	if row := m.outcomes.Get(key); row != nil && row.ExpiresUs > m.now() {
+	if row := m.outcomes.Get(key); row != nil && (row.ExpiresUs > m.now() || m.outbox.OwesAny(row.Outcome.Epoch, row.LastEffect)) {
 		return row
 	}
 	return nil

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -117,6 +118,7 @@ func repliesOf(m *Machine, entry *wire.Entry) (replies []addressed) {
 }
 
 func (w *world) apply(entry *wire.Entry) {
+	entry.WallMs = cmp.Or(entry.WallMs, (w.machine.now()+entry.ElapsedUs)/1000)
 	replies, twins := repliesOf(w.machine, entry), repliesOf(w.twin, entry)
 	if !slices.EqualFunc(replies, twins, func(a, b addressed) bool { return a.gateway == b.gateway && proto.Equal(a.reply, b.reply) }) {
 		w.t.Fatalf("after %v\nthe machine said %v\nbut its restarted twin %v", entry, replies, twins)

@@ -284,7 +284,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{49, 0}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{51, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -1764,8 +1764,10 @@ type Posting struct {
 	Resources            []string               `protobuf:"bytes,5,rep,name=resources,proto3" json:"resources,omitempty"`
 	Account              bool                   `protobuf:"varint,6,opt,name=account,proto3" json:"account,omitempty"` // an entry of `delta` on resources[0], and otherwise opaque
 	Delta                int64                  `protobuf:"zigzag64,7,opt,name=delta,proto3" json:"delta,omitempty"`
-	Tool                 string                 `protobuf:"bytes,8,opt,name=tool,proto3" json:"tool,omitempty"`                                 // opaque only, with
-	Commutes             []string               `protobuf:"bytes,9,rep,name=commutes,proto3" json:"commutes,omitempty"`                         // the tools that may share its resources
+	Tool                 string                 `protobuf:"bytes,8,opt,name=tool,proto3" json:"tool,omitempty"`                                   // opaque only, with
+	Commutes             []string               `protobuf:"bytes,9,rep,name=commutes,proto3" json:"commutes,omitempty"`                           // the tools that may share its resources
+	FreshForMs           int64                  `protobuf:"varint,90,opt,name=fresh_for_ms,json=freshForMs,proto3" json:"fresh_for_ms,omitempty"` // unless 0, a commit may rest on it for only so long after
+	MadeWallMs           int64                  `protobuf:"varint,91,opt,name=made_wall_ms,json=madeWallMs,proto3" json:"made_wall_ms,omitempty"`
 	Result               *Result                `protobuf:"bytes,10,opt,name=result,proto3" json:"result,omitempty"`                            // once known, and
 	AnsweredAt           uint64                 `protobuf:"varint,60,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"` // the position at which it was logged
 	Exclusive            bool                   `protobuf:"varint,61,opt,name=exclusive,proto3" json:"exclusive,omitempty"`                     // it shares its resources with nobody, so that a refusal can be believed
@@ -1872,6 +1874,20 @@ func (x *Posting) GetCommutes() []string {
 		return x.Commutes
 	}
 	return nil
+}
+
+func (x *Posting) GetFreshForMs() int64 {
+	if x != nil {
+		return x.FreshForMs
+	}
+	return 0
+}
+
+func (x *Posting) GetMadeWallMs() int64 {
+	if x != nil {
+		return x.MadeWallMs
+	}
+	return 0
 }
 
 func (x *Posting) GetResult() *Result {
@@ -2349,6 +2365,7 @@ type Held struct {
 	Decided       bool                   `protobuf:"varint,9,opt,name=decided,proto3" json:"decided,omitempty"`                            // it is among the decider's steps, or is the deciding call
 	Refusable     bool                   `protobuf:"varint,130,opt,name=refusable,proto3" json:"refusable,omitempty"`                      // as in Access
 	Irreversible  bool                   `protobuf:"varint,131,opt,name=irreversible,proto3" json:"irreversible,omitempty"`
+	Hold          uint64                 `protobuf:"varint,91,opt,name=hold,proto3" json:"hold,omitempty"` // the posting that was made for it, by effect, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2467,10 +2484,18 @@ func (x *Held) GetIrreversible() bool {
 	return false
 }
 
+func (x *Held) GetHold() uint64 {
+	if x != nil {
+		return x.Hold
+	}
+	return 0
+}
+
 // Stale is the reply to a seal that needs repair. Reply.bases has fresh values.
 type Stale struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Looks         []uint32               `protobuf:"varint,1,rep,packed,name=looks,proto3" json:"looks,omitempty"` // which must be repeated
+	Aged          []uint64               `protobuf:"varint,90,rep,packed,name=aged,proto3" json:"aged,omitempty"`  // the postings that are near their expiry, and must be made again
 	Undone        bool                   `protobuf:"varint,2,opt,name=undone,proto3" json:"undone,omitempty"`      // its postings were in others' way while it waited for approval, and must be made again
 	Verdict       *Verdict               `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`   // set if it was the decider that sent the seal back
 	unknownFields protoimpl.UnknownFields
@@ -2510,6 +2535,13 @@ func (*Stale) Descriptor() ([]byte, []int) {
 func (x *Stale) GetLooks() []uint32 {
 	if x != nil {
 		return x.Looks
+	}
+	return nil
+}
+
+func (x *Stale) GetAged() []uint64 {
+	if x != nil {
+		return x.Aged
 	}
 	return nil
 }
@@ -3930,9 +3962,11 @@ type Effect struct {
 	Attempts             uint32                 `protobuf:"varint,10,opt,name=attempts,proto3" json:"attempts,omitempty"`                                     // logged for this generation
 	DeadlineWallNs       int64                  `protobuf:"varint,11,opt,name=deadline_wall_ns,json=deadlineWallNs,proto3" json:"deadline_wall_ns,omitempty"` // of the last logged attempt
 	Parked               *Result                `protobuf:"bytes,12,opt,name=parked,proto3" json:"parked,omitempty"`
-	Grants               uint32                 `protobuf:"varint,13,opt,name=grants,proto3" json:"grants,omitempty"` // how often this generation was given out; above 1, it may have been sent
-	Links                *Links                 `protobuf:"bytes,14,opt,name=links,proto3" json:"links,omitempty"`    // not sent to couriers
-	Steps                []byte                 `protobuf:"bytes,130,opt,name=steps,proto3" json:"steps,omitempty"`   // of an intent for a store that decides, in place of a payload
+	Grants               uint32                 `protobuf:"varint,13,opt,name=grants,proto3" json:"grants,omitempty"`                                             // how often this generation was given out; above 1, it may have been sent
+	Failing              *Failing               `protobuf:"bytes,90,opt,name=failing,proto3" json:"failing,omitempty"`                                            // as of when its job was last handed back
+	HarmlessAttempts     uint32                 `protobuf:"varint,91,opt,name=harmless_attempts,json=harmlessAttempts,proto3" json:"harmless_attempts,omitempty"` // the attempts up to this one are known to have had no effect
+	Links                *Links                 `protobuf:"bytes,14,opt,name=links,proto3" json:"links,omitempty"`                                                // not sent to couriers
+	Steps                []byte                 `protobuf:"bytes,130,opt,name=steps,proto3" json:"steps,omitempty"`                                               // of an intent for a store that decides, in place of a payload
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -4072,6 +4106,20 @@ func (x *Effect) GetGrants() uint32 {
 	return 0
 }
 
+func (x *Effect) GetFailing() *Failing {
+	if x != nil {
+		return x.Failing
+	}
+	return nil
+}
+
+func (x *Effect) GetHarmlessAttempts() uint32 {
+	if x != nil {
+		return x.HarmlessAttempts
+	}
+	return 0
+}
+
 func (x *Effect) GetLinks() *Links {
 	if x != nil {
 		return x.Links
@@ -4096,10 +4144,13 @@ type Links struct {
 	Index         uint32                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"` // of its call
 	Quoted        bool                   `protobuf:"varint,6,opt,name=quoted,proto3" json:"quoted,omitempty"`
 	QuotedPaths   []string               `protobuf:"bytes,90,rep,name=quoted_paths,json=quotedPaths,proto3" json:"quoted_paths,omitempty"`
-	Batched       bool                   `protobuf:"varint,7,opt,name=batched,proto3" json:"batched,omitempty"`                // may share a job with its neighbours in its only lane
-	JobSize       uint32                 `protobuf:"varint,9,opt,name=job_size,json=jobSize,proto3" json:"job_size,omitempty"` // fixed when first sent, so that a resend is the same request
-	Moot          bool                   `protobuf:"varint,10,opt,name=moot,proto3" json:"moot,omitempty"`                     // an undo of something that never took effect
-	Gateway       uint64                 `protobuf:"fixed64,11,opt,name=gateway,proto3" json:"gateway,omitempty"`              // the preferred courier
+	NextUndo      uint64                 `protobuf:"varint,91,opt,name=next_undo,json=nextUndo,proto3" json:"next_undo,omitempty"` // the undo that waits for it, unless it stalls
+	Stalled       bool                   `protobuf:"varint,92,opt,name=stalled,proto3" json:"stalled,omitempty"`                   // it is parked or has long been failing, or must follow such an effect
+	Hold          *Posting               `protobuf:"bytes,93,opt,name=hold,proto3" json:"hold,omitempty"`                          // to be undone if it is given up
+	Batched       bool                   `protobuf:"varint,7,opt,name=batched,proto3" json:"batched,omitempty"`                    // may share a job with its neighbours in its only lane
+	JobSize       uint32                 `protobuf:"varint,9,opt,name=job_size,json=jobSize,proto3" json:"job_size,omitempty"`     // fixed when first sent, so that a resend is the same request
+	Moot          bool                   `protobuf:"varint,10,opt,name=moot,proto3" json:"moot,omitempty"`                         // an undo of something that never took effect
+	Gateway       uint64                 `protobuf:"fixed64,11,opt,name=gateway,proto3" json:"gateway,omitempty"`                  // the preferred courier
 	Resources     []string               `protobuf:"bytes,12,rep,name=resources,proto3" json:"resources,omitempty"`
 	Try           uint64                 `protobuf:"varint,13,opt,name=try,proto3" json:"try,omitempty"`         // for a posting or an undo, when its try was born
 	Account       bool                   `protobuf:"varint,14,opt,name=account,proto3" json:"account,omitempty"` // it makes or undoes an entry of
@@ -4189,6 +4240,27 @@ func (x *Links) GetQuoted() bool {
 func (x *Links) GetQuotedPaths() []string {
 	if x != nil {
 		return x.QuotedPaths
+	}
+	return nil
+}
+
+func (x *Links) GetNextUndo() uint64 {
+	if x != nil {
+		return x.NextUndo
+	}
+	return 0
+}
+
+func (x *Links) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
+func (x *Links) GetHold() *Posting {
+	if x != nil {
+		return x.Hold
 	}
 	return nil
 }
@@ -4543,6 +4615,7 @@ type Attempt struct {
 	Grant          uint64                 `protobuf:"varint,2,opt,name=grant,proto3" json:"grant,omitempty"`
 	Number         uint32                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"` // Effect.attempts + 1
 	DeadlineWallNs int64                  `protobuf:"varint,4,opt,name=deadline_wall_ns,json=deadlineWallNs,proto3" json:"deadline_wall_ns,omitempty"`
+	NoEffect       bool                   `protobuf:"varint,90,opt,name=no_effect,json=noEffect,proto3" json:"no_effect,omitempty"` // it asks for nothing, and says that this attempt, logged before, had no effect
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -4605,6 +4678,13 @@ func (x *Attempt) GetDeadlineWallNs() int64 {
 	return 0
 }
 
+func (x *Attempt) GetNoEffect() bool {
+	if x != nil {
+		return x.NoEffect
+	}
+	return false
+}
+
 // Report ends a job.
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4612,6 +4692,7 @@ type Report struct {
 	Grant         uint64                 `protobuf:"varint,2,opt,name=grant,proto3" json:"grant,omitempty"`
 	Result        *Result                `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
 	Generation    uint32                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Postponement  *Postponement          `protobuf:"bytes,90,opt,name=postponement,proto3" json:"postponement,omitempty"` // in place of a result
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4674,6 +4755,151 @@ func (x *Report) GetGeneration() uint32 {
 	return 0
 }
 
+func (x *Report) GetPostponement() *Postponement {
+	if x != nil {
+		return x.Postponement
+	}
+	return nil
+}
+
+// Postponement hands back a job that is failing, to be given out again after a pause.
+type Postponement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PauseUs       int64                  `protobuf:"varint,1,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`
+	NoEffect      bool                   `protobuf:"varint,2,opt,name=no_effect,json=noEffect,proto3" json:"no_effect,omitempty"` // none of this courier's requests took effect, or ever will
+	Stalled       bool                   `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"`                   // it has been failing for longer than a caller would wait
+	Failing       *Failing               `protobuf:"bytes,4,opt,name=failing,proto3" json:"failing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Postponement) Reset() {
+	*x = Postponement{}
+	mi := &file_internal_wire_log_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Postponement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Postponement) ProtoMessage() {}
+
+func (x *Postponement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
+func (*Postponement) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *Postponement) GetPauseUs() int64 {
+	if x != nil {
+		return x.PauseUs
+	}
+	return 0
+}
+
+func (x *Postponement) GetNoEffect() bool {
+	if x != nil {
+		return x.NoEffect
+	}
+	return false
+}
+
+func (x *Postponement) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
+func (x *Postponement) GetFailing() *Failing {
+	if x != nil {
+		return x.Failing
+	}
+	return nil
+}
+
+// Failing is the record of an effect's requests that were not answered.
+type Failing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	FirstWallMs   int64                  `protobuf:"varint,2,opt,name=first_wall_ms,json=firstWallMs,proto3" json:"first_wall_ms,omitempty"`
+	LastWallMs    int64                  `protobuf:"varint,3,opt,name=last_wall_ms,json=lastWallMs,proto3" json:"last_wall_ms,omitempty"`
+	BlamedMs      int64                  `protobuf:"varint,4,opt,name=blamed_ms,json=blamedMs,proto3" json:"blamed_ms,omitempty"` // for how much of that time there was evidence that its service was up
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Failing) Reset() {
+	*x = Failing{}
+	mi := &file_internal_wire_log_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Failing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Failing) ProtoMessage() {}
+
+func (x *Failing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Failing.ProtoReflect.Descriptor instead.
+func (*Failing) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *Failing) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Failing) GetFirstWallMs() int64 {
+	if x != nil {
+		return x.FirstWallMs
+	}
+	return 0
+}
+
+func (x *Failing) GetLastWallMs() int64 {
+	if x != nil {
+		return x.LastWallMs
+	}
+	return 0
+}
+
+func (x *Failing) GetBlamedMs() int64 {
+	if x != nil {
+		return x.BlamedMs
+	}
+	return 0
+}
+
 type Result struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          Result_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=sluice.wire.Result_Kind" json:"kind,omitempty"`
@@ -4688,7 +4914,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_wire_log_proto_msgTypes[49]
+	mi := &file_internal_wire_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4700,7 +4926,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[49]
+	mi := &file_internal_wire_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4713,7 +4939,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{49}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -4771,7 +4997,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_wire_log_proto_msgTypes[50]
+	mi := &file_internal_wire_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4783,7 +5009,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[50]
+	mi := &file_internal_wire_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4796,7 +5022,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{50}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -4949,7 +5175,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x03try\x18\x03 \x01(\v2\x10.sluice.wire.TryR\x03try\x12\x1d\n" +
 	"\trechecked\x18\x82\x01 \x01(\bR\trechecked\"6\n" +
 	"\x04Post\x12.\n" +
-	"\aposting\x18\x01 \x01(\v2\x14.sluice.wire.PostingR\aposting\"\xad\x03\n" +
+	"\aposting\x18\x01 \x01(\v2\x14.sluice.wire.PostingR\aposting\"\xf1\x03\n" +
 	"\aPosting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12\x16\n" +
@@ -4960,7 +5186,11 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\aaccount\x18\x06 \x01(\bR\aaccount\x12\x14\n" +
 	"\x05delta\x18\a \x01(\x12R\x05delta\x12\x12\n" +
 	"\x04tool\x18\b \x01(\tR\x04tool\x12\x1a\n" +
-	"\bcommutes\x18\t \x03(\tR\bcommutes\x12+\n" +
+	"\bcommutes\x18\t \x03(\tR\bcommutes\x12 \n" +
+	"\ffresh_for_ms\x18Z \x01(\x03R\n" +
+	"freshForMs\x12 \n" +
+	"\fmade_wall_ms\x18[ \x01(\x03R\n" +
+	"madeWallMs\x12+\n" +
 	"\x06result\x18\n" +
 	" \x01(\v2\x13.sluice.wire.ResultR\x06result\x12\x1f\n" +
 	"\vanswered_at\x18< \x01(\x04R\n" +
@@ -5013,7 +5243,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x06DELETE\x10\x03\x12\a\n" +
 	"\x03ADD\x10\x04B\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\xcf\x02\n" +
+	"\x04_max\"\xe3\x02\n" +
 	"\x04Held\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1c\n" +
@@ -5026,9 +5256,11 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05index\x18\b \x01(\rR\x05index\x12\x18\n" +
 	"\adecided\x18\t \x01(\bR\adecided\x12\x1d\n" +
 	"\trefusable\x18\x82\x01 \x01(\bR\trefusable\x12#\n" +
-	"\firreversible\x18\x83\x01 \x01(\bR\firreversible\"f\n" +
+	"\firreversible\x18\x83\x01 \x01(\bR\firreversible\x12\x12\n" +
+	"\x04hold\x18[ \x01(\x04R\x04hold\"z\n" +
 	"\x05Stale\x12\x14\n" +
-	"\x05looks\x18\x01 \x03(\rR\x05looks\x12\x16\n" +
+	"\x05looks\x18\x01 \x03(\rR\x05looks\x12\x12\n" +
+	"\x04aged\x18Z \x03(\x04R\x04aged\x12\x16\n" +
 	"\x06undone\x18\x02 \x01(\bR\x06undone\x12/\n" +
 	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\"\x1f\n" +
 	"\x05Touch\x12\x16\n" +
@@ -5142,7 +5374,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1c\n" +
 	"\targuments\x18\x02 \x01(\fR\targuments\x12\x12\n" +
-	"\x04hold\x18\x03 \x01(\fR\x04hold\"\xb9\x04\n" +
+	"\x04hold\x18\x03 \x01(\fR\x04hold\"\x96\x05\n" +
 	"\x06Effect\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -5163,9 +5395,11 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	" \x01(\rR\battempts\x12(\n" +
 	"\x10deadline_wall_ns\x18\v \x01(\x03R\x0edeadlineWallNs\x12+\n" +
 	"\x06parked\x18\f \x01(\v2\x13.sluice.wire.ResultR\x06parked\x12\x16\n" +
-	"\x06grants\x18\r \x01(\rR\x06grants\x12(\n" +
+	"\x06grants\x18\r \x01(\rR\x06grants\x12.\n" +
+	"\afailing\x18Z \x01(\v2\x14.sluice.wire.FailingR\afailing\x12+\n" +
+	"\x11harmless_attempts\x18[ \x01(\rR\x10harmlessAttempts\x12(\n" +
 	"\x05links\x18\x0e \x01(\v2\x12.sluice.wire.LinksR\x05links\x12\x15\n" +
-	"\x05steps\x18\x82\x01 \x01(\fR\x05steps\"\xb4\x04\n" +
+	"\x05steps\x18\x82\x01 \x01(\fR\x05steps\"\x95\x05\n" +
 	"\x05Links\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\tR\x05lanes\x12\x1c\n" +
 	"\tfollowers\x18\x02 \x03(\x04R\tfollowers\x12\x1a\n" +
@@ -5173,7 +5407,10 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x04heir\x18\x04 \x01(\x04R\x04heir\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x12\x16\n" +
 	"\x06quoted\x18\x06 \x01(\bR\x06quoted\x12!\n" +
-	"\fquoted_paths\x18Z \x03(\tR\vquotedPaths\x12\x18\n" +
+	"\fquoted_paths\x18Z \x03(\tR\vquotedPaths\x12\x1b\n" +
+	"\tnext_undo\x18[ \x01(\x04R\bnextUndo\x12\x18\n" +
+	"\astalled\x18\\ \x01(\bR\astalled\x12(\n" +
+	"\x04hold\x18] \x01(\v2\x14.sluice.wire.PostingR\x04hold\x12\x18\n" +
 	"\abatched\x18\a \x01(\bR\abatched\x12\x19\n" +
 	"\bjob_size\x18\t \x01(\rR\ajobSize\x12\x12\n" +
 	"\x04moot\x18\n" +
@@ -5204,19 +5441,32 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\aintents\x18\x82\x01 \x01(\v2\x14.sluice.wire.IntentsR\aintents\":\n" +
 	"\bAssigned\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"y\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"\x96\x01\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\x04R\x05grant\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\rR\x06number\x12(\n" +
-	"\x10deadline_wall_ns\x18\x04 \x01(\x03R\x0edeadlineWallNs\"\x83\x01\n" +
+	"\x10deadline_wall_ns\x18\x04 \x01(\x03R\x0edeadlineWallNs\x12\x1b\n" +
+	"\tno_effect\x18Z \x01(\bR\bnoEffect\"\xc2\x01\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\x04R\x05grant\x12+\n" +
 	"\x06result\x18\x03 \x01(\v2\x13.sluice.wire.ResultR\x06result\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
-	"generation\"\x9a\x02\n" +
+	"generation\x12=\n" +
+	"\fpostponement\x18Z \x01(\v2\x19.sluice.wire.PostponementR\fpostponement\"\x90\x01\n" +
+	"\fPostponement\x12\x19\n" +
+	"\bpause_us\x18\x01 \x01(\x03R\apauseUs\x12\x1b\n" +
+	"\tno_effect\x18\x02 \x01(\bR\bnoEffect\x12\x18\n" +
+	"\astalled\x18\x03 \x01(\bR\astalled\x12.\n" +
+	"\afailing\x18\x04 \x01(\v2\x14.sluice.wire.FailingR\afailing\"\x82\x01\n" +
+	"\aFailing\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12\"\n" +
+	"\rfirst_wall_ms\x18\x02 \x01(\x03R\vfirstWallMs\x12 \n" +
+	"\flast_wall_ms\x18\x03 \x01(\x03R\n" +
+	"lastWallMs\x12\x1b\n" +
+	"\tblamed_ms\x18\x04 \x01(\x03R\bblamedMs\"\x9a\x02\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -5250,7 +5500,7 @@ func file_internal_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_internal_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
@@ -5306,136 +5556,142 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*Assigned)(nil),                    // 51: sluice.wire.Assigned
 	(*Attempt)(nil),                     // 52: sluice.wire.Attempt
 	(*Report)(nil),                      // 53: sluice.wire.Report
-	(*Result)(nil),                      // 54: sluice.wire.Result
-	(*Receipt)(nil),                     // 55: sluice.wire.Receipt
-	(*api.ResolveRequest)(nil),          // 56: sluice.v1.ResolveRequest
-	(*api.Verdict)(nil),                 // 57: sluice.v1.Verdict
-	(*api.GetOutcomeRequest)(nil),       // 58: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 59: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 60: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 61: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 62: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 63: sluice.v1.ListParkedRequest
-	(*api.ListResolutionsRequest)(nil),  // 64: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 65: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 66: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 67: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 68: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 69: sluice.v1.Status
-	(*api.HotResource)(nil),             // 70: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 71: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 72: sluice.v1.ListWorkflowsResponse
-	(*api.ListResolutionsResponse)(nil), // 73: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 74: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 75: sluice.v1.Preview
-	(*api.ConfigureRequest)(nil),        // 76: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 77: sluice.v1.Revision
+	(*Postponement)(nil),                // 54: sluice.wire.Postponement
+	(*Failing)(nil),                     // 55: sluice.wire.Failing
+	(*Result)(nil),                      // 56: sluice.wire.Result
+	(*Receipt)(nil),                     // 57: sluice.wire.Receipt
+	(*api.ResolveRequest)(nil),          // 58: sluice.v1.ResolveRequest
+	(*api.Verdict)(nil),                 // 59: sluice.v1.Verdict
+	(*api.GetOutcomeRequest)(nil),       // 60: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 61: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 62: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 63: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 64: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 65: sluice.v1.ListParkedRequest
+	(*api.ListResolutionsRequest)(nil),  // 66: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 67: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 68: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 69: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 70: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 71: sluice.v1.Status
+	(*api.HotResource)(nil),             // 72: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 73: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 74: sluice.v1.ListWorkflowsResponse
+	(*api.ListResolutionsResponse)(nil), // 75: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 76: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 77: sluice.v1.Preview
+	(*api.ConfigureRequest)(nil),        // 78: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 79: sluice.v1.Revision
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
-	6,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
-	7,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
-	10, // 2: sluice.wire.Command.try:type_name -> sluice.wire.Try
-	11, // 3: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
-	14, // 4: sluice.wire.Command.read:type_name -> sluice.wire.Read
-	15, // 5: sluice.wire.Command.look:type_name -> sluice.wire.Look
-	16, // 6: sluice.wire.Command.post:type_name -> sluice.wire.Post
-	18, // 7: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
-	19, // 8: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	25, // 9: sluice.wire.Command.touch:type_name -> sluice.wire.Touch
-	26, // 10: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	35, // 11: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	36, // 12: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	43, // 13: sluice.wire.Command.pulse:type_name -> sluice.wire.Pulse
-	44, // 14: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	52, // 15: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
-	53, // 16: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	56, // 17: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	8,  // 18: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	38, // 19: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	57, // 20: sluice.wire.Command.verdict:type_name -> sluice.v1.Verdict
-	30, // 21: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	10, // 22: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Try
-	10, // 23: sluice.wire.Query.peek:type_name -> sluice.wire.Try
-	13, // 24: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	15, // 25: sluice.wire.Query.quiet:type_name -> sluice.wire.Look
-	51, // 26: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	58, // 27: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	59, // 28: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	60, // 29: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	61, // 30: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	62, // 31: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	63, // 32: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	64, // 33: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	65, // 34: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	66, // 35: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	67, // 36: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	68, // 37: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	12, // 38: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	17, // 39: sluice.wire.Reply.postings:type_name -> sluice.wire.Posting
-	50, // 40: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	24, // 41: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	39, // 42: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	37, // 43: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	69, // 44: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	70, // 45: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	71, // 46: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	72, // 47: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	46, // 48: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	73, // 49: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	74, // 50: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	0,  // 51: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	12, // 52: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	12, // 53: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	22, // 54: sluice.wire.Read.debit:type_name -> sluice.wire.Op
-	12, // 55: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	10, // 56: sluice.wire.Look.try:type_name -> sluice.wire.Try
-	17, // 57: sluice.wire.Post.posting:type_name -> sluice.wire.Posting
-	54, // 58: sluice.wire.Posting.result:type_name -> sluice.wire.Result
-	21, // 59: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	15, // 60: sluice.wire.Seal.looks:type_name -> sluice.wire.Look
-	23, // 61: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	67, // 62: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	20, // 63: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	27, // 64: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	75, // 65: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	12, // 66: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	22, // 67: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,  // 68: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	33, // 69: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	67, // 70: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	2,  // 71: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	29, // 72: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	33, // 73: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	32, // 74: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	22, // 75: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	54, // 76: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	3,  // 77: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	34, // 78: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	40, // 79: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	39, // 80: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	76, // 81: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	40, // 82: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	41, // 83: sluice.wire.Configuration.duties:type_name -> sluice.wire.Duty
-	77, // 84: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	42, // 85: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	41, // 86: sluice.wire.Settings.duties:type_name -> sluice.wire.Duty
-	48, // 87: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	49, // 88: sluice.wire.Effect.quotes:type_name -> sluice.wire.Quote
-	54, // 89: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	47, // 90: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	46, // 91: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	28, // 92: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	54, // 93: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	4,  // 94: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	33, // 95: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	12, // 96: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	15, // 97: sluice.wire.Receipt.look:type_name -> sluice.wire.Look
-	54, // 98: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	99, // [99:99] is the sub-list for method output_type
-	99, // [99:99] is the sub-list for method input_type
-	99, // [99:99] is the sub-list for extension type_name
-	99, // [99:99] is the sub-list for extension extendee
-	0,  // [0:99] is the sub-list for field type_name
+	6,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
+	7,   // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
+	10,  // 2: sluice.wire.Command.try:type_name -> sluice.wire.Try
+	11,  // 3: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
+	14,  // 4: sluice.wire.Command.read:type_name -> sluice.wire.Read
+	15,  // 5: sluice.wire.Command.look:type_name -> sluice.wire.Look
+	16,  // 6: sluice.wire.Command.post:type_name -> sluice.wire.Post
+	18,  // 7: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
+	19,  // 8: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
+	25,  // 9: sluice.wire.Command.touch:type_name -> sluice.wire.Touch
+	26,  // 10: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	35,  // 11: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	36,  // 12: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	43,  // 13: sluice.wire.Command.pulse:type_name -> sluice.wire.Pulse
+	44,  // 14: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	52,  // 15: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
+	53,  // 16: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	58,  // 17: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	8,   // 18: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	38,  // 19: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	59,  // 20: sluice.wire.Command.verdict:type_name -> sluice.v1.Verdict
+	30,  // 21: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	10,  // 22: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Try
+	10,  // 23: sluice.wire.Query.peek:type_name -> sluice.wire.Try
+	13,  // 24: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	15,  // 25: sluice.wire.Query.quiet:type_name -> sluice.wire.Look
+	51,  // 26: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	60,  // 27: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	61,  // 28: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	62,  // 29: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	63,  // 30: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	64,  // 31: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	65,  // 32: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	66,  // 33: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	67,  // 34: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	68,  // 35: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	69,  // 36: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	70,  // 37: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	12,  // 38: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	17,  // 39: sluice.wire.Reply.postings:type_name -> sluice.wire.Posting
+	50,  // 40: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	24,  // 41: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	39,  // 42: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	37,  // 43: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	71,  // 44: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	72,  // 45: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	73,  // 46: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	74,  // 47: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	46,  // 48: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	75,  // 49: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	76,  // 50: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	0,   // 51: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	12,  // 52: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	12,  // 53: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	22,  // 54: sluice.wire.Read.debit:type_name -> sluice.wire.Op
+	12,  // 55: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	10,  // 56: sluice.wire.Look.try:type_name -> sluice.wire.Try
+	17,  // 57: sluice.wire.Post.posting:type_name -> sluice.wire.Posting
+	56,  // 58: sluice.wire.Posting.result:type_name -> sluice.wire.Result
+	21,  // 59: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	15,  // 60: sluice.wire.Seal.looks:type_name -> sluice.wire.Look
+	23,  // 61: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	69,  // 62: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	20,  // 63: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	27,  // 64: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	77,  // 65: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	12,  // 66: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	22,  // 67: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	1,   // 68: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	33,  // 69: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	69,  // 70: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	2,   // 71: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	29,  // 72: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	33,  // 73: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	32,  // 74: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	22,  // 75: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	56,  // 76: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	3,   // 77: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	34,  // 78: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	40,  // 79: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	39,  // 80: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	78,  // 81: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	40,  // 82: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	41,  // 83: sluice.wire.Configuration.duties:type_name -> sluice.wire.Duty
+	79,  // 84: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	42,  // 85: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	41,  // 86: sluice.wire.Settings.duties:type_name -> sluice.wire.Duty
+	48,  // 87: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	49,  // 88: sluice.wire.Effect.quotes:type_name -> sluice.wire.Quote
+	56,  // 89: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	55,  // 90: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	47,  // 91: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	17,  // 92: sluice.wire.Links.hold:type_name -> sluice.wire.Posting
+	46,  // 93: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	28,  // 94: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	56,  // 95: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	54,  // 96: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	55,  // 97: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	4,   // 98: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	33,  // 99: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	12,  // 100: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	15,  // 101: sluice.wire.Receipt.look:type_name -> sluice.wire.Look
+	56,  // 102: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	103, // [103:103] is the sub-list for method output_type
+	103, // [103:103] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -5482,14 +5738,14 @@ func file_internal_wire_log_proto_init() {
 	}
 	file_internal_wire_log_proto_msgTypes[12].OneofWrappers = []any{}
 	file_internal_wire_log_proto_msgTypes[17].OneofWrappers = []any{}
-	file_internal_wire_log_proto_msgTypes[49].OneofWrappers = []any{}
+	file_internal_wire_log_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_log_proto_rawDesc), len(file_internal_wire_log_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   51,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

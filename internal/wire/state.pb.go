@@ -1614,6 +1614,7 @@ type OutcomeRow struct {
 	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	ExpiresUs     int64                  `protobuf:"varint,3,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
 	Setback       *Setback               `protobuf:"bytes,4,opt,name=setback,proto3" json:"setback,omitempty"`
+	LastEffect    uint64                 `protobuf:"varint,90,opt,name=last_effect,json=lastEffect,proto3" json:"last_effect,omitempty"` // of a commit, whose effects have the ids from its epoch to this. It is kept while one is owed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1674,6 +1675,13 @@ func (x *OutcomeRow) GetSetback() *Setback {
 		return x.Setback
 	}
 	return nil
+}
+
+func (x *OutcomeRow) GetLastEffect() uint64 {
+	if x != nil {
+		return x.LastEffect
+	}
+	return 0
 }
 
 // Pointer names an effect: a lane's last, one in a service's queue, or a parked one.
@@ -1905,6 +1913,119 @@ func (x *JobRow) GetCommand() uint64 {
 	return 0
 }
 
+type PostponedRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Effect        uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"`
+	Service       string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	DueUs         int64                  `protobuf:"varint,3,opt,name=due_us,json=dueUs,proto3" json:"due_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostponedRow) Reset() {
+	*x = PostponedRow{}
+	mi := &file_internal_wire_state_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostponedRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostponedRow) ProtoMessage() {}
+
+func (x *PostponedRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostponedRow.ProtoReflect.Descriptor instead.
+func (*PostponedRow) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *PostponedRow) GetEffect() uint64 {
+	if x != nil {
+		return x.Effect
+	}
+	return 0
+}
+
+func (x *PostponedRow) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *PostponedRow) GetDueUs() int64 {
+	if x != nil {
+		return x.DueUs
+	}
+	return 0
+}
+
+// SpanRow counts the owed effects whose ids are close together.
+type SpanRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Span          uint64                 `protobuf:"varint,1,opt,name=span,proto3" json:"span,omitempty"`
+	Owed          int64                  `protobuf:"varint,2,opt,name=owed,proto3" json:"owed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpanRow) Reset() {
+	*x = SpanRow{}
+	mi := &file_internal_wire_state_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpanRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpanRow) ProtoMessage() {}
+
+func (x *SpanRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_state_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpanRow.ProtoReflect.Descriptor instead.
+func (*SpanRow) Descriptor() ([]byte, []int) {
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SpanRow) GetSpan() uint64 {
+	if x != nil {
+		return x.Span
+	}
+	return 0
+}
+
+func (x *SpanRow) GetOwed() int64 {
+	if x != nil {
+		return x.Owed
+	}
+	return 0
+}
+
 type CourierRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Gateway       uint64                 `protobuf:"fixed64,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
@@ -1916,7 +2037,7 @@ type CourierRow struct {
 
 func (x *CourierRow) Reset() {
 	*x = CourierRow{}
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2049,7 @@ func (x *CourierRow) String() string {
 func (*CourierRow) ProtoMessage() {}
 
 func (x *CourierRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_state_proto_msgTypes[19]
+	mi := &file_internal_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2062,7 @@ func (x *CourierRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CourierRow.ProtoReflect.Descriptor instead.
 func (*CourierRow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CourierRow) GetGateway() uint64 {
@@ -2138,14 +2259,16 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\aReading\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1f\n" +
 	"\vanswered_at\x18\x02 \x01(\x04R\n" +
-	"answeredAt\"\xa1\x01\n" +
+	"answeredAt\"\xc2\x01\n" +
 	"\n" +
 	"OutcomeRow\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12.\n" +
-	"\asetback\x18\x04 \x01(\v2\x14.sluice.wire.SetbackR\asetback\"!\n" +
+	"\asetback\x18\x04 \x01(\v2\x14.sluice.wire.SetbackR\asetback\x12\x1f\n" +
+	"\vlast_effect\x18Z \x01(\x04R\n" +
+	"lastEffect\"!\n" +
 	"\aPointer\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\"\xc9\x01\n" +
 	"\n" +
@@ -2164,7 +2287,14 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\aservice\x18\x03 \x01(\tR\aservice\x12\x18\n" +
 	"\agateway\x18\x04 \x01(\x06R\agateway\x12\x16\n" +
 	"\x06direct\x18\x05 \x01(\bR\x06direct\x12\x18\n" +
-	"\acommand\x18\x06 \x01(\x04R\acommand\"_\n" +
+	"\acommand\x18\x06 \x01(\x04R\acommand\"W\n" +
+	"\fPostponedRow\x12\x16\n" +
+	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\x12\x15\n" +
+	"\x06due_us\x18\x03 \x01(\x03R\x05dueUs\"1\n" +
+	"\aSpanRow\x12\x12\n" +
+	"\x04span\x18\x01 \x01(\x04R\x04span\x12\x12\n" +
+	"\x04owed\x18\x02 \x01(\x03R\x04owed\"_\n" +
 	"\n" +
 	"CourierRow\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x12\x1d\n" +
@@ -2184,7 +2314,7 @@ func file_internal_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_state_proto_rawDescData
 }
 
-var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_wire_state_proto_goTypes = []any{
 	(*ClusterRow)(nil),     // 0: sluice.wire.ClusterRow
 	(*LeaseRow)(nil),       // 1: sluice.wire.LeaseRow
@@ -2205,42 +2335,44 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*Pointer)(nil),        // 16: sluice.wire.Pointer
 	(*ServiceRow)(nil),     // 17: sluice.wire.ServiceRow
 	(*JobRow)(nil),         // 18: sluice.wire.JobRow
-	(*CourierRow)(nil),     // 19: sluice.wire.CourierRow
-	(*Identity)(nil),       // 20: sluice.wire.Identity
-	(*Settings)(nil),       // 21: sluice.wire.Settings
-	(*api.Resolution)(nil), // 22: sluice.v1.Resolution
-	(*api.Verdict)(nil),    // 23: sluice.v1.Verdict
-	(*Try)(nil),            // 24: sluice.wire.Try
-	(*Posting)(nil),        // 25: sluice.wire.Posting
-	(*api.Error)(nil),      // 26: sluice.v1.Error
-	(*Ask)(nil),            // 27: sluice.wire.Ask
-	(*Op)(nil),             // 28: sluice.wire.Op
-	(*Command)(nil),        // 29: sluice.wire.Command
-	(*api.Outcome)(nil),    // 30: sluice.v1.Outcome
+	(*PostponedRow)(nil),   // 19: sluice.wire.PostponedRow
+	(*SpanRow)(nil),        // 20: sluice.wire.SpanRow
+	(*CourierRow)(nil),     // 21: sluice.wire.CourierRow
+	(*Identity)(nil),       // 22: sluice.wire.Identity
+	(*Settings)(nil),       // 23: sluice.wire.Settings
+	(*api.Resolution)(nil), // 24: sluice.v1.Resolution
+	(*api.Verdict)(nil),    // 25: sluice.v1.Verdict
+	(*Try)(nil),            // 26: sluice.wire.Try
+	(*Posting)(nil),        // 27: sluice.wire.Posting
+	(*api.Error)(nil),      // 28: sluice.v1.Error
+	(*Ask)(nil),            // 29: sluice.wire.Ask
+	(*Op)(nil),             // 30: sluice.wire.Op
+	(*Command)(nil),        // 31: sluice.wire.Command
+	(*api.Outcome)(nil),    // 32: sluice.v1.Outcome
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
-	20, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	21, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	22, // 2: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	23, // 3: sluice.wire.ClusterRow.verdicts:type_name -> sluice.v1.Verdict
+	22, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	23, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	24, // 2: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	25, // 3: sluice.wire.ClusterRow.verdicts:type_name -> sluice.v1.Verdict
 	14, // 4: sluice.wire.TryRow.readings:type_name -> sluice.wire.Reading
 	13, // 5: sluice.wire.TryRow.unchanged:type_name -> sluice.wire.Unchanged
-	24, // 6: sluice.wire.TryRow.id:type_name -> sluice.wire.Try
+	26, // 6: sluice.wire.TryRow.id:type_name -> sluice.wire.Try
 	7,  // 7: sluice.wire.TryRow.scope:type_name -> sluice.wire.Claim
 	7,  // 8: sluice.wire.TryRow.claims:type_name -> sluice.wire.Claim
-	25, // 9: sluice.wire.TryRow.postings:type_name -> sluice.wire.Posting
+	27, // 9: sluice.wire.TryRow.postings:type_name -> sluice.wire.Posting
 	8,  // 10: sluice.wire.TryRow.waits:type_name -> sluice.wire.Wait
 	6,  // 11: sluice.wire.TryRow.question:type_name -> sluice.wire.Question
-	23, // 12: sluice.wire.TryRow.yes:type_name -> sluice.v1.Verdict
+	25, // 12: sluice.wire.TryRow.yes:type_name -> sluice.v1.Verdict
 	3,  // 13: sluice.wire.TryRow.intent:type_name -> sluice.wire.Pending
-	26, // 14: sluice.wire.Pending.revoked:type_name -> sluice.v1.Error
+	28, // 14: sluice.wire.Pending.revoked:type_name -> sluice.v1.Error
 	8,  // 15: sluice.wire.Pending.deferred:type_name -> sluice.wire.Wait
-	27, // 16: sluice.wire.Question.ask:type_name -> sluice.wire.Ask
-	28, // 17: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	29, // 18: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	29, // 16: sluice.wire.Question.ask:type_name -> sluice.wire.Ask
+	30, // 17: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	31, // 18: sluice.wire.Wait.command:type_name -> sluice.wire.Command
 	11, // 19: sluice.wire.ResourceRow.reckoning:type_name -> sluice.wire.Reckoning
 	12, // 20: sluice.wire.Reckoning.running:type_name -> sluice.wire.Reconciliation
-	30, // 21: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	32, // 21: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
 	5,  // 22: sluice.wire.OutcomeRow.setback:type_name -> sluice.wire.Setback
 	23, // [23:23] is the sub-list for method output_type
 	23, // [23:23] is the sub-list for method input_type
@@ -2262,7 +2394,7 @@ func file_internal_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_state_proto_rawDesc), len(file_internal_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -115,3 +115,16 @@ func TestWhatAMailServerSaysDecidesTheFate(t *testing.T) {
 		t.Errorf("%d were sent", sent)
 	}
 }
+
+func TestMailsToAMistypedDomainDoNotStopOtherMail(t *testing.T) {
+	t.Parallel()
+	server := smtptest.Start(t, smtptest.Options{})
+	c := startCluster(t, mailConfig("smtp://"+server.Address, "plaintext = true\nretry_for = '2s'"))
+	for _, to := range append(slices.Repeat([]string{"busy@example.com"}, 16), "a@example.com") {
+		must(t, c.run([]call{{"mail", client.Args{"to": to, "subject": "x", "text": "x"}}}, nil))
+	}
+	await(t, func() bool { return len(server.Mailbox()) == 1 })
+	if parked := c.awaitParked(); parked.InDoubt || !strings.Contains(parked.Reason, "451") {
+		t.Errorf("got %v", parked)
+	}
+}

@@ -60,6 +60,15 @@ var mutants = []mutant{
 	{name: "resend-without-a-lookup", file: "internal/courier/send.go", edits: []edit{
 		{"for {\n\t\tif d.attempts > 0 {", "for inherited := d.attempts; ; {\nif d.attempts > 0 && d.attempts == inherited {"},
 	}},
+	{name: "outage-blamed-on-its-effects", file: "internal/courier/failing.go", edits: []edit{
+		{"(answer.Particular || e.health.answeredSince(e.kind, now.Add(-quarter)))", "true"},
+	}},
+	{name: "copy-abroad-forgotten-when-postponed", file: "internal/courier/failing.go", edits: []edit{
+		{"NoEffect: !e.uncertain", "NoEffect: true"},
+	}},
+	{name: "commit-on-an-aged-hold", file: "internal/txn/hold.go", edits: []edit{
+		{"p.GetFreshForMs() != 0 &&", "false &&"},
+	}},
 	{name: "no-fencing-of-couriers", file: "internal/outbox/jobs.go", edits: []edit{
 		{"job == nil || job.Grant != a.Grant {", "job == nil {"},
 	}},
@@ -67,7 +76,7 @@ var mutants = []mutant{
 		{"if answer.Kind == driver.Done {", "if answer.Kind == driver.Done || answer.Kind == driver.Mismatch {"},
 	}},
 	{name: "compensate-without-resolving", file: "internal/txn/posting.go", edits: []edit{
-		{"m.outbox.Add(e, p.Effect, after)", "m.outbox.Add(e, 0, after)"},
+		{"m.outbox.Add(e, p.Effect)", "m.outbox.Add(e, 0)"},
 	}},
 	{name: "no-compensation", file: "internal/txn/posting.go", bench: true, edits: []edit{
 		{"if p.Result == nil || p.Result.Kind == wire.Result_DONE {", "if !t.decided && (p.Result == nil || p.Result.Kind == wire.Result_DONE) {"},

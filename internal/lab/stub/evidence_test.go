@@ -21,6 +21,10 @@ func (a *agent) hold(subject string) {
 	a.call("hold", client.Args{"subject": subject, "memo": subject})
 }
 
+func (a *agent) charge() {
+	a.call("charge", client.Args{"account": "customer/1", "amount": 1, "memo": "charge"})
+}
+
 func TestAnOddAnswerNeitherRepeatsNorDropsACallThatCanBeLookedUp(t *testing.T) {
 	for name, habits := range map[string][]Habit{
 		"a proxy's 503 after the effect": {{Path: "/bookings", Times: 1, TakesEffect: true, Status: 503}},

@@ -499,14 +499,16 @@ class Gateway(_message.Message):
     def __init__(self, name: _Optional[str] = ..., connected_ms: _Optional[int] = ...) -> None: ...
 
 class ServiceStatus(_message.Message):
-    __slots__ = ("name", "owed", "in_flight")
+    __slots__ = ("name", "owed", "in_flight", "postponed")
     NAME_FIELD_NUMBER: _ClassVar[int]
     OWED_FIELD_NUMBER: _ClassVar[int]
     IN_FLIGHT_FIELD_NUMBER: _ClassVar[int]
+    POSTPONED_FIELD_NUMBER: _ClassVar[int]
     name: str
     owed: int
     in_flight: int
-    def __init__(self, name: _Optional[str] = ..., owed: _Optional[int] = ..., in_flight: _Optional[int] = ...) -> None: ...
+    postponed: int
+    def __init__(self, name: _Optional[str] = ..., owed: _Optional[int] = ..., in_flight: _Optional[int] = ..., postponed: _Optional[int] = ...) -> None: ...
 
 class GetActivityRequest(_message.Message):
     __slots__ = ("window_ms", "limit")

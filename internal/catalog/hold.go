@@ -1,0 +1,41 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"sluice/api"
+)
+
+// parseLifetime reads how long a service keeps a reversible tool's effect. It returns 0 for ever.
+func parseLifetime(t *table) time.Duration {
+	if t.text("lifetime", "forever") == "forever" {
+		return 0
+	}
+	return t.duration("lifetime", day, time.Second, 3650*day)
+}
+
+// BindHold returns the call of the hold that goes with a call. Unless the hold's tool says what it
+// touches, it touches what the call does. Otherwise A could hold a seat, B be refused that seat,
+// A abort, and B commit on a refusal that no serial order gives.
+func (c *Call) BindHold() (*Call, *api.Error) {
+	hold, err := c.Tool.Hold.Bind(string(c.Arguments))
+	if err == nil && !hold.Tool.declaresResources {
+		hold.Resources = c.Resources
+	}
+	return hold, err
+}
+
+// holdWarnings lists how a held tool's hold could weaken a promise.
+func (t *Tool) holdWarnings() (warnings []string) {
+	if t.Hold == nil {
+		return nil
+	}
+	if !t.Hold.declaresResources && len(t.resources) == 0 {
+		warnings = append(warnings, "neither it nor its hold has resources, so a workflow can commit on a refusal that another's hold caused")
+	}
+	if t.Hold.Lifetime > 0 && t.Hold.Service.Driver == DriverHTTP && !slices.ContainsFunc(t.Hold.Undo.Done, Sign.allowsFailure) {
+		warnings = append(warnings, `its hold expires, but undo.done has no sign for "already gone", so such an answer would be parked`)
+	}
+	return warnings
+}

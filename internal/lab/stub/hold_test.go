@@ -1,0 +1,73 @@
+package stub
+
+import (
+	"testing"
+
+	"sluice/api"
+	"sluice/client"
+	"sluice/internal/lab/history"
+	"sluice/internal/lab/workload"
+)
+
+func TestAHoldThatHasExpiredNeedsNoUndo(t *testing.T) {
+	c := startCluster(t, "", withHold)
+	c.abort(func(a *agent) {
+		a.charge()
+		a.book("a")
+		c.control(workload.Carrier, "expire-holds", nil)
+	})
+	c.Drain(t)
+	c.want(history.Reversal, 1)
+}
+
+func TestAHoldThatExpiresDuringApprovalIsMadeAgain(t *testing.T) {
+	c := startCluster(t, "", withHold+"tools.book.approval = '1h'\ntools.hold.lifetime = '4s'")
+	ended := make(chan error, 1)
+	go func() { ended <- c.run(func(a *agent) { a.charge(); a.book("a") }) }()
+	var question *api.Approval
+	c.await("half of the hold's lifetime has passed", func() bool {
+		list, err := c.admin.ListApprovals(t.Context(), &api.ListApprovalsRequest{})
+		c.must(err)
+		if len(list.Pending) > 0 {
+			question = list.Pending[0]
+		}
+		return question.GetAgeMs() > 2100
+	})
+	c.control(workload.Carrier, "expire-holds", nil)
+	_, err := c.admin.Judge(t.Context(), &api.Verdict{Workflow: question.Workflow, Digest: question.Digest, Kind: api.Verdict_APPROVE})
+	c.must(err)
+	c.must(<-ended)
+	c.Drain(t)
+	c.want(history.Booking, 1)
+	c.want(history.Reversal, 0)
+}
+
+func TestGivingUpAPurchaseReleasesItsHold(t *testing.T) {
+	c := startCluster(t, "", withHold)
+	c.misbehave(workload.Carrier, Habit{Path: "/bookings", Status: 422, Body: `{"error":"no"}`})
+	c.must(c.run(func(a *agent) { a.book("a") }))
+	c.resolve(c.awaitParked("book", "422"), api.ResolveRequest_GIVE_UP)
+	c.Drain(t)
+	c.want(history.Cancellation, 1)
+}
+
+// While one workflow holds a seat, the service would refuse another. That refusal is not true if the first aborts.
+func TestAHoldHasTheResourcesOfItsTool(t *testing.T) {
+	c := startCluster(t, "", withHold+"tools.hold.resources = 'REMOVE'\ntools.book.commutes_with = 'REMOVE'")
+	second := make(chan error, 1)
+	c.abort(func(a *agent) {
+		a.book("seat")
+		c.misbehave(workload.Carrier, Habit{Path: "/holds", Status: 422, Body: `{"error":"taken"}`})
+		go func() {
+			second <- c.run(func(a *agent) { a.call("book", client.Args{"subject": "seat", "memo": "second"}) })
+		}()
+		c.await("the second waits or is refused", func() bool {
+			status, err := c.admin.GetStatus(t.Context(), &api.GetStatusRequest{})
+			return len(second) > 0 || err == nil && status.Waiting > 0
+		})
+		c.misbehave(workload.Carrier)
+	})
+	c.must(<-second)
+	c.Drain(t)
+	c.want(history.Booking, 1)
+}
