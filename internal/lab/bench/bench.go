@@ -221,7 +221,8 @@ func (r *run) loadAndSettle(ctx context.Context, manifest *history.Manifest) err
 		return err
 	})
 	playing.Go(func() error {
-		return outsider.Run(beside, outsider.Options{Workload: r.workload, Seed: r.Seed, Start: r.start, URLs: r.urls(), Dir: r.dir})
+		options := outsider.Options{Workload: r.workload, Seed: r.Seed, Start: r.start, URLs: r.urls(), Dir: r.dir}
+		return outsider.Run(beside, options)
 	})
 	if err := playing.Wait(); err != nil {
 		return err

@@ -24,7 +24,8 @@ func (r *run) sample(ctx context.Context) []history.Sample {
 		last := cluster.Sleep(ctx, time.Until(next)) != nil
 		sample := sampleProcesses(r.group.Processes())
 		if r.database != nil {
-			sample.Processes = append(sample.Processes, history.ProcessSample{Name: "postgres", Role: "database", CPU: r.database.CPU()})
+			database := history.ProcessSample{Name: "postgres", Role: "database", CPU: r.database.CPU()}
+			sample.Processes = append(sample.Processes, database)
 		}
 		status := r.status(ctx)
 		sample.HeldEffects, sample.Commands = status.GetHeldEffects(), status.GetCommands()

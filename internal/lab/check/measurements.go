@@ -63,7 +63,7 @@ func (c *checker) checkDraws(file *workload.Workload, index uint64, at history.T
 			asDrawn = asDrawn && s.Key == plan.Key(shape.Steps[i])
 		}
 		if !asDrawn {
-			c.blame(WrongSchedule, "run %v does not have the keys, the quantity or the choice to abort that the seed gives", run.RunID)
+			c.blame(WrongSchedule, "run %v has other keys, quantity or ending than the seed gives", run.RunID)
 		}
 	}
 }

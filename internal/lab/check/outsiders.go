@@ -147,7 +147,8 @@ func (k *key) unplaced() []outside { return k.outside[k.placed:] }
 func (k *key) place(n int) {
 	for _, o := range k.unplaced()[:n] {
 		if k.isRecord {
-			k.writes = append(k.writes, write{place: byOutsider, value: o.after(k.current()), earliest: o.applied, latest: o.over()})
+			made := write{place: byOutsider, value: o.after(k.current()), earliest: o.applied, latest: o.over()}
+			k.writes = append(k.writes, made)
 		} else {
 			k.offset = o.after(k.offset)
 		}

@@ -90,8 +90,8 @@ func (c *checker) replay() {
 				continue
 			}
 			k := c.key(s.Key)
-			firstUse := !slices.ContainsFunc(run.Steps[:i], func(e history.Step) bool { return e.Key == s.Key && hasValue(e.Verb) })
-			if len(k.unplaced()) > 0 && firstUse {
+			sameKey := func(earlier history.Step) bool { return earlier.Key == s.Key && hasValue(earlier.Verb) }
+			if len(k.unplaced()) > 0 && !slices.ContainsFunc(run.Steps[:i], sameKey) {
 				c.placeOutside(this, run, s.Key, k)
 			}
 			c.replayStep(place, i, s, k)

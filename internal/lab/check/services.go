@@ -81,7 +81,8 @@ func (c *checker) checkAccepted(this *commit, e history.Effect) {
 		c.report(RealTime, evidence, this, "was acknowledged", c.since(this.acked), e.Key, c.since(e.Applied))
 	}
 	if c.before(this.released, e.Applied) {
-		c.report(EarlyEffect, evidence, this, "had an irreversible effect reach its stub", c.since(this.released), e.Key, c.since(e.Applied))
+		c.report(EarlyEffect, evidence, this, "had an irreversible effect reach its stub",
+			c.since(this.released), e.Key, c.since(e.Applied))
 	}
 }
 

@@ -118,6 +118,7 @@ func (r record) answer(kind driver.Kind, key string) driver.Answer {
 
 // Store implements driver.Driver.
 func (c caller) Store(ctx context.Context, deadline time.Time, _ *catalog.Records, writes []driver.Write) driver.Answer {
+	c.world.promises.releasingWrites(writes)
 	c.world.lag(ctx, writeLag)
 	// Once for all copies of the request: a refusal says that it had no effect.
 	refused := c.flake("service: refused what was owed")
@@ -151,6 +152,7 @@ func (s *service) store(writes []driver.Write) driver.Answer {
 // Send implements driver.Driver.
 func (c caller) Send(ctx context.Context, deadline time.Time, sent *driver.Call) driver.Answer {
 	w, sentAt := c.world, c.world.now
+	w.promises.releasing(sent)
 	return c.request(ctx, deadline, c.Dedupe == catalog.DedupeKey && c.RemembersRefusals, func() driver.Answer {
 		first, known := c.recall(sent.Key, sentAt)
 		switch {
