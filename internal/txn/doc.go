@@ -6,6 +6,7 @@
 // decision (try.go). To commit, its seal must pass the gate and then be validated
 // (gate.go); a stale one is sent back for repair with a claim on what it read
 // (claim.go). The commit and the effects that it owes are one step (commit.go).
+// If a service could refuse its writes, that step waits for the service's verdict (intent.go).
 // Reversible calls are logged before they are sent (posting.go), and balances are
 // worked out net of them (reconcile.go). A command that cannot be answered yet
 // becomes a wait, which always says for whom (wait.go). A valid seal may have to
