@@ -172,6 +172,11 @@ func (m *Machine) tendLanes() {
 			l.ProgressUs = m.now()
 			m.pushIntents(l, l.intents...)
 		}
+		for _, t := range l.intents {
+			if len(m.aged(t, t.seal())) > 0 { // or after a long outage it would commit on a hold that has expired
+				m.revoke(t, api.Errorf(api.Error_SERVICE_FAILED, "a hold of workflow %q grew old while it waited for service %s", t.Id.Workflow, l.Service))
+			}
+		}
 	}
 }
 
