@@ -38,6 +38,11 @@ request = { path = "/invoice" }
 [tools.archive]
 service = "bank"
 request = { path = "/archive" }
+
+[tools.lend]
+service = "bank"
+decides = true
+request = { path = "/loans" }
 `
 
 const (
@@ -68,6 +73,9 @@ func newBank(t *testing.T) *bank {
 	mux.HandleFunc("GET /invoice", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, invoice) })
 	mux.HandleFunc("POST /entries", b.enter)
 	mux.HandleFunc("POST /reversals", b.enter)
+	mux.HandleFunc("POST /loans", func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "no credit today", http.StatusPaymentRequired)
+	})
 	mux.HandleFunc("POST /archive", func(_ http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		b.mu.Lock()

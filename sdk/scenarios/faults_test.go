@@ -16,6 +16,7 @@ func testWithABank(t *testing.T, binary string, command []string) {
 	token := rig.RequireTokens(t, "agents")
 	r := startRunner(t, command, rig.GatewayList(), "SLUICE_TOKEN="+token)
 	numbersAreNotRounded(stage{r, rig, shop, "numbers"}, bank)
+	refusedByACallThatDecides(stage{r, rig, shop, "loan"}, bank)
 	anotherInputsCommit(stage{r, rig, shop, "another-input"})
 	callsInsideAStepThatIsApproved(stage{r, rig, shop, "approved-step"}, bank)
 	mistakesUnderFaults(stage{r, rig, shop, "counter"}, bank)
@@ -30,6 +31,24 @@ func numbersAreNotRounded(s stage, bank *bank) {
 	j.committed()
 	s.rig.Drain(s.t)
 	equal(s.t, "what was archived", strings.TrimSpace(bank.lastArchived()), `{"copy":`+invoice+`}`)
+}
+
+func refusedByACallThatDecides(s stage, bank *bank) {
+	j, f := s.begin()
+	f.start(debit(s.name), call("lend", object{}), call("email", s.text("")))
+	f.answers()
+	f.finish(nil)
+	s.commitIsRefused(j, "no credit today")
+	s.expect(10)
+	equal(s.t, "money spent", bank.spent(s.name), 0)
+}
+
+// commitIsRefused also fails if the function is entered for another try.
+func (s stage) commitIsRefused(j job, words string) {
+	s.t.Helper()
+	if got := j.done().Error; got.Type != "commit_refused" || got.Retryable || !strings.Contains(got.Reason, words) {
+		s.t.Fatalf("got %+v, want a refused commit that says %q", got, words)
+	}
 }
 
 func debit(account string) object { return call("debit", object{"account": account, "amount": 1}) }

@@ -46,6 +46,9 @@ var scenarios = []struct {
 	{"resume-after-silence", resumeAfterSilence},
 }
 
+// testWithADatabase is set under the build tags that come with a PostgreSQL server.
+var testWithADatabase func(t *testing.T, binary string, command []string)
+
 // testRunner plays every scenario with the runner that command starts.
 func testRunner(t *testing.T, command ...string) {
 	t.Parallel()
@@ -63,6 +66,9 @@ func testRunner(t *testing.T, command ...string) {
 	}
 	t.Run("approval", func(t *testing.T) { testApproval(t, binary, command) })
 	t.Run("bank", func(t *testing.T) { testWithABank(t, binary, command) })
+	if testWithADatabase != nil {
+		t.Run("database", func(t *testing.T) { testWithADatabase(t, binary, command) })
+	}
 	t.Run("return-to-a-gateway", func(t *testing.T) {
 		rig, shop := StartShop(t, binary, time.Minute)
 		returnToAGateway(stage{startRunner(t, command, rig.GatewayList()), rig, shop, "return"})

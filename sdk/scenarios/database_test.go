@@ -1,0 +1,75 @@
+//go:build integration || python
+
+package scenarios
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"sluice/internal/driver/pgdriver/pgtest"
+)
+
+const databaseTools = `
+[services.db]
+driver = "postgres"
+url = "$DATABASE"
+
+[records.prices]
+service = "db"
+table = "prices"
+key_columns = ["item"]
+columns = ["price"]
+
+[tools.get_price]
+records = "prices"
+op = "get"
+key = "{item}"
+
+[tools.set_price]
+records = "prices"
+op = "put"
+key = "{item}"
+value = "row"
+`
+
+func init() { testWithADatabase = playWithADatabase }
+
+func playWithADatabase(t *testing.T, binary string, command []string) {
+	db := pgtest.Start(t)
+	db.Run(t, "CREATE TABLE prices (item text PRIMARY KEY, price numeric(20, 2) CONSTRAINT not_free CHECK (price > 0))")
+	rig, shop := StartShop(t, binary, time.Minute, strings.ReplaceAll(databaseTools, "$DATABASE", db.URL))
+	r := startRunner(t, command, rig.GatewayList())
+	refusedByTheDatabase(stage{r, rig, shop, "free"})
+	readingBackWhatTheDatabaseRounds(stage{r, rig, shop, "rounded"})
+	equal(t, "the table", db.Text(t, "SELECT item, price FROM prices"), "rounded,1.24")
+}
+
+func (s stage) price(price float64) object {
+	return object{"item": s.name, "row": object{"price": price}}
+}
+
+func refusedByTheDatabase(s stage) {
+	j, f := s.begin()
+	f.call("charge", s.text(""))
+	f.call("set_price", s.price(0))
+	f.call("email", s.text(""))
+	f.finish(nil)
+	s.commitIsRefused(j, "not_free")
+	s.expect(10, "charge()", "refund()")
+}
+
+func readingBackWhatTheDatabaseRounds(s stage) {
+	play := func(f fn) any {
+		f.call("charge", s.text(""))
+		f.call("set_price", s.price(1.239))
+		row := f.call("get_price", object{"item": s.name})
+		f.finish(nil)
+		return row
+	}
+	j, f := s.begin()
+	play(f)
+	equal(s.t, "what the repair reads", play(j.entered()), object{"price": 1.24})
+	equal(s.t, "repairs", j.committed().Repairs, 1)
+	s.expect(10, "charge()")
+}
