@@ -191,6 +191,9 @@ func describeOutcome(o *api.Outcome, try uint32) string {
 	if o.Try != try {
 		text = fmt.Sprintf("try %d %s", o.Try, text)
 	}
+	if o.GetInputDigest() != 0 {
+		text += fmt.Sprintf(", with input %d", o.GetInputDigest())
+	}
 	if o.ApprovedBy != "" {
 		text += ", approved by " + o.ApprovedBy
 	}

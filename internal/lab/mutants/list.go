@@ -16,6 +16,9 @@ var mutants = []mutant{
 	{name: "no-fsync", file: "internal/replica/wal/wal.go", edits: []edit{
 		{"if err := s.file.SyncData(); err != nil {", "if err := error(nil); err != nil {"},
 	}},
+	{name: "commit-of-other-input", file: "internal/txn/try.go", edits: []edit{
+		{"Outcome: withInputDigest(row)", "Outcome: row.Outcome"},
+	}},
 	{name: "no-checksum", file: "internal/replica/wal/record.go", edits: []edit{
 		{"if checksum(at, body) != order.Uint32(b[8:]) {", "if false {"},
 	}},
