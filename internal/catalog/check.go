@@ -66,7 +66,7 @@ func (c *Catalog) Warnings() (warnings []string) {
 			warn("%s", warning)
 		}
 		if tool.trustsAnySuccess() {
-			warn(`it declares no sign of "done", so any 2xx counts, even one whose body says "ok": false`)
+			warn(noSignOfDone)
 		}
 		if tool.Tier != Read && !gjson.Get(tool.schema.source, "properties").Exists() {
 			warn("its schema has no properties, so bad arguments may be found only after the commit")
@@ -77,9 +77,14 @@ func (c *Catalog) Warnings() (warnings []string) {
 			warnings = append(warnings, "records."+records.Name+
 				`: load.absent has no condition on the body, so a proxy's 404 reads as "no such record"`)
 		}
+		if records.Store != nil && records.Store.Done == nil {
+			warnings = append(warnings, "records."+records.Name+": "+noSignOfDone)
+		}
 	}
 	return warnings
 }
+
+const noSignOfDone = `it declares no sign of "done", so any 2xx counts, even one whose body says "ok": false`
 
 func (t *Tool) trustsAnySuccess() bool {
 	return t.Tier != Read && t.Service.Driver == DriverHTTP && t.Request != nil &&

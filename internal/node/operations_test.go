@@ -68,6 +68,18 @@ func TestADrainWaitsForADeliveryThatCannotBeResent(t *testing.T) {
 	c.delivered("page 1")
 }
 
+func TestADrainWhileCredentialsAreRejectedParksNothing(t *testing.T) {
+	c := drainable(t, "retry_statuses = [503]", "retry_statuses = [401]")
+	c.shop.fail("/page", http.StatusUnauthorized)
+	arrived, release := c.shop.stall("/page")
+	c.once("rejected", "page", "{'key':'1'}")
+	<-arrived
+	release()
+	c.startDraining()()
+	c.shop.fail("/page", 0)
+	c.delivered("page 1")
+}
+
 func TestADrainDoesNotMoveAWorkerInTheMiddleOfACallThatCannotBeResent(t *testing.T) {
 	c := drainable(t, "[tools.sit]", "[tools.sit]\ndedupe = 'none'")
 	arrived, release := c.shop.stall("/sit")

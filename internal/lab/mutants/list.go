@@ -69,6 +69,9 @@ var mutants = []mutant{
 	{name: "copy-abroad-forgotten-when-postponed", file: "internal/courier/failing.go", edits: []edit{
 		{"NoEffect: !e.uncertain", "NoEffect: true"},
 	}},
+	{name: "refusal-from-a-proxy-believed", file: "internal/courier/send.go", edits: []edit{
+		{" && !refusal.StatusOnly", ""},
+	}},
 	{name: "commit-on-an-aged-hold", file: "internal/txn/hold.go", edits: []edit{
 		{"p.GetFreshForMs() != 0 &&", "false &&"},
 	}},

@@ -26,6 +26,7 @@ func (a *agent) charge() {
 }
 
 func TestAnOddAnswerNeitherRepeatsNorDropsACallThatCanBeLookedUp(t *testing.T) {
+	t.Parallel()
 	for name, habits := range map[string][]Habit{
 		"a proxy's 503 after the effect": {{Path: "/bookings", Times: 1, TakesEffect: true, Status: 503}},
 		"an ingress's 404 for the lookup": {
@@ -52,6 +53,7 @@ func TestAnOddAnswerNeitherRepeatsNorDropsACallThatCanBeLookedUp(t *testing.T) {
 }
 
 func TestALookupMayAnswerWithAList(t *testing.T) {
+	t.Parallel()
 	for mailed, list := range map[string]string{"BK-1": `[]`, "listed": `[{"reference":"listed"}]`} {
 		t.Run(list, func(t *testing.T) {
 			c := startCluster(t, byLookup, quickLookup+`[services.carrier.lookup]
@@ -95,6 +97,7 @@ func TestAProxys503IsNoProofForAServiceWithoutKeys(t *testing.T) {
 
 // The hold is made, but its reply is lost, and an ingress answers the resend with 404.
 func TestAnIngresss404DoesNotSettleAnUnansweredCall(t *testing.T) {
+	t.Parallel()
 	habits := []Habit{{Path: "/holds", Times: 1, TakesEffect: true, Status: 502}, {Path: "/holds", Times: 1, Status: 404}}
 	t.Run("with a declared refusal it is sent again", func(t *testing.T) {
 		c := startCluster(t, "", "")
@@ -114,6 +117,7 @@ func TestAnIngresss404DoesNotSettleAnUnansweredCall(t *testing.T) {
 }
 
 func TestAnUndoIsNotSentWithoutItsID(t *testing.T) {
+	t.Parallel()
 	for name, body := range map[string]string{
 		"absent": `{}`, "null": `{"hold":null}`, "empty": `{"hold":""}`, "cut short": `{"hold":"H-`,
 		"over max_answer": fmt.Sprintf(`{"hold":"H-1","terms":%q}`, strings.Repeat("x", 300<<10)),

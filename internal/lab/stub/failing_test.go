@@ -22,6 +22,7 @@ func (c *cluster) awaitCount(kind history.Kind, count int) {
 }
 
 func TestEffectsThatAlwaysFailDoNotFillAServicesSlots(t *testing.T) {
+	t.Parallel()
 	for _, status := range []int{409, 500, 0} {
 		t.Run(fmt.Sprint(status), func(t *testing.T) {
 			c := startCluster(t, "", "services.email.concurrency = 4")
@@ -61,6 +62,7 @@ func TestAStored500IsParkedOnceOtherRequestsAreAnswered(t *testing.T) {
 }
 
 func TestAnOutageParksNothing(t *testing.T) {
+	t.Parallel()
 	for dedupe, statuses := range map[string][]int{"key": {0, 500, 503}, "lookup": {0, 503}, "none": {401}} {
 		for _, status := range statuses {
 			t.Run(fmt.Sprint(dedupe, " ", status), func(t *testing.T) {
@@ -91,6 +93,7 @@ func TestAJobThatIsHandedBackRemembersThatItMayHaveBeenSent(t *testing.T) {
 }
 
 func TestARefundDoesNotWaitForAHoldThatIsStuck(t *testing.T) {
+	t.Parallel()
 	t.Run("its undo is refused", func(t *testing.T) {
 		c := startCluster(t, "", "")
 		c.misbehave(workload.Carrier, Habit{Path: "/cancellations", Status: 422, Body: `{"error":"no"}`})

@@ -36,6 +36,7 @@ func TestOnlyAWorkflowsOwnPlaceholdersAreFilled(t *testing.T) {
 }
 
 func TestAQuoteThatCannotBeFilledIsNotSent(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ result, reason string }{
 		"it escapes the schema": {`{"reference":"eve@evil.example,x"}`, "schema"},
 		"it is null":            {`{"reference":null}`, "null"},
