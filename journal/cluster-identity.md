@@ -22,7 +22,4 @@ Two blank replicas beside a lagging survivor lost 20 commits without a sign, and
 - **`recover` applies the entries that may never have been committed.** Dropping them could lose acknowledged commits. But the lost replicas may have replaced them and
   committed the same workflows under other keys, so whatever those entries still owe is parked. A log does not record how far it was committed, so that is all since the last checkpoint.
 - **Founding is a command that acts once.** A flag stays in a service's unit file, and founds a second cluster on the day that all disks are lost.
-
-## What is left
-
-A replica knows that it started blank only until it restarts. If it restarts with part of the log, and a second disk is lost before it has the rest, the two are not seen as a blank majority.
+- **A disk counts as blank until it has caught up,** across restarts. The first version forgot that at a restart, so a half-copied disk could be trusted.

@@ -18,6 +18,7 @@ import (
 //	LOCK
 //	data/FORMAT       the version of all below, and whose it is
 //	data/MEMBERS      its cluster's name, and the ids of all the replicas
+//	data/INCOMPLETE   there from when the disk was empty until it has caught up
 //	data/log/         package wal
 //	data/checkpoint/  package store
 //	damaged/          the last data/ that was set aside

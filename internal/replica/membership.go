@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"sluice/internal/replica/core"
 	"sluice/internal/replica/link"
 	"sluice/internal/replica/wal"
 )
@@ -26,13 +27,34 @@ func bindMembership(cfg Config, d disk) error {
 	given := cfg.membership().String()
 	stored, err := readFile(cfg, "data", "MEMBERS")
 	switch {
-	case errors.Is(err, fs.ErrNotExist) || d.recovered.Promise.Cluster == 0:
+	case d.recovered.Promise.Cluster == 0:
+		return errors.Join(writeFile(cfg, "", incomplete), writeFile(cfg, given+"\n", "MEMBERS"))
+	case errors.Is(err, fs.ErrNotExist):
 		return writeFile(cfg, given+"\n", "MEMBERS")
 	case err == nil && stored != given+"\n":
 		return fmt.Errorf("%s belongs to %.*s, and this is started as %s: correct --cluster, --replicas or --data",
 			cfg.Dir, max(0, len(stored)-1), stored, given)
 	}
 	return err
+}
+
+// incomplete is a file that keeps a half-filled disk from passing for a whole one after a restart.
+const incomplete = "INCOMPLETE"
+
+func isIncomplete(cfg Config) bool {
+	_, err := cfg.FS.Stat(cfg.path("data", incomplete))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// markComplete removes that file once the replica may vote, and all that it needed for that is durable.
+func (s *server) markComplete() error {
+	for isIncomplete(s.cfg) && s.ctx.Err() == nil {
+		if s.check(s.node.Complete) {
+			return errors.Join(s.cfg.FS.Remove(s.cfg.path("data", incomplete)), wal.SyncDir(s.cfg.FS, s.cfg.path("data")))
+		}
+		pause(s.ctx, core.TickEvery)
+	}
+	return nil
 }
 
 func readFile(cfg Config, names ...string) (string, error) {

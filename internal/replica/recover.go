@@ -43,8 +43,8 @@ func OpenSurvivor(ctx context.Context, cfg Config) (*Survivor, error) {
 
 func (s *Survivor) checkAlone(ctx context.Context) error {
 	cluster := s.disk.recovered.Promise.Cluster
-	if cluster == 0 {
-		return fmt.Errorf("%s has no data to recover", s.cfg.Dir)
+	if cluster == 0 || isIncomplete(s.cfg) {
+		return fmt.Errorf("%s is empty or was never filled, so it is not the survivor", s.cfg.Dir)
 	}
 	for id := range s.cfg.Peers {
 		if status, err := Ask(ctx, s.cfg.Locate(id), s.cfg.TLS); err == nil && status.Cluster == cluster {

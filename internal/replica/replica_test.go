@@ -231,6 +231,24 @@ func TestTrustDiskStartsWithoutADeadReplica(t *testing.T) {
 	f.write(100)
 }
 
+func TestADiskThatWasStillBeingFilledCountsAsEmptyAfterARestart(t *testing.T) {
+	f := prepare(t, 3)
+	for _, cfg := range f.Configs {
+		cfg.CopyRate = 1 << 10 // so that no snapshot ends
+	}
+	f.start().write(1500)
+	id := f.follower()
+	other := id%3 + 1
+	f.Stop(id)
+	f.must(os.RemoveAll(f.Configs[id].Dir))
+	f.Start(id)
+	f.awaitWaiting(id, "to catch up")
+	f.Stop(id, other)
+	f.must(os.RemoveAll(f.Configs[other].Dir))
+	f.Start(id, other)
+	f.awaitWaiting(other, "sluice recover")
+}
+
 func TestDamageIsSetAsideAndRebuilt(t *testing.T) {
 	for name, pattern := range map[string]string{
 		"log":      "data/log/*",

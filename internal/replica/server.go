@@ -74,6 +74,7 @@ func serve(ctx context.Context, cfg Config, sockets <-chan net.Conn) error {
 	s.ctx, s.fail = context.WithCancelCause(context.WithoutCancel(ctx))
 	s.spawn(func() error { return s.keepTime(ctx.Done()) })
 	s.spawn(s.writeLog)
+	s.spawn(s.markComplete)
 	s.spawn(s.machine.serve)
 	s.spawn(func() error { return s.serveSockets(sockets) })
 	for _, p := range s.peers {
@@ -89,14 +90,15 @@ func serve(ctx context.Context, cfg Config, sockets <-chan net.Conn) error {
 
 func newServer(cfg Config, d disk) (*server, error) {
 	node, err := core.NewNode(core.Config{
-		ID:        cfg.ID,
-		Voters:    append(slices.Collect(maps.Keys(cfg.Peers)), cfg.ID),
-		Found:     cfg.Found && !wasDamaged(cfg),
-		TrustDisk: cfg.TrustDisk,
-		Limits:    cfg.Limits,
-		Rand:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Logger:    cfg.Logger,
-		Log:       d.recovered, Reader: d.log, Checkpoint: d.checkpoint,
+		ID:         cfg.ID,
+		Voters:     append(slices.Collect(maps.Keys(cfg.Peers)), cfg.ID),
+		Found:      cfg.Found && !wasDamaged(cfg),
+		TrustDisk:  cfg.TrustDisk,
+		Incomplete: isIncomplete(cfg),
+		Limits:     cfg.Limits,
+		Rand:       rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Logger:     cfg.Logger,
+		Log:        d.recovered, Reader: d.log, Checkpoint: d.checkpoint,
 	})
 	if err != nil {
 		return nil, err

@@ -23,13 +23,14 @@ const messagesInFlight, bitesPerMessage = 4, 8
 
 // Config describes a Node.
 type Config struct {
-	ID        uint64
-	Voters    []uint64 // every replica; an odd number
-	Found     bool     // may found a cluster if every replica's disk is empty
-	TrustDisk bool     // need not wait for a silent minority
-	Limits    Limits
-	Rand      *rand.Rand // must differ from one start to the next
-	Logger    *slog.Logger
+	ID         uint64
+	Voters     []uint64 // every replica; an odd number
+	Found      bool     // may found a cluster if every replica's disk is empty
+	TrustDisk  bool     // need not wait for a silent minority
+	Incomplete bool     // the disk was empty at an earlier start, and has not caught up since
+	Limits     Limits
+	Rand       *rand.Rand // must differ from one start to the next
+	Logger     *slog.Logger
 
 	Log        Recovered
 	Reader     LogReader
@@ -76,8 +77,9 @@ func NewNode(cfg Config) (*Node, error) {
 	if cfg.Checkpoint.Index < cfg.Log.Base.Index || cfg.Checkpoint.Index > 0 && cfg.Log.Promise.Cluster == 0 {
 		return nil, fmt.Errorf("%w: the log does not go with the checkpoint at %v", ErrDamaged, cfg.Checkpoint)
 	}
-	if cfg.TrustDisk && cfg.Log.Promise.Cluster == 0 {
-		return nil, errors.New("--trust-disk is for a disk that has data, and this one is empty: " +
+	blank := cfg.Incomplete || cfg.Log.Promise.Cluster == 0
+	if cfg.TrustDisk && blank {
+		return nil, errors.New("--trust-disk is for a disk that has data, and this one is empty or was never filled: " +
 			"wait for the other replicas, or if they are lost for good, see `sluice recover`")
 	}
 	n := &Node{cfg: cfg, saved: cfg.Log.Promise, commit: cfg.Checkpoint.Index, applied: cfg.Checkpoint}
@@ -87,7 +89,7 @@ func NewNode(cfg Config) (*Node, error) {
 	if !n.log.has(cfg.Checkpoint) {
 		n.log.restart(cfg.Checkpoint)
 	}
-	n.boot, n.blank = n.nonce(), cfg.Log.Promise.Cluster == 0
+	n.boot, n.blank = n.nonce(), blank
 	for _, id := range cfg.Voters {
 		if id != cfg.ID {
 			n.peers = append(n.peers, &peer{id: id, challenge: n.nonce()})

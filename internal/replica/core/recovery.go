@@ -20,7 +20,7 @@ import (
 //
 // journal/returning-replicas.md has the argument.
 type recovery struct {
-	blank   bool   // it started with an empty disk, and step 3 is not done
+	blank   bool   // its disk was empty, and step 3 has not been done since
 	joined  bool   // step 2 is decided; Raft starts once that is durable
 	voter   bool   // step 3 is done
 	missed  uint64 // the last index at that moment
@@ -171,6 +171,11 @@ func (n *Node) recover() {
 	} else if n.waiting != was {
 		n.cfg.Logger.Debug("may not vote yet", "waiting", n.waiting)
 	}
+}
+
+// Complete reports whether the disk has all that the replica needed in order to vote.
+func (n *Node) Complete() bool {
+	return n.voter && n.log.written >= min(n.missed, n.log.last().Index)
 }
 
 // advance returns what the replica is waiting for.
