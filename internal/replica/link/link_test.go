@@ -29,7 +29,11 @@ func TestGreetingIsChecked(t *testing.T) {
 		`the caller of cluster "prod" with replicas [1]`:        {Version: version, From: 2, Membership: NewMembership("prod", 1)},
 	} {
 		near, far := net.Pipe()
-		go func() { _, _, _ = Accept(t.Context(), far, nil, 1, NewMembership("prod", 1, 2, 3)) }()
+		go func() {
+			if conn, _, err := Accept(t.Context(), far, nil, 1, NewMembership("prod", 1, 2, 3)); err == nil {
+				conn.Close()
+			}
+		}()
 		c := newConn(t.Context(), socket.NewSpool(near), near)
 		_ = c.Write(greeting, JSON(g))
 		if _, err := c.ReadStatus(); err == nil || !strings.Contains(err.Error(), want) {
