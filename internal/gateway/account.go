@@ -10,11 +10,10 @@ import (
 
 // loadBalance gets an account's committed balance through the log. Other programs move money too,
 // so the log has the service asked first, unless the service has answered this try already.
-// debit is set if the service has just refused it for want of funds.
-func (t *Try) loadBalance(ctx context.Context, c *Call, debit *wire.Op) error {
+func (t *Try) loadBalance(ctx context.Context, c *Call) error {
 	var loaded *wire.Base
 	for range maxRounds {
-		read := &wire.Read{Base: &wire.Base{Resource: c.Resources[0]}, Account: true, Loaded: loaded, Debit: debit}
+		read := &wire.Read{Base: &wire.Base{Resource: c.Resources[0]}, Account: true, Loaded: loaded}
 		reply, err := t.log(ctx, &wire.Command{Body: &wire.Command_Read{Read: read}})
 		if err != nil {
 			return err
@@ -37,11 +36,30 @@ func (t *Try) reloadBalances(ctx context.Context, reply *wire.Reply) error {
 	for _, b := range reply.Bases {
 		i := slices.IndexFunc(t.calls, func(c *Call) bool { return c.invalid == nil && c.Op != nil && c.Resources[0] == b.Resource })
 		if i >= 0 && b.State != wire.Base_KNOWN && t.calls[i].Tool.Records.Account {
-			if err := t.loadBalance(ctx, t.calls[i], nil); err != nil {
+			if err := t.loadBalance(ctx, t.calls[i]); err != nil {
 				return err
 			}
 		}
 	}
+	return nil
+}
+
+// informed reports whether a debit is made although the try has the committed balance, as after the service has
+// refused it because of others' pending debits. The log then holds it until the funds are free: see txn/debit.go.
+func (t *Try) informed(p *wire.Posting) bool {
+	if !p.Account || p.Floor == nil || p.Delta >= 0 {
+		return false
+	}
+	b := t.bases[p.Resources[0]]
+	return b != nil && b.firm
+}
+
+// takeShortBalance takes the log's reply to a debit that it has not let through.
+func (t *Try) takeShortBalance(ctx context.Context, c *Call, b *wire.Base) error {
+	if b.State != wire.Base_KNOWN {
+		return t.loadBalance(ctx, c)
+	}
+	t.bases[b.Resource] = &base{Base: b, firm: true}
 	return nil
 }
 

@@ -43,7 +43,7 @@ func (t *Try) resolve(ctx context.Context, c *Call, mayPost bool) (*api.Answer, 
 // load asks the leader for a record, since it may have commits that the service has not seen.
 func (t *Try) load(ctx context.Context, c *Call) error {
 	if c.Tool.Records.Account {
-		return t.loadBalance(ctx, c, nil)
+		return t.loadBalance(ctx, c)
 	}
 	if c.Tool.Decider() != "" {
 		return t.loadDecided(ctx, c)
@@ -96,7 +96,7 @@ func (t *Try) loadAtOnce(ctx context.Context, c *Call, position uint64) error {
 
 func (t *Try) loadFirm(ctx context.Context, c *Call) error {
 	if c.Tool.Records.Account {
-		return t.loadBalance(ctx, c, nil)
+		return t.loadBalance(ctx, c)
 	}
 	if c.Tool.Decider() != "" {
 		return t.loadDecided(ctx, c)
@@ -220,10 +220,13 @@ func (t *Try) post(ctx context.Context, c *Call) error {
 	}
 	p := t.newPosting(c)
 	p.Exclusive = exclusive
-	post := &wire.Command{Body: &wire.Command_Post{Post: &wire.Post{Posting: p}}}
+	post := &wire.Command{Body: &wire.Command_Post{Post: &wire.Post{Posting: p, Informed: t.informed(p)}}}
 	reply, err := t.log(t.gateway.life, post)
 	if err != nil {
 		return err
+	}
+	if len(reply.Bases) > 0 {
+		return t.takeShortBalance(ctx, c, reply.Bases[0])
 	}
 	made := &wire.Posting{
 		Name: p.Name, Resources: p.Resources, Account: p.Account, Tool: p.Tool,
@@ -242,7 +245,7 @@ func (t *Try) post(ctx context.Context, c *Call) error {
 	}
 	t.postings.remove(func(old *wire.Posting) bool { return bytes.Equal(old.Name, p.Name) })
 	if p.Account && doubtful(c, made) && forWantOfFunds(c.Op, made.Result) {
-		return t.loadBalance(ctx, c, c.Op) // the refusal may be due to debits that will never commit
+		return t.loadBalance(ctx, c) // the refusal may be due to debits that will never commit
 	}
 	t.postings.add(made)
 	return nil

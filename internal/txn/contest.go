@@ -68,7 +68,7 @@ func (m *Machine) looksTooSoon(t *try, look *wire.Look) bool {
 			return false
 		}
 		setback := m.outcome(look.Try.GetWorkflow()).GetSetback()
-		return setback != nil && frontier.Overlap(setback.Resource, resource)
+		return setback.GetResource() != "" && frontier.Overlap(setback.Resource, resource)
 	})
 }
 

@@ -25,6 +25,9 @@ func (m *Machine) breakDeadlocks(t *try, o *obstacle) {
 		}
 		victim := slices.MaxFunc(cycle, bySeniority)
 		setback := &wire.Setback{Since: victim.since(), Resource: cmp.Or(victim.awaited(), o.resource)}
+		if slices.ContainsFunc(cycle, (*try).awaitsFunds) {
+			setback.Resource = "" // Thousands may lose when two accounts run dry, and they cannot each have one to itself.
+		}
 		m.abort(victim, api.Errorf(api.Error_DEADLOCK, "workflow %q was the youngest in a deadlock over %s", victim.Id.Workflow, o.resource))
 		m.outcomes.Edit(victim.Id.Workflow).Setback = setback
 	}
@@ -43,7 +46,9 @@ func (m *Machine) inherit(t *try, scope []string) {
 	t.Since, t.Contested = setback.Since, setback.Resource
 	m.claimScope(t, scope)
 	m.takeTicket(t)
-	m.addClaim(t, &t.Scope, setback.Resource, frontier.Look)
+	if setback.Resource != "" {
+		m.addClaim(t, &t.Scope, setback.Resource, frontier.Look)
+	}
 }
 
 func (t *try) since() uint64 { return cmp.Or(t.Since, t.Born) }

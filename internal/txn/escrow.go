@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"cmp"
+
 	"sluice/internal/frontier"
 	"sluice/internal/record"
 	"sluice/internal/wire"
@@ -30,11 +32,20 @@ func (m *Machine) claimAnswers(t *try, a *wire.Access) {
 	if current.State != wire.Base_KNOWN || record.Unconditional(answers) {
 		return
 	}
-	m.addClaim(t, &t.Claims, current.Resource, frontier.Answers)
-	findClaim(t.Claims, current.Resource, frontier.Answers).Answers = answers
+	for i, op := range answers {
+		if a.Account && op.Kind == wire.Op_ADD && a.Ops[i].Refused && !op.Refused {
+			return // The debit has yet to be made. It may have to wait for the very tries that this claim would stop.
+		}
+	}
+	m.setAnswers(t, current.Resource, answers)
 }
 
-// displaced returns an older try whose claimed answers would change if a valid seal committed now.
+func (m *Machine) setAnswers(t *try, resource string, answers []*wire.Op) {
+	m.addClaim(t, &t.Claims, resource, frontier.Answers)
+	findClaim(t.Claims, resource, frontier.Answers).Answers = answers
+}
+
+// displaced returns an older try whose answers a valid seal would change, or put off, if it committed now.
 //
 // Only a valid seal waits for such a claim. If stale ones queued for the room too, each cancellation would go to the
 // head of that queue for the length of a repair, and the rest might never find the record empty and their no true.
@@ -43,7 +54,7 @@ func (m *Machine) displaced(t *try, seal *wire.Seal) *obstacle {
 		if mode := modeOf(a); mode != frontier.Add && mode != frontier.Settle {
 			continue // it changes nothing, or has waited at the gate for every older claim
 		}
-		if holder := m.displacedOn(t, a); holder != nil {
+		if holder := cmp.Or(m.displacedOn(t, a), m.prolonged(t, a)); holder != nil {
 			return &obstacle{resource: a.Base.Resource, holder: holder, atGate: true}
 		}
 	}

@@ -62,13 +62,13 @@ func (f *flow) step(verb string, a arguments) {
 	case "read-early":
 		f.adopt(&wire.Base{Resource: a.words[0], State: wire.Base_ASK_SERVICE, Position: f.machine.cluster.Position})
 	case "entry":
-		f.entry(a.words[0], f.number(a.words[1]))
+		f.entry(a.words[0], f.number(a.words[1]), slices.Contains(a.words, "again"))
 	case "balance":
 		f.balance(a)
 	case "call":
 		p := &wire.Posting{Tool: a.words[0], Resources: a.words[1:], Commutes: strings.Fields(a.named["commutes"])}
 		p.FreshForMs = f.duration(a.named["fresh"]).Milliseconds()
-		f.post(p, strings.Join(a.words, " "), nil)
+		f.post(&wire.Post{Posting: p}, strings.Join(a.words, " "), nil)
 	case "undo":
 		id := f.named(a.words[0]).id
 		if f.hasEntries() {
@@ -277,9 +277,9 @@ func entryOp(delta int64) *wire.Op {
 	return op
 }
 
-func (f *flow) entry(account string, delta int64) {
+func (f *flow) entry(account string, delta int64, again bool) {
 	posting := &wire.Posting{Account: true, Delta: delta, Floor: entryOp(delta).Min, Resources: []string{account}}
-	f.post(posting, fmt.Sprintf("entry %s %+d", account, delta), func() {
+	f.post(&wire.Post{Posting: posting, Informed: again}, fmt.Sprintf("entry %s %+d", account, delta), func() {
 		op := entryOp(delta)
 		f.use(account, op, true)
 		op.Refused = false
@@ -290,12 +290,12 @@ func (f *flow) entry(account string, delta int64) {
 func (f *flow) balance(a arguments) {
 	account, read, op := a.words[0], &wire.Read{Base: &wire.Base{Resource: a.words[0]}}, &wire.Op{}
 	if delta := f.number(a.named["refused"]); delta != 0 {
-		read.Debit, op, f.run = entryOp(delta), entryOp(delta), &wire.Seal{}
+		op, f.run = entryOp(delta), &wire.Seal{}
 	}
 	f.readAccount(read, func() {
 		f.say("the committed balance of %s is %s", account, shown(f.bases[account].Value))
 		// An entry that was made during the wait may cover the debit, which the run would then have to post.
-		if _, refused := record.Apply(f.bases[account].Value, op); refused && !f.hasEntries() || read.Debit == nil {
+		if _, refused := record.Apply(f.bases[account].Value, op); refused && !f.hasEntries() || op.Kind == wire.Op_GET {
 			f.use(account, op, true)
 		}
 	})
@@ -310,15 +310,25 @@ func (f *flow) readAccount(read *wire.Read, then func()) {
 			then()
 			return
 		}
-		f.readAccount(&wire.Read{Base: read.Base, Debit: read.Debit, Loaded: f.bases[read.Base.Resource]}, then)
+		f.readAccount(&wire.Read{Base: read.Base, Loaded: f.bases[read.Base.Resource]}, then)
 	})
 }
 
-func (f *flow) post(p *wire.Posting, call string, made func()) {
+func (f *flow) post(post *wire.Post, call string, made func()) {
+	p := post.Posting
 	p.Service, p.Payload = root(p.Resources[0]), []byte(call)
 	p.Name = p.Payload
-	command := &wire.Command{Body: &wire.Command_Post{Post: &wire.Post{Posting: p}}}
+	command := &wire.Command{Body: &wire.Command_Post{Post: post}}
 	f.do(command, func(r *wire.Reply) {
+		if len(r.Bases) > 0 && r.Bases[0].State != wire.Base_KNOWN {
+			f.say("is not sent, and must read the balance of %s", p.Resources[0])
+			return
+		}
+		if len(r.Bases) > 0 {
+			f.adopt(r.Bases[0])
+			f.say("is not sent, as the committed balance of %s is %s", p.Resources[0], shown(r.Bases[0].Value))
+			return
+		}
 		id := r.Postings[0].Effect
 		e, name := f.effect(id)
 		e.caller, e.post = f, command

@@ -38,6 +38,7 @@ type Machine struct {
 	holdWaits  int                              // waits for another try's reversible effect
 	lines      map[string]*btree.BTreeG[caller] // by service; none is empty
 	turns      map[string]*btree.BTreeG[turn]   // by record; none is empty
+	debits     map[string]*debitQueue           // by account; none is empty
 	subtrees   map[string]*subtree
 	asking     map[*try]bool  // those with a question
 	idle       []idleResource // in the order they fell quiet
@@ -46,6 +47,7 @@ type Machine struct {
 	// Empty between commands.
 	woken, stale queue
 	moved        []string // records whose turns have lost a member
+	stirred      []string // accounts whose queue of debits may be able to move
 	// Empty between entries.
 	quiet []*resource // may be ready for the shelf
 
@@ -82,6 +84,7 @@ func Load(store table.Store) *Machine {
 		waiters:    map[waitKey]map[*wire.Wait]*try{},
 		lines:      map[string]*btree.BTreeG[caller]{},
 		turns:      map[string]*btree.BTreeG[turn]{},
+		debits:     map[string]*debitQueue{},
 		subtrees:   map[string]*subtree{},
 		asking:     map[*try]bool{},
 	}

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -35,7 +36,8 @@ func (t *try) briefPostings() (brief []*wire.Posting) {
 
 // post logs a reversible call and gives its job to the caller's gateway. From
 // here on the call is in the outbox, so it is resolved even if that gateway dies.
-func (m *Machine) post(t *try, gateway, command uint64, p *wire.Posting, waited bool) (*wire.Reply, *obstacle) {
+func (m *Machine) post(t *try, gateway, command uint64, post *wire.Post, waited bool) (*wire.Reply, *obstacle) {
+	p := post.Posting
 	if p == nil || p.Account && len(p.Resources) != 1 {
 		return failure(api.Error_INVALID, "workflow %q sent a malformed posting", t.Id.Workflow), nil
 	}
@@ -44,13 +46,23 @@ func (m *Machine) post(t *try, gateway, command uint64, p *wire.Posting, waited 
 	}
 	if gateway == t.RefusedGateway && command <= t.RefusedCommand {
 		// It may be the second copy of one that was turned down, and then nobody waits for its job.
+		if post.Informed && p.Account {
+			return &wire.Reply{Bases: []*wire.Base{m.askService(p.Resources[0])}}, nil
+		}
 		return failure(api.Error_OVERLOADED, "workflow %q has just had a reversible call turned down", t.Id.Workflow), nil
 	}
-	if err := m.refusePosting(t, p, waited); err != nil {
+	if err := m.refusePosting(t, post, waited); err != nil {
 		t.RefusedGateway, t.RefusedCommand = gateway, command
 		return &wire.Reply{Error: err}, nil
 	}
 	if o := m.admit(t, p); o != nil {
+		return nil, o
+	}
+	if reply := m.refuseDebit(t, post); reply != nil {
+		t.RefusedGateway, t.RefusedCommand = gateway, command
+		return reply, nil
+	}
+	if o := m.queueDebit(t, post, waited); o != nil {
 		return nil, o
 	}
 	if !m.outbox.MayCall(p.Service) {
@@ -76,7 +88,8 @@ func (m *Machine) post(t *try, gateway, command uint64, p *wire.Posting, waited 
 
 // refusePosting holds a call to the backlog only when it arrives, as a seal is. Later the backlog may be
 // the very compensations that it waits for, and a try that yields would turn away all who made it yield.
-func (m *Machine) refusePosting(t *try, p *wire.Posting, waited bool) *api.Error {
+func (m *Machine) refusePosting(t *try, post *wire.Post, waited bool) *api.Error {
+	p := post.Posting
 	if err := m.outdatedPosting(p); err != nil {
 		return err
 	}
@@ -91,7 +104,7 @@ func (m *Machine) refusePosting(t *try, p *wire.Posting, waited bool) *api.Error
 	if waited {
 		return nil
 	}
-	return m.backlogged(t, p.Service)
+	return cmp.Or(m.backlogged(t, p.Service), m.accountQueueFull(t, post))
 }
 
 // admit returns what a new posting must wait for. Once its try has its turn, entries on an

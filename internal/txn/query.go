@@ -217,6 +217,8 @@ func (m *Machine) describe(t *try) *api.Workflow {
 		shown := &api.Wait{Resource: wait.Resource, ForMs: (m.now() - wait.SinceUs) / 1000}
 		if holder := m.tries.Get(wait.Holder); holder != nil && holder != t {
 			shown.Holder = holder.Id.Workflow
+		} else if wait.Behind {
+			shown.Holder = m.debits[wait.Resource].first().try.Id.Workflow
 		} else if o := m.blocker(t, wait.Resource, frontier.Write); o != nil && follows(wait) {
 			shown.Holder = o.holder.Id.Workflow
 		}

@@ -162,7 +162,7 @@ func (m *Machine) markParked(parked *wire.Effect) {
 
 // needsOperator says why a wait for an account's service would last until an operator acts, or returns nil.
 func (m *Machine) needsOperator(o *obstacle) *api.Error {
-	if o == nil || o.holder != nil || o.inLine {
+	if o == nil || o.holder != nil || o.inLine || o.behind {
 		return nil
 	}
 	r := m.resources.Get(o.resource)

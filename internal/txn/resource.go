@@ -131,6 +131,7 @@ func (m *Machine) change(r *resource) {
 
 // eased follows anything that may let a waiter on r go on.
 func (m *Machine) eased(r *resource) {
+	m.stir(r.Name)
 	if len(m.waiters) > 0 {
 		m.wakeWaiters(waitKey{resource: r.Name})
 		for above := range frontier.Above(r.Name) {

@@ -30,14 +30,14 @@ func takesTurns(w *wire.Wait) bool {
 	})
 }
 
-// follows reports whether a wait is for the turns before it, and so names no holder.
-func follows(w *wire.Wait) bool { return w.AtGate && w.Holder == 0 }
+// follows reports whether a wait is for the turns or the debits before it, and so names no holder.
+func follows(w *wire.Wait) bool { return w.AtGate && w.Holder == 0 || w.Behind }
 
 // mayFollow is false for a try that another waits for. It could be part of a
 // deadlock, and those are found by the holders that waits name.
 func (m *Machine) mayFollow(t *try, w *wire.Wait) bool {
 	turns := m.turns[w.Resource]
-	if turns == nil || !takesTurns(w) || len(m.waiters[waitKey{holder: t.Born}]) > 0 {
+	if turns == nil || !takesTurns(w) || m.awaited(t) {
 		return false
 	}
 	first, _ := turns.Min()

@@ -11,11 +11,13 @@ import (
 
 // obstacle is why a command has no reply yet.
 type obstacle struct {
-	resource   string
-	holder     *try // nil when it waits for a service
-	atGate     bool
-	forAnswers bool // resource is an account, and only the answers to requests in flight are needed
-	inLine     bool // resource is a service
+	resource       string
+	holder         *try // nil when it waits for a service
+	atGate         bool
+	forAnswers     bool   // resource is an account, and only the answers to requests in flight are needed
+	inLine         bool   // resource is a service
+	need           *int64 // it waits in the queue of the account that resource names, for this balance
+	behind, urgent bool   // as in Wait
 }
 
 // waitKey is a holder or, without one, a resource.
@@ -57,6 +59,7 @@ func (m *Machine) submit(t *try, w *wire.Wait) *wire.Reply {
 func (m *Machine) settle() {
 	for {
 		switch {
+		case m.nextDebit():
 		case m.woken.Len() > 0:
 			m.run(m.woken.take(), false)
 		case m.stale.Len() > 0:
@@ -90,6 +93,7 @@ func (m *Machine) run(t *try, mayRepair bool) {
 			t.Waits = slices.DeleteFunc(t.Waits, func(other *wire.Wait) bool { return other == w })
 			t.ActiveUs = m.now()
 			m.answer(w.Gateway, w.Command, reply)
+			m.releaseCredits(t, w)
 		case o != nil:
 			m.block(t, w, o)
 		default:
@@ -103,11 +107,11 @@ func (m *Machine) run(t *try, mayRepair bool) {
 func (m *Machine) advance(t *try, w *wire.Wait, waited, mayRepair bool) (*wire.Reply, *obstacle) {
 	switch body := w.Command.Body.(type) {
 	case *wire.Command_Read:
-		return m.read(t, body.Read, w.SinceUs)
+		return m.read(t, body.Read)
 	case *wire.Command_Look:
 		return m.look(t, body.Look)
 	case *wire.Command_Post:
-		return m.post(t, w.Gateway, w.Command.Id, body.Post.Posting, waited)
+		return m.post(t, w.Gateway, w.Command.Id, body.Post, waited)
 	case *wire.Command_Undo:
 		return m.withdraw(t, body.Undo.Effects)
 	case *wire.Command_Seal:
@@ -119,6 +123,7 @@ func (m *Machine) advance(t *try, w *wire.Wait, waited, mayRepair bool) (*wire.R
 
 func (m *Machine) block(t *try, w *wire.Wait, o *obstacle) {
 	w.Resource, w.AtGate, w.InLine = o.resource, o.atGate, o.inLine
+	w.Need, w.Behind, w.Urgent = o.need, o.behind, o.urgent
 	if m.mayFollow(t, w) {
 		m.indexWait(t, w)
 		return
@@ -145,6 +150,9 @@ func (m *Machine) indexWait(t *try, w *wire.Wait) {
 	if takesTurns(w) {
 		m.joinTurns(t, w)
 	}
+	if w.Need != nil {
+		m.joinDebits(t, w)
+	}
 	key := keyOf(w)
 	if m.waiters[key] == nil {
 		m.waiters[key] = map[*wire.Wait]*try{}
@@ -162,6 +170,9 @@ func (m *Machine) unindexWait(t *try, w *wire.Wait) {
 	if takesTurns(w) {
 		m.leaveTurns(t, w)
 	}
+	if w.Need != nil {
+		m.leaveDebits(t, w)
+	}
 	key := keyOf(w)
 	if delete(m.waiters[key], w); len(m.waiters[key]) == 0 {
 		delete(m.waiters, key)
@@ -170,15 +181,20 @@ func (m *Machine) unindexWait(t *try, w *wire.Wait) {
 		m.holdWaits--
 	}
 	w.Holder, w.Resource, w.AtGate, w.InLine = 0, "", false, false
+	w.Need, w.Behind, w.Urgent = nil, false, false
 }
 
 func (m *Machine) endWaits(t *try, reply *wire.Reply) {
 	for _, w := range t.Waits {
 		m.unindexWait(t, w)
 		m.answer(w.Gateway, w.Command, reply)
+		m.releaseCredits(t, w)
 	}
 	t.Waits = nil
 }
+
+// awaited reports whether some wait names t as its holder.
+func (m *Machine) awaited(t *try) bool { return len(m.waiters[waitKey{holder: t.Born}]) > 0 }
 
 func (m *Machine) wake(t *try) { m.woken.add(t) }
 

@@ -1569,13 +1569,10 @@ func (x *Probe) GetBases() []*Base {
 
 // Read is a Probe that waits for an unsettled account.
 type Read struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Base  *Base                  `protobuf:"bytes,1,opt,name=base,proto3" json:"base,omitempty"`
-	// Set when the service refused this debit: also wait while it is only the
-	// pending debits of others that leave too little for it.
-	Debit         *Op   `protobuf:"bytes,2,opt,name=debit,proto3" json:"debit,omitempty"`
-	Account       bool  `protobuf:"varint,60,opt,name=account,proto3" json:"account,omitempty"` // the reply is ASK_SERVICE until the service has answered this try, and then
-	Loaded        *Base `protobuf:"bytes,61,opt,name=loaded,proto3" json:"loaded,omitempty"`    // is the service's answer, with the position of that reply
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Base          *Base                  `protobuf:"bytes,1,opt,name=base,proto3" json:"base,omitempty"`
+	Account       bool                   `protobuf:"varint,60,opt,name=account,proto3" json:"account,omitempty"` // the reply is ASK_SERVICE until the service has answered this try, and then
+	Loaded        *Base                  `protobuf:"bytes,61,opt,name=loaded,proto3" json:"loaded,omitempty"`    // is the service's answer, with the position of that reply
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1613,13 +1610,6 @@ func (*Read) Descriptor() ([]byte, []int) {
 func (x *Read) GetBase() *Base {
 	if x != nil {
 		return x.Base
-	}
-	return nil
-}
-
-func (x *Read) GetDebit() *Op {
-	if x != nil {
-		return x.Debit
 	}
 	return nil
 }
@@ -1710,8 +1700,11 @@ func (x *Look) GetRechecked() bool {
 // Post logs the intent of a reversible call. The reply has the posting, and a
 // job for the sender unless the service has answered already.
 type Post struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Posting       *Posting               `protobuf:"bytes,1,opt,name=posting,proto3" json:"posting,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Posting *Posting               `protobuf:"bytes,1,opt,name=posting,proto3" json:"posting,omitempty"`
+	// The sender has the committed balance from the log, as after the service has refused this debit. So the debit waits
+	// while others' pending debits leave too little for it. If the committed balance falls short, the reply has only that.
+	Informed      bool `protobuf:"varint,120,opt,name=informed,proto3" json:"informed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1751,6 +1744,13 @@ func (x *Post) GetPosting() *Posting {
 		return x.Posting
 	}
 	return nil
+}
+
+func (x *Post) GetInformed() bool {
+	if x != nil {
+		return x.Informed
+	}
+	return false
 }
 
 // Posting is a reversible call that has been logged and is not yet settled.
@@ -5163,19 +5163,19 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\vASK_SERVICE\x10\x01\x12\r\n" +
 	"\tUNSETTLED\x10\x02\"0\n" +
 	"\x05Probe\x12'\n" +
-	"\x05bases\x18\x01 \x03(\v2\x11.sluice.wire.BaseR\x05bases\"\x99\x01\n" +
+	"\x05bases\x18\x01 \x03(\v2\x11.sluice.wire.BaseR\x05bases\"x\n" +
 	"\x04Read\x12%\n" +
-	"\x04base\x18\x01 \x01(\v2\x11.sluice.wire.BaseR\x04base\x12%\n" +
-	"\x05debit\x18\x02 \x01(\v2\x0f.sluice.wire.OpR\x05debit\x12\x18\n" +
+	"\x04base\x18\x01 \x01(\v2\x11.sluice.wire.BaseR\x04base\x12\x18\n" +
 	"\aaccount\x18< \x01(\bR\aaccount\x12)\n" +
-	"\x06loaded\x18= \x01(\v2\x11.sluice.wire.BaseR\x06loaded\"}\n" +
+	"\x06loaded\x18= \x01(\v2\x11.sluice.wire.BaseR\x06loadedJ\x04\b\x02\x10\x03\"}\n" +
 	"\x04Look\x12\x1c\n" +
 	"\tresources\x18\x01 \x03(\tR\tresources\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\"\n" +
 	"\x03try\x18\x03 \x01(\v2\x10.sluice.wire.TryR\x03try\x12\x1d\n" +
-	"\trechecked\x18\x82\x01 \x01(\bR\trechecked\"6\n" +
+	"\trechecked\x18\x82\x01 \x01(\bR\trechecked\"R\n" +
 	"\x04Post\x12.\n" +
-	"\aposting\x18\x01 \x01(\v2\x14.sluice.wire.PostingR\aposting\"\xf1\x03\n" +
+	"\aposting\x18\x01 \x01(\v2\x14.sluice.wire.PostingR\aposting\x12\x1a\n" +
+	"\binformed\x18x \x01(\bR\binformed\"\xf1\x03\n" +
 	"\aPosting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12\x16\n" +
@@ -5638,60 +5638,59 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	0,   // 51: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
 	12,  // 52: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
 	12,  // 53: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	22,  // 54: sluice.wire.Read.debit:type_name -> sluice.wire.Op
-	12,  // 55: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	10,  // 56: sluice.wire.Look.try:type_name -> sluice.wire.Try
-	17,  // 57: sluice.wire.Post.posting:type_name -> sluice.wire.Posting
-	56,  // 58: sluice.wire.Posting.result:type_name -> sluice.wire.Result
-	21,  // 59: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	15,  // 60: sluice.wire.Seal.looks:type_name -> sluice.wire.Look
-	23,  // 61: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	69,  // 62: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	20,  // 63: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	27,  // 64: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	77,  // 65: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	12,  // 66: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	22,  // 67: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,   // 68: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	33,  // 69: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	69,  // 70: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	2,   // 71: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	29,  // 72: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	33,  // 73: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	32,  // 74: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	22,  // 75: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	56,  // 76: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	3,   // 77: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	34,  // 78: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	40,  // 79: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	39,  // 80: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	78,  // 81: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	40,  // 82: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	41,  // 83: sluice.wire.Configuration.duties:type_name -> sluice.wire.Duty
-	79,  // 84: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	42,  // 85: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	41,  // 86: sluice.wire.Settings.duties:type_name -> sluice.wire.Duty
-	48,  // 87: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	49,  // 88: sluice.wire.Effect.quotes:type_name -> sluice.wire.Quote
-	56,  // 89: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	55,  // 90: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	47,  // 91: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	17,  // 92: sluice.wire.Links.hold:type_name -> sluice.wire.Posting
-	46,  // 93: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	28,  // 94: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	56,  // 95: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	54,  // 96: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	55,  // 97: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	4,   // 98: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	33,  // 99: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	12,  // 100: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	15,  // 101: sluice.wire.Receipt.look:type_name -> sluice.wire.Look
-	56,  // 102: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	103, // [103:103] is the sub-list for method output_type
-	103, // [103:103] is the sub-list for method input_type
-	103, // [103:103] is the sub-list for extension type_name
-	103, // [103:103] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	12,  // 54: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	10,  // 55: sluice.wire.Look.try:type_name -> sluice.wire.Try
+	17,  // 56: sluice.wire.Post.posting:type_name -> sluice.wire.Posting
+	56,  // 57: sluice.wire.Posting.result:type_name -> sluice.wire.Result
+	21,  // 58: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	15,  // 59: sluice.wire.Seal.looks:type_name -> sluice.wire.Look
+	23,  // 60: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	69,  // 61: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	20,  // 62: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	27,  // 63: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	77,  // 64: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	12,  // 65: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	22,  // 66: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	1,   // 67: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	33,  // 68: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	69,  // 69: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	2,   // 70: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	29,  // 71: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	33,  // 72: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	32,  // 73: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	22,  // 74: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	56,  // 75: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	3,   // 76: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	34,  // 77: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	40,  // 78: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	39,  // 79: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	78,  // 80: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	40,  // 81: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	41,  // 82: sluice.wire.Configuration.duties:type_name -> sluice.wire.Duty
+	79,  // 83: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	42,  // 84: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	41,  // 85: sluice.wire.Settings.duties:type_name -> sluice.wire.Duty
+	48,  // 86: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	49,  // 87: sluice.wire.Effect.quotes:type_name -> sluice.wire.Quote
+	56,  // 88: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	55,  // 89: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	47,  // 90: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	17,  // 91: sluice.wire.Links.hold:type_name -> sluice.wire.Posting
+	46,  // 92: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	28,  // 93: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	56,  // 94: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	54,  // 95: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	55,  // 96: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	4,   // 97: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	33,  // 98: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	12,  // 99: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	15,  // 100: sluice.wire.Receipt.look:type_name -> sluice.wire.Look
+	56,  // 101: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	102, // [102:102] is the sub-list for method output_type
+	102, // [102:102] is the sub-list for method input_type
+	102, // [102:102] is the sub-list for extension type_name
+	102, // [102:102] is the sub-list for extension extendee
+	0,   // [0:102] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }

@@ -943,6 +943,9 @@ type Wait struct {
 	Holder        uint64                 `protobuf:"varint,5,opt,name=holder,proto3" json:"holder,omitempty"`               // when the try that it waits for was born; 0 if it waits for a service
 	AtGate        bool                   `protobuf:"varint,6,opt,name=at_gate,json=atGate,proto3" json:"at_gate,omitempty"` // for the holder's claim, and not for its reversible effect
 	InLine        bool                   `protobuf:"varint,7,opt,name=in_line,json=inLine,proto3" json:"in_line,omitempty"` // for room at the service that resource names
+	Need          *int64                 `protobuf:"zigzag64,120,opt,name=need,proto3,oneof" json:"need,omitempty"`         // in the queue of the account that resource names: the balance that covers its debit
+	Behind        bool                   `protobuf:"varint,121,opt,name=behind,proto3" json:"behind,omitempty"`             // and it waits for an older debit there, so it names no holder
+	Urgent        bool                   `protobuf:"varint,122,opt,name=urgent,proto3" json:"urgent,omitempty"`             // and its try holds funds that others wait for
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1022,6 +1025,27 @@ func (x *Wait) GetAtGate() bool {
 func (x *Wait) GetInLine() bool {
 	if x != nil {
 		return x.InLine
+	}
+	return false
+}
+
+func (x *Wait) GetNeed() int64 {
+	if x != nil && x.Need != nil {
+		return *x.Need
+	}
+	return 0
+}
+
+func (x *Wait) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
+}
+
+func (x *Wait) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
 	}
 	return false
 }
@@ -2188,7 +2212,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x05Claim\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12)\n" +
-	"\aanswers\x18x \x03(\v2\x0f.sluice.wire.OpR\aanswers\"\xd1\x01\n" +
+	"\aanswers\x18x \x03(\v2\x0f.sluice.wire.OpR\aanswers\"\xa3\x02\n" +
 	"\x04Wait\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x12.\n" +
 	"\acommand\x18\x02 \x01(\v2\x14.sluice.wire.CommandR\acommand\x12\x19\n" +
@@ -2196,7 +2220,11 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\bresource\x18\x04 \x01(\tR\bresource\x12\x16\n" +
 	"\x06holder\x18\x05 \x01(\x04R\x06holder\x12\x17\n" +
 	"\aat_gate\x18\x06 \x01(\bR\x06atGate\x12\x17\n" +
-	"\ain_line\x18\a \x01(\bR\x06inLine\"\xf5\x02\n" +
+	"\ain_line\x18\a \x01(\bR\x06inLine\x12\x17\n" +
+	"\x04need\x18x \x01(\x12H\x00R\x04need\x88\x01\x01\x12\x16\n" +
+	"\x06behind\x18y \x01(\bR\x06behind\x12\x16\n" +
+	"\x06urgent\x18z \x01(\bR\x06urgentB\a\n" +
+	"\x05_need\"\xf5\x02\n" +
 	"\vResourceRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\achanged\x18\x02 \x01(\x04R\achanged\x12\x12\n" +
@@ -2387,6 +2415,7 @@ func file_internal_wire_state_proto_init() {
 		return
 	}
 	file_internal_wire_log_proto_init()
+	file_internal_wire_state_proto_msgTypes[8].OneofWrappers = []any{}
 	file_internal_wire_state_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
