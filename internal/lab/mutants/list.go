@@ -184,6 +184,18 @@ var mutants = []mutant{
 		{"if o := m.blocker(t, resource, mode); o != nil {", "if o := m.blocker(t, resource, mode); false {"},
 	}},
 
+	// Scarcity makes only those wait whose answers depend on each other, and starves nobody.
+	{name: "sell-out-repairs-one-at-a-time", file: "internal/txn/gate.go", edits: []edit{
+		{"\t\tif record.Exact(a.Ops) {\n", `if current := m.latest(a); record.Exact(a.Ops) || !holds(a, current) && !a.Account {
+			`},
+	}},
+	{name: "no-escrow", file: "internal/txn/escrow.go", edits: []edit{
+		{"cmp.Or(m.displacedOn(t, a), m.prolonged(t, a))", "cmp.Or(m.prolonged(t, a))"},
+	}},
+	{name: "top-ups-pass-waiting-debits", file: "internal/txn/escrow.go", edits: []edit{
+		{"cmp.Or(m.displacedOn(t, a), m.prolonged(t, a))", "cmp.Or(m.displacedOn(t, a))"},
+	}},
+
 	// Nothing commits without its yes.
 	{name: "yes-covers-other-effects", file: "internal/txn/approval.go", edits: []edit{
 		{"t.Yes != nil && t.Yes.Digest == seal.Ask.Digest", "t.Yes != nil"},

@@ -33,6 +33,7 @@ type plan struct {
 	Scoped, Branched, Fickle, Sloppy, Hanging, Impatient, Quitting float64
 
 	Approval approvalPlan
+	SellOut  bool // see sellout.go. Tools then has the one that takes, and the one that gives back
 
 	Storm, FaultGap          time.Duration
 	Faults                   []string

@@ -69,6 +69,20 @@ func TestSeedsWithADatabase(t *testing.T) {
 	}
 }
 
+func TestSellOuts(t *testing.T) {
+	reached := map[string]int{}
+	for i := range uint64(12) {
+		result := Run(firstSellOut+i*sellOutEvery, nil)
+		failure(t)(result)
+		maps.Insert(reached, maps.All(result.Paths))
+	}
+	for _, tool := range []string{"reserve", "charge"} {
+		if reached["workload: a sell-out by "+tool] == 0 {
+			t.Errorf("no seed had a sell-out by %s", tool)
+		}
+	}
+}
+
 func TestFreshSeeds(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()

@@ -50,6 +50,9 @@ type step struct {
 
 func (w *world) drawWorkflow(rival bool) *workflow {
 	p := w.plan
+	if p.SellOut {
+		return w.drawCustomer()
+	}
 	flow := &workflow{id: fmt.Sprint("w", len(w.workflows)), worker: w.rand.IntN(p.Workers), branches: 1, rival: rival}
 	if rival && p.relentless() {
 		flow.steps = []step{{tool: toolNamed("restock"), n: 1}}

@@ -110,6 +110,7 @@ func (w *world) build() {
 	w.plan.Hasty = aside.chance(0.5)
 	w.plan.drawLag(aside)
 	w.plan.drawDeciding(diceOf(w.result.Seed ^ 0xdec1de))
+	w.plan.drawSellOut(w.result.Seed)
 	w.trace(nil, "%+v", *w.plan)
 	if w.plan.Files {
 		w.count("replica: ran on the real log and Pebble")
@@ -117,6 +118,7 @@ func (w *world) build() {
 	w.catalog, w.awaited = w.plan.catalog(), w.plan.Workflows
 	w.shortcuts = shortcutsOf(w.catalog)
 	w.buildServices()
+	w.stockSellOut()
 	w.buildDatabase()
 	w.audit, w.promises = newAudit(w), newPromises(w)
 	for i := range w.plan.Replicas {
