@@ -9,8 +9,8 @@ import (
 	"sluice/internal/wire"
 )
 
-// A ledger takes a debit at the call. So when an account runs dry, its last funds are held by tries that may yet
-// abort. Another debit can then be told neither yes, which the ledger refuses, nor no, which the committed balance
+// An account's service takes a debit at the call. So when an account runs dry, its last funds are held by tries that may yet
+// abort. Another debit can then be told neither yes, which the service refuses, nor no, which the committed balance
 // contradicts. It waits in the account's queue until one of two things happens:
 //
 //   - The committed balance falls short of it, and it is told no.
@@ -24,7 +24,7 @@ import (
 
 type debitQueue struct {
 	byAge  *btree.BTreeG[caller]
-	byNeed *btree.BTreeG[caller] // only those that can be told no without asking the ledger
+	byNeed *btree.BTreeG[caller] // only those that can be told no without asking the service
 	wanted int64                 // the sum of all their amounts
 }
 
@@ -69,7 +69,7 @@ func (m *Machine) debited(t *try, post *wire.Post) (r *resource, need int64) {
 }
 
 // refuseDebit answers with the committed balance, if that does not cover a debit whose gateway has read it before.
-// Any other debit goes to the ledger, which may have funds that the log has not heard of.
+// Any other debit goes to the service, which may have funds that the log has not heard of.
 func (m *Machine) refuseDebit(t *try, post *wire.Post) *wire.Reply {
 	r, need := m.debited(t, post)
 	if r == nil || !post.Informed || r.balance() >= need {
@@ -91,7 +91,7 @@ func (m *Machine) refuseDebit(t *try, post *wire.Post) *wire.Reply {
 
 // queueDebit returns what a debit must wait for in its account's queue.
 //
-// A debit that the ledger has not refused yet may pass the queue. If all waited, the funds would be spent by one batch
+// A debit that the service has not refused yet may pass the queue. If all waited, the funds would be spent by one batch
 // of tries at a time, and everybody would wait for the slowest of the batch. But newcomers that abort could then keep
 // the funds from the queue for ever, and so could a stream of debits that are on their way to be refused. So they all
 // join it once its first member is held up by nobody but newcomers.
