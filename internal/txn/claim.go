@@ -61,6 +61,14 @@ func findClaim(list []*wire.Claim, resource string, mode frontier.Mode) *wire.Cl
 	return nil
 }
 
+// dropClaim ends one of the claims that have a budget, if the try has it.
+func (m *Machine) dropClaim(t *try, resource string, mode frontier.Mode) {
+	if claim := findClaim(t.Claims, resource, mode); claim != nil {
+		t.Claims = slices.DeleteFunc(t.Claims, func(other *wire.Claim) bool { return other == claim })
+		m.removeClaims(t, &[]*wire.Claim{claim})
+	}
+}
+
 func (m *Machine) removeClaims(t *try, list *[]*wire.Claim) {
 	if len(*list) == 0 {
 		return

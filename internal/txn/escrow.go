@@ -72,7 +72,7 @@ func (m *Machine) displacedOn(t *try, a *wire.Access) *try {
 	if current.State != wire.Base_KNOWN {
 		return nil
 	}
-	without := current.Value
+	without := m.afterIntents(claim.Resource, current.Value)
 	with, _ := record.Replay(without, a.Ops)
 	for ticket := range m.claims.Older(claim) {
 		holder := m.byTicket[ticket]
@@ -88,4 +88,24 @@ func (m *Machine) displacedOn(t *try, a *wire.Access) *try {
 		}
 	}
 	return nil
+}
+
+// afterIntents returns what a record will hold if the deciders accept every intent that writes it.
+func (m *Machine) afterIntents(resource string, value []byte) []byte {
+	for _, mode := range []frontier.Mode{frontier.Add, frontier.Write} {
+		for ticket := range m.intents.locks.Older(frontier.Claim{Ticket: frontier.Newest, Resource: resource, Mode: mode}) {
+			for _, a := range m.byTicket[ticket].seal().Records {
+				if a.Base.Resource == resource {
+					value, _ = record.Replay(value, a.Ops)
+				}
+			}
+		}
+	}
+	return value
+}
+
+// flipped reports whether a seal will be found stale on a record, so that it need not wait for the intents there.
+func (m *Machine) flipped(t *try, a *wire.Access) bool {
+	current := m.current(t, a)
+	return current != nil && current.State == wire.Base_KNOWN && !holds(a, current)
 }

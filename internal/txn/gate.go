@@ -331,7 +331,10 @@ func (m *Machine) claimReads(t *try, seal *wire.Seal) {
 	for _, a := range seal.Records {
 		if record.Exact(a.Ops) {
 			m.addClaim(t, &t.Claims, a.Base.Resource, frontier.Read)
-		} else if t.Repairs >= unclaimedRepairs {
+			continue
+		}
+		m.dropClaim(t, a.Base.Resource, frontier.Read) // with which it may have waited for an intent
+		if t.Repairs >= unclaimedRepairs {
 			m.claimAnswers(t, a)
 		}
 	}

@@ -192,7 +192,7 @@ func (m *Machine) awaitIntents(t *try, seal *wire.Seal) *obstacle {
 		}
 	}
 	for _, a := range seal.Records {
-		if e := m.intents.escrow[a.Base.Resource]; e != nil && escrowed(a) && !m.covers(e, t, a) {
+		if e := m.intents.escrow[a.Base.Resource]; e != nil && escrowed(a) && !m.covers(e, t, a) && !m.flipped(t, a) {
 			return wait(slices.MaxFunc(slices.Collect(maps.Keys(e.ops)), byBirth), a.Base.Resource, frontier.Read)
 		}
 	}
