@@ -32,6 +32,7 @@ var suites = []suite{
 	{"scripts", goTest("./internal/txn", "-run=TestScripts")},
 	{"replica", goTest("./internal/replica/...")},
 	{"courier", goTest("./internal/courier")},
+	{"stubs", goTest("./internal/lab/stub")},
 	{"front", goTest("./internal/front")},
 	{"node", goTest("./internal/node")},
 	{"simulator", simulate},
