@@ -23,7 +23,7 @@ import (
 
 // unclaimedRepairs is how often a try is repaired before it claims its answers. Room that appears on a sold-out
 // record is gone a moment later, so two repairs take a slow workflow from no to yes and back without delaying anybody.
-const unclaimedRepairs = 1
+const unclaimedRepairs = 2
 
 // claimAnswers claims what the repair is about to be told by a record that the run did not read exactly.
 func (m *Machine) claimAnswers(t *try, a *wire.Access) {
