@@ -334,8 +334,8 @@ func (m *Machine) claimReads(t *try, seal *wire.Seal) {
 			continue
 		}
 		m.dropClaim(t, a.Base.Resource, frontier.Read) // with which it may have waited for an intent
-		if t.Repairs >= 1 && !record.Unconditional(a.Ops) && m.flipped(t, a) {
-			m.addClaim(t, &t.Claims, a.Base.Resource, frontier.Read)
+		if t.Repairs >= unclaimedRepairs {
+			m.claimAnswers(t, a)
 		}
 	}
 	for _, look := range seal.Looks {
