@@ -54,7 +54,7 @@ func (m *Machine) displaced(t *try, seal *wire.Seal) *obstacle {
 		if mode := modeOf(a); mode != frontier.Add && mode != frontier.Settle {
 			continue // it changes nothing, or has waited at the gate for every older claim
 		}
-		if holder := cmp.Or(m.displacedOn(t, a)); holder != nil {
+		if holder := cmp.Or(m.displacedOn(t, a), m.prolonged(t, a)); holder != nil {
 			return &obstacle{resource: a.Base.Resource, holder: holder, atGate: true}
 		}
 	}
