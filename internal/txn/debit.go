@@ -105,7 +105,7 @@ func (m *Machine) queueDebit(t *try, post *wire.Post, waited bool) *obstacle {
 	urgent := m.contended(t) != ""
 	behind := q != nil && q.precedes(t, urgent) && !m.awaited(t)
 	newcomer := !post.Informed && !waited
-	if newcomer && !behind || !behind && !t.crowded(r, need) {
+	if newcomer && !(behind && m.overtaken(q.first())) || !behind && !t.crowded(r, need) {
 		return nil
 	}
 	if m.giveWay(t, r.Name) {
