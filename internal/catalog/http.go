@@ -24,6 +24,7 @@ type HTTP struct {
 	ReferenceHeader string   // carries it for DedupeLookup, with
 	DeadlineHeader  string   // the deadline in Unix milliseconds
 	Lookup          *Request // may be nil
+	Decide          *Request // nil unless the service decides commits
 }
 
 // Request is the template of one request to a service.
@@ -72,8 +73,25 @@ func parseHTTP(t *table, service *Service) {
 	if t.table("lookup").values != nil {
 		service.HTTP.Lookup = parseLookup(t)
 	}
+	if t.table("decide").values != nil {
+		service.HTTP.Decide, service.Decides = parseDecide(t), true
+	}
 	service.Evidence = parseEvidence(t, Evidence{})
 	service.Dedupe, service.RemembersRefusals = parseDedupe(t, service), t.flag("remembers_refusals")
+}
+
+// parseDecide reads the request that asks a store for its verdict. It has no Evidence, since the answer's form is fixed.
+func parseDecide(parent *table) *Request {
+	if parent.has("never_refuses") {
+		parent.failf("never_refuses", "is for a service that does not decide; remove it, or remove decide")
+	}
+	t := parent.table("decide")
+	defer t.finish()
+	request := parseHTTPFields(t, "POST", map[string]any{"key": "{@key}", "steps": "{@steps}"}, scope{runtime: []string{"@key", "@steps"}})
+	if request.Body == nil || request.Form {
+		parent.failf("decide", "must send a JSON body")
+	}
+	return request
 }
 
 func parseHeaders(t *table, service *Service) map[string]string {

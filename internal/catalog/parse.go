@@ -158,8 +158,11 @@ func (c *Catalog) parseRecords(name string, t *table) *Records {
 		}
 		return records
 	}
-	records.KeyPath = t.text("key_path", "key")
 	records.ValuePath = t.text("value_path", "value")
+	if records.Service.Decides { // its writes travel in the service's decide request
+		return records
+	}
+	records.KeyPath = t.text("key_path", "key")
 	records.Store = parseHTTPRequest(t, "store", "POST", map[string]any{"writes": "{@writes}"},
 		scope{runtime: []string{"@writes"}}, records.Service.Evidence)
 	records.Gather = t.duration("gather", 10*time.Millisecond, 0, time.Second)

@@ -15,7 +15,7 @@ import (
 // nothing after the deadline, and returns by then or when ctx ends.
 type Driver interface {
 	// Load reads a record: Done with its Value and Version, or for an account its
-	// Balance and Version. Value is empty if there is no such record.
+	// Balance and Version. Value is empty if there is no such record. A Decider's records have no Version.
 	Load(ctx context.Context, deadline time.Time, records *catalog.Records, key string) Answer
 	// Store applies writes in order, each only if its record is at its version,
 	// and stops at the first Mismatch.
@@ -25,31 +25,6 @@ type Driver interface {
 	Send(ctx context.Context, deadline time.Time, call *Call) Answer
 	// Lookup asks what became of a call: Done with its result, or NotSeen.
 	Lookup(ctx context.Context, deadline time.Time, call *Call) Answer
-}
-
-// Atomic is the Driver of a service with catalog.Service.Atomic. Its writes and
-// bufferable calls arrive through Apply, and never through Store or Send.
-type Atomic interface {
-	Driver
-	// Apply makes all of a job's effects or none, apart from those that it has
-	// made before. After a Refused or a Mismatch, no copy of the job that has this
-	// grant or an older one takes effect.
-	Apply(ctx context.Context, deadline time.Time, job *Job) Answer
-}
-
-// Job is consecutive effects of an atomic service's one lane.
-type Job struct {
-	Lane    string // unique to the cluster and the service
-	Grant   uint64 // rises each time that any of the lane's jobs is given out
-	Effects []Effect
-}
-
-// Effect is a call, or else writes to one record.
-type Effect struct {
-	ID      uint64 // rises along the lane
-	Call    *Call
-	Records *catalog.Records
-	Writes  []Write
 }
 
 // Unsupported refuses what a kind of service cannot do, and what the catalog
@@ -76,8 +51,6 @@ type Write struct {
 	Key     string
 	Version uint64
 	Value   []byte // JSON; empty deletes
-	// Previous is what Sluice takes the record to hold. Only Apply is given it.
-	Previous []byte
 }
 
 // Call is one use of a tool, with its placeholders filled.
@@ -116,7 +89,7 @@ const (
 	Done
 	Refused  // it had no effect, and asking again would not help
 	Retry    // it had no effect and never will, but another request may
-	Mismatch // the record Key is at another Version, or holds another Value. From Apply, Key is its resource
+	Mismatch // the record Key is at another Version, or holds another Value
 	NotSeen  // a Lookup found nothing, so far
 )
 

@@ -16,7 +16,7 @@ type Values struct {
 	Amount    int64  // {@amount}: an account entry's signed amount
 	Version   uint64 // {@version}: the version that a write follows
 	Value     []byte // {@value}: what a write stores
-	Writes    []byte // {@writes}: a batch of rendered writes
+	Writes    []byte // {@writes}: a batch of rendered writes; also {@steps}, those of an intent
 }
 
 func (v *Values) get(hole Hole) gjson.Result {
@@ -45,7 +45,7 @@ func (v *Values) named(name string) gjson.Result {
 		return gjson.Result{Type: gjson.Number, Raw: strconv.FormatUint(v.Version, 10)}
 	case "@value":
 		return gjson.ParseBytes(v.Value)
-	case "@writes":
+	case "@writes", "@steps":
 		return gjson.ParseBytes(v.Writes)
 	}
 	return gjson.GetBytes(v.Arguments, name)

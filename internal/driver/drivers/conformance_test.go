@@ -20,6 +20,7 @@ import (
 	"sluice/internal/driver"
 	"sluice/internal/driver/drivers"
 	"sluice/internal/placeholder"
+	"sluice/internal/wire"
 )
 
 // patience bounds every wait, generously enough for a busy machine.
@@ -86,16 +87,21 @@ func (t *trial) request(address, name string) request {
 	tool := tools.Tools["act"]
 	arguments, _ := json.Marshal(client.Args{"name": name, "row": client.Args{"n": 1}})
 	call := &driver.Call{Tool: tool, Arguments: arguments, Key: "key-1"}
-	effect := driver.Effect{ID: 1, Call: call}
+	step, value := driver.Step{Call: call}, []byte(`{"n":1}`)
 	if tool.Records != nil {
-		effect = driver.Effect{ID: 1, Records: tool.Records, Writes: []driver.Write{{Key: name, Value: []byte(`{"n":1}`)}}}
+		step = driver.Step{Records: tool.Records, Key: name, Op: &wire.Op{Kind: wire.Op_PUT, Value: value}}
 	}
+	batch := &driver.Batch{Lane: "lane", Grant: 1, Intents: []driver.Intent{{Number: 1, ID: 1, Key: call.Key, Steps: []driver.Step{step}}}}
 	return func(deadline time.Time) driver.Answer {
 		switch {
-		case tool.InLane():
-			return d.(driver.Atomic).Apply(t.Context(), deadline, &driver.Job{Lane: "lane", Grant: 1, Effects: []driver.Effect{effect}})
+		case tool.Tier == catalog.Bufferable && tool.Decider() != "":
+			verdicts, answer := d.(driver.Decider).Decide(t.Context(), deadline, batch)
+			if answer.Kind == driver.Done && verdicts[0].Kind != wire.Verdict_ACCEPTED {
+				answer.Kind, answer.Reason = driver.Refused, verdicts[0].Reason
+			}
+			return answer
 		case tool.Records != nil:
-			return d.Store(t.Context(), deadline, tool.Records, effect.Writes)
+			return d.Store(t.Context(), deadline, tool.Records, []driver.Write{{Key: name, Value: value}})
 		}
 		return d.Send(t.Context(), deadline, call)
 	}

@@ -11,9 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"sluice/api"
 	"sluice/client"
-	"sluice/internal/catalog"
 	"sluice/internal/driver"
 	"sluice/internal/driver/pgdriver/pgtest"
 )
@@ -23,21 +21,24 @@ func TestPostgreSQL(t *testing.T) {
 	server := pgtest.Start(t)
 	t.Run("conforms", func(t *testing.T) { postgresConforms(t, server) })
 	for name, check := range map[string]func(*shop){
-		"a hot row loses no update":                   hotRow,
-		"a workflow lands whole or is parked alone":   wholeOrParked,
-		"values that the database respells":           normalised,
-		"a version survives a delete":                 deleted,
-		"a foreign write after the read":              func(s *shop) { foreignWrite(s, false, "UPDATE stock SET qty = 7 WHERE sku = 1") },
-		"a foreign write after Sluice's own":          func(s *shop) { foreignWrite(s, true, "UPDATE stock SET qty = 7 WHERE sku = 1") },
-		"a foreign delete":                            func(s *shop) { foreignWrite(s, true, "DELETE FROM stock WHERE sku = 1") },
-		"a foreign insert that is not yet committed":  func(s *shop) { foreignRace(s, 3, "INSERT INTO stock (site, sku, qty) VALUES ('r', 3, 7)") },
-		"a foreign update that is not yet committed":  func(s *shop) { foreignRace(s, 1, "UPDATE stock SET qty = 7") },
-		"a statement that writes a record is foreign": statementIsForeign,
-		"late copies of a split or refused job":       lateJobs,
-		"arguments stay out of the SQL":               hostileArguments,
-		"reversible and irreversible statements":      keyedStatements,
-		"check plans every statement":                 checked,
-		"old answers are removed":                     boundedAnswers,
+		"a hot row loses no update":                                hotRow,
+		"a refused workflow aborts whole, and holds nobody up":     refusedWorkflow,
+		"what the types rule out is refused at the call":           refusedAtTheCall,
+		"another program's update causes a repair":                 func(s *shop) { otherWriter(s, 1, "UPDATE stock SET qty = 7 WHERE sku = 1", "8") },
+		"another program's delete causes a repair":                 func(s *shop) { otherWriter(s, 1, "DELETE FROM stock WHERE sku = 1", "1") },
+		"another program's insert causes a repair":                 func(s *shop) { otherWriter(s, 3, insertSeven, "8") },
+		"an insert that is not yet committed is waited for":        func(s *shop) { uncommittedWriter(s, 3, insertSeven) },
+		"an update that is not yet committed is waited for":        func(s *shop) { uncommittedWriter(s, 1, "UPDATE stock SET qty = 7 WHERE sku = 1") },
+		"no update is lost beside another program":                 besideAnotherProgram,
+		"operations reach the database in call order":              inCallOrder,
+		"two spellings of a key cannot both be sold":               twoSpellings,
+		"reads return what was stored":                             readsAsStored,
+		"a trigger's change causes a repair, and a skip a refusal": triggers,
+		"a SQL read that has changed causes a repair":              repeatedRead,
+		"arguments stay out of the SQL":                            hostileArguments,
+		"reversible and irreversible statements":                   keyedStatements,
+		"check plans every statement":                              checked,
+		"old answers are removed":                                  boundedAnswers,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -67,12 +68,16 @@ func postgresConforms(t *testing.T, server *pgtest.Database) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			mark := "COMMIT\x00"
+			if name == "irreversible" {
+				mark = "commit\x00" // as pgx spells it
+			}
 			conform(t, func(t *testing.T) subject {
 				db := server.Another(t)
 				db.Run(t, schema)
 				url := strings.Replace(db.URL, "postgres@"+db.Address, "postgres:${SLUICE_TEST_SECRET}@ADDRESS", 1)
 				return subject{
-					server: db.Address, mark: "commit\x00", once: true,
+					server: db.Address, mark: mark, once: true,
 					config: fmt.Sprintf("[services.s]\ndriver = 'postgres'\ntimeout = '2s'\nurl = %q\n[tools.act]\n%s", url, tool),
 					count: func(name string) int {
 						n, _ := strconv.Atoi(db.Text(t, "SELECT count(*) FROM effects WHERE name = $1", name))
@@ -85,10 +90,15 @@ func postgresConforms(t *testing.T, server *pgtest.Database) {
 }
 
 const shopSchema = `
-	CREATE TABLE stock (site text, sku int, qty int NOT NULL CHECK (qty >= 0), price numeric(8,2),
+	CREATE TABLE stock (site text, sku int, qty int NOT NULL CHECK (qty BETWEEN 0 AND 150), price numeric(8,2),
 		since date DEFAULT '2020-01-01', "odd ""name" jsonb, touched timestamptz, PRIMARY KEY (site, sku));
 	INSERT INTO stock (site, sku, qty) VALUES ('r', 1, 100), ('r', 2, 100);
-	CREATE TABLE notes (id serial, note text UNIQUE DEFERRABLE INITIALLY DEFERRED, tx bigint DEFAULT txid_current())`
+	CREATE TABLE notes (id serial, note text UNIQUE DEFERRABLE INITIALLY DEFERRED, tx bigint DEFAULT txid_current());
+	CREATE EXTENSION citext;
+	CREATE TABLE parents (name citext PRIMARY KEY, seat int UNIQUE, qty int NOT NULL DEFAULT 0, label text NOT NULL);
+	CREATE TABLE children (name text PRIMARY KEY, parent citext REFERENCES parents ON DELETE CASCADE)`
+
+const insertSeven = "INSERT INTO stock (site, sku, qty) VALUES ('r', 3, 7)"
 
 const shopConfig = `
 	[services.s]
@@ -101,13 +111,23 @@ const shopConfig = `
 	table = "public.stock"
 	key_columns = ["site", "sku"]
 	columns = ["qty", "price", "since", 'odd "name']
+	[records]
+	parents = { service = "s", table = "parents", key_columns = ["name"], columns = ["seat", "qty", "label"] }
+	children = { service = "s", table = "children", key_columns = ["name"], columns = ["parent"] }
 	[tools]
+	restock = { records = "stock", op = "add", key = "r/{sku}", field = "qty", amount = "qty" }
+	put_parent = { records = "parents", op = "put", key = "{name}", value = "row" }
+	take_parent = { records = "parents", op = "add", key = "{name}", field = "qty", amount = -1, min = 0 }
+	give_parent = { records = "parents", op = "add", key = "{name}", field = "qty", amount = 1 }
+	delete_parent = { records = "parents", op = "delete", key = "{name}" }
+	get_child = { records = "children", op = "get", key = "{name}" }
+	put_child = { records = "children", op = "put", key = "{name}", value = "row" }
 	get = { records = "stock", op = "get", key = "r/{sku}" }
 	put = { records = "stock", op = "put", key = "r/{sku}", value = "row" }
 	delete = { records = "stock", op = "delete", key = "r/{sku}" }
 	take = { records = "stock", op = "add", key = "r/{sku}", field = "qty", amount = -1, min = 0 }
 	note = { service = "s", resources = ["notes"], request = { sql = "INSERT INTO notes (note) VALUES ($1)", params = ["{note}"] } }
-	clear = { service = "s", request.sql = "UPDATE stock SET qty = 0" }
+	total = { service = "s", tier = "read", request.sql = "SELECT sum(qty) AS qty FROM stock" }
 	notes = { service = "s", tier = "read", resources = ["notes"], request.sql = "SELECT note, id > 0 AS real, 1.50 AS n, NULL AS none FROM notes ORDER BY id" }
 	sneak = { service = "s", tier = "read", request.sql = "DELETE FROM notes" }
 	miscounted = { service = "s", tier = "read", request.sql = "SELECT $1::int" }
@@ -155,12 +175,6 @@ func (c *cluster) commit(calls ...call) {
 	must(c.t, c.run(calls, nil))
 }
 
-func (c *cluster) resolve(parked *api.Parked, action api.ResolveRequest_Action) {
-	c.t.Helper()
-	_, err := c.admin.Resolve(c.t.Context(), &api.ResolveRequest{Effect: parked.Effect, Round: parked.Round, Action: action})
-	must(c.t, err)
-}
-
 func on(tool string, sku any) call      { return call{tool, client.Args{"sku": sku}} }
 func put(sku int, row client.Args) call { return call{"put", client.Args{"sku": sku, "row": row}} }
 func noted(tool string, note any) call  { return call{tool, client.Args{"note": note}} }
@@ -180,153 +194,7 @@ func hotRow(s *shop) {
 	c.Drain(s)
 	s.want("SELECT qty FROM stock WHERE sku = 1", "0")
 	s.want("SELECT count(*) FROM notes a JOIN notes b ON a.note::int = -b.note::int - 1 AND a.tx = b.tx", "200")
-	s.want("SELECT (SELECT count(*) FROM sluice_lanes), (SELECT count(*) FROM sluice_calls), version FROM sluice_versions", "1,0,100")
-}
-
-func wholeOrParked(s *shop) {
-	c := s.start()
-	c.commit(on("take", 1), noted("note", "first"))
-	c.Drain(s)
-	// The lane is held up, so that the workflows after the next one share a job.
-	lock, err := s.db.Begin(s.Context())
-	must(s.T, err)
-	defer lock.Rollback(s.Context())
-	_, err = lock.Exec(s.Context(), "SELECT FROM sluice_lanes FOR UPDATE")
-	must(s.T, err)
-	c.commit(noted("note", "ahead"))
-	c.commit(on("take", 1), noted("note", "before"))
-	c.commit(on("take", 2), noted("note", "bad"), noted("note", "first"))
-	c.commit(on("take", 1), noted("note", "after"))
-	must(s.T, lock.Rollback(s.Context()))
-
-	parked := c.awaitParked()
-	if parked.InDoubt || !strings.Contains(parked.Reason, "23505") {
-		s.Fatal(parked)
-	}
-	s.want("SELECT qty FROM stock ORDER BY sku", "98;100")
-	s.want("SELECT note FROM notes ORDER BY id", "first;ahead;before")
-	s.db.Run(s, "DELETE FROM notes WHERE note = 'first'")
-	c.resolve(parked, api.ResolveRequest_RETRY)
-	c.Drain(s)
-	s.want("SELECT qty FROM stock ORDER BY sku", "97;99")
-	s.want("SELECT note FROM notes ORDER BY id", "ahead;before;bad;first;after")
-}
-
-func normalised(s *shop) {
-	c := s.start()
-	for range 2 {
-		c.commit(put(3, client.Args{"qty": 5, "price": 1.499, `odd "name`: []any{"x", 1}}))
-		c.Drain(s)
-		s.db.Run(s, "UPDATE stock SET touched = now()") // not one of the record's columns
-		c.commit(on("take", 3))
-		c.Drain(s)
-	}
-	s.start().wantResults(`{"qty":4,"price":1.50,"since":"2020-01-01","odd \"name":["x",1]} null`, on("get", 3), on("get", 4))
-}
-
-func deleted(s *shop) {
-	c := s.start()
-	c.commit(on("take", 1), on("delete", 1), on("delete", 1))
-	c.Drain(s)
-	s.want("SELECT sku FROM stock", "2")
-	c = s.start() // which remembers nothing
-	c.commit(put(1, client.Args{"qty": 1}))
-	c.Drain(s)
-	s.want("SELECT qty, version FROM stock, sluice_versions WHERE sku = 1", "1,4")
-}
-
-func foreignWrite(s *shop, written bool, write string) {
-	c := s.start()
-	if written {
-		c.commit(on("take", 1))
-		c.Drain(s)
-	}
-	var before string
-	must(s.T, c.run([]call{on("take", 2), on("take", 1), noted("note", "x")}, func() error {
-		s.db.Run(s, write)
-		before = s.db.Text(s, "SELECT * FROM stock ORDER BY sku")
-		return nil
-	}))
-	parked := c.awaitParked()
-	if !strings.Contains(parked.Reason, "stock/r/1 holds") {
-		s.Fatal(parked)
-	}
-	if err := c.run([]call{on("get", 1)}, nil); codeOf(err) != api.Error_FOREIGN_WRITE {
-		s.Fatal(err)
-	}
-
-	c.resolve(parked, api.ResolveRequest_GIVE_UP)
-	c.Drain(s)
-	s.want("SELECT * FROM stock ORDER BY sku", before)
-	s.want("SELECT count(*) FROM notes", "0")
-	c.commit(put(1, client.Args{"qty": 50}), on("take", 2)) // the database is believed again
-	c.Drain(s)
-	s.want("SELECT qty FROM stock ORDER BY sku", "50;99")
-}
-
-// foreignRace commits a foreign write while Sluice's own is waiting for the row.
-func foreignRace(s *shop, sku int, write string) {
-	c := s.start()
-	other, err := s.db.Begin(s.Context())
-	must(s.T, err)
-	defer other.Rollback(s.Context())
-	_, err = other.Exec(s.Context(), write)
-	must(s.T, err)
-	c.commit(put(sku, client.Args{"qty": 1}))
-	await(s.T, func() bool {
-		return s.db.Text(s, "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'transactionid'") == "1"
-	})
-	must(s.T, other.Commit(s.Context()))
-	if parked := c.awaitParked(); !strings.Contains(parked.Reason, fmt.Sprintf("stock/r/%d holds", sku)) {
-		s.Fatal(parked)
-	}
-	s.want(fmt.Sprint("SELECT qty FROM stock WHERE sku = ", sku), "7")
-}
-
-// apply returns a function that applies effects with a grant, and checks the answer.
-func (s *shop) apply() (*catalog.Catalog, func(grant uint64, want driver.Kind, effects ...driver.Effect)) {
-	tools, d := open(s.T, s.config)
-	return tools, func(grant uint64, want driver.Kind, effects ...driver.Effect) {
-		s.Helper()
-		job := &driver.Job{Lane: "lane", Grant: grant, Effects: effects}
-		if answer := d.(driver.Atomic).Apply(s.Context(), time.Now().Add(patience), job); answer.Kind != want {
-			s.Fatalf("got %+v, want kind %d", answer, want)
-		}
-	}
-}
-
-func statementIsForeign(s *shop) {
-	tools, apply := s.apply()
-	write := func(id uint64, previous, value string) driver.Effect {
-		return driver.Effect{ID: id, Records: tools.Records["stock"], Writes: []driver.Write{{Key: "r/3", Version: id, Previous: []byte(previous), Value: []byte(value)}}}
-	}
-	first, second := write(1, "", `{"qty":5}`), write(3, `{"qty":5}`, `{"qty":4}`)
-	apply(1, driver.Mismatch, first, driver.Effect{ID: 2, Call: &driver.Call{Tool: tools.Tools["clear"]}}, second)
-	s.want("SELECT qty FROM stock", "100;100")
-	apply(2, driver.Done, first, second)
-}
-
-func lateJobs(s *shop) {
-	tools, apply := s.apply()
-	note := func(id uint64, text string) driver.Effect {
-		return driver.Effect{ID: id, Call: &driver.Call{Tool: tools.Tools["note"], Arguments: fmt.Appendf(nil, `{"note":%q}`, text)}}
-	}
-	a, b, c := note(1, "a"), note(2, "b"), note(3, "c")
-	s.db.Run(s, "INSERT INTO notes (note) VALUES ('b')")
-	apply(1, driver.Refused, a, b)
-	apply(2, driver.Done, a)
-	apply(3, driver.Refused, b)
-
-	// The obstacle goes, but b is parked as refused and an operator may give it up.
-	s.db.Run(s, "DELETE FROM notes WHERE note = 'b'")
-	apply(1, driver.Refused, a, b)
-	apply(3, driver.Refused, b)
-	s.want("SELECT note FROM notes", "a")
-
-	apply(4, driver.Done, b)
-	apply(5, driver.Done, b, c) // overlaps what is done
-	apply(5, driver.Done, b, c)
-	s.want("SELECT note FROM notes ORDER BY id", "a;b;c")
+	s.want("SELECT (SELECT count(*) FROM sluice_progress), (SELECT count(*) FROM sluice_calls)", "1,0")
 }
 
 func hostileArguments(s *shop) {
@@ -381,5 +249,5 @@ func checked(s *shop) {
 	s.db.Run(s, "ALTER TABLE stock DROP CONSTRAINT stock_pkey; ALTER TABLE notes RENAME id TO number")
 	wantMistakes(s.T, s.config, "records.stock: the request cannot be made: \"public\".\"stock\" needs a primary key", miscounted, "tools.notes.request: service s answered 42703",
 		"tools.number.request", "tools.pin.request", "tools.pin.undo")
-	s.want("SELECT count(*), to_regclass('sluice_lanes') FROM stock", "2,")
+	s.want("SELECT count(*), to_regclass('sluice_progress') FROM stock", "2,")
 }

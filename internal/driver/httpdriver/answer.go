@@ -91,7 +91,7 @@ func readRecord(answer *driver.Answer, records *catalog.Records, body []byte) bo
 		return false
 	}
 	version, err := strconv.ParseUint(gjson.GetBytes(body, records.VersionPath).Raw, 10, 64)
-	if err != nil {
+	if err != nil && (records.Account || !records.Service.Decides) {
 		return false
 	}
 	switch value := gjson.GetBytes(body, records.ValuePath); {

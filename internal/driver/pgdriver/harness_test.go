@@ -146,7 +146,7 @@ func (l *lab) step(resource string, op *wire.Op) driver.Step {
 func (l *lab) load(resource string) driver.Answer {
 	step := l.step(resource, nil)
 	for {
-		if answer := l.driver.LoadStored(l.Context(), soon(), step.Records, step.Key); answer.Kind != driver.Retry || l.Context().Err() != nil {
+		if answer := l.driver.Load(l.Context(), soon(), step.Records, step.Key); answer.Kind != driver.Retry || l.Context().Err() != nil {
 			return answer
 		}
 	}

@@ -33,9 +33,9 @@ const (
 
 	sameTableSQL = `SELECT sluice_unexpected() WHERE ` + fingerprintSQL + ` IS DISTINCT FROM $2`
 
-	// terminateSQL ends the lane's other sessions whose grant is no later than $2.
+	// terminateSQL ends the lane's other sessions that may hold locks, and whose grant is no later than $2.
 	terminateSQL = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-		WHERE datname = current_database() AND pid <> pg_backend_pid()
+		WHERE datname = current_database() AND pid <> pg_backend_pid() AND backend_xid IS NOT NULL
 		AND substring(application_name FROM '^' || $1 || '(\d+)$')::numeric <= $2::numeric`
 )
 
@@ -301,6 +301,9 @@ func (s *laneSession) commit(ctx context.Context, t *transaction, batch *driver.
 
 // takeSession returns the grant's idle session, or a new one.
 func (d *Driver) takeSession(ctx context.Context, batch *driver.Batch) (*laneSession, error) {
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
 	if s := d.idleSession.Swap(nil); s != nil {
 		// The server may have ended a session that was idle for long, which is no failure of this batch.
 		if s.lane == batch.Lane && s.grant == batch.Grant && (time.Since(s.lastUsed) < time.Second || s.conn.Ping(ctx) == nil) {

@@ -11,8 +11,8 @@ import (
 	"sluice/internal/driver"
 )
 
-// LoadStored is Load without a version. It takes one round trip.
-func (d *Driver) LoadStored(ctx context.Context, deadline time.Time, records *catalog.Records, key string) driver.Answer {
+// Load implements driver.Driver, in one round trip.
+func (d *Driver) Load(ctx context.Context, deadline time.Time, records *catalog.Records, key string) driver.Answer {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	var value []byte

@@ -1,9 +1,12 @@
 // Package pgdriver reaches PostgreSQL. Rows of the user's tables are records, and
 // parameterised statements are opaque tools.
 //
-// It changes none of the user's tables, and keeps three of its own beside them:
-// how far each lane has got, the version of each record, and the answers to
-// keyed calls. Each is written in the same SQL transaction as what it describes.
+// The database decides each commit that uses it (driver.Decider). Decide, in lane.go, locks the lane's row, applies
+// a batch of intents in one SQL transaction (transaction.go), and stores the verdicts in that same transaction.
+// stepwise.go defines what an intent's steps mean, and pipelined.go does the usual cases without waiting for each
+// result. locks.go keeps other programs' locks from stalling the lane, and suspects.go a poisonous intent.
+//
+// The driver alters none of the user's tables, and keeps three of its own beside them (schema.sql).
 package pgdriver
 
 import (
@@ -31,7 +34,7 @@ var schema string
 // beginSQL follows BEGIN for a call that has a transaction to itself, and so may wait for locks.
 const beginSQL = "SET LOCAL lock_timeout = 0; " + durableSQL
 
-// Driver is a driver.Atomic for one database.
+// Driver is a driver.Decider for one database.
 type Driver struct {
 	driver.Unsupported
 	service  *catalog.Service
@@ -53,8 +56,6 @@ type Driver struct {
 }
 
 var _ driver.Decider = (*Driver)(nil)
-
-var _ driver.Atomic = (*Driver)(nil)
 
 // New returns a driver that connects when it is first used.
 func New(service *catalog.Service) (*Driver, error) {

@@ -66,6 +66,8 @@ const maxPrepared = 1000
 type prepared struct {
 	statements map[string]*pgconn.StatementDescription
 	names      int
+
+	roundTrips, executed int // for the benchmark
 }
 
 func preparedOn(conn *pgconn.PgConn) *prepared {
@@ -122,6 +124,7 @@ func exchange(ctx context.Context, conn *pgconn.PgConn, queries ...query) (succe
 			err = errProtocol
 		}
 	}
+	cache.roundTrips, cache.executed = cache.roundTrips+1, cache.executed+succeeded
 	closeErr := pipeline.Close()
 	if err == nil {
 		err = closeErr

@@ -2,6 +2,7 @@ package pgdriver
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -118,7 +119,7 @@ func bind(ctx context.Context, tx pgx.Tx, call *driver.Call) ([]any, error) {
 
 // describe asks the server about a statement, once for each connection.
 func describe(ctx context.Context, tx pgx.Tx, statement *catalog.Statement) error {
-	described, err := tx.Prepare(ctx, "described "+fmt.Sprintf("%x", digest([]byte(statement.SQL)))[:32], statement.SQL)
+	described, err := tx.Prepare(ctx, "described "+fmt.Sprintf("%x", sha256.Sum256([]byte(statement.SQL)))[:32], statement.SQL)
 	if err != nil {
 		return err
 	}
@@ -172,22 +173,19 @@ func appendValue(list []byte, oid uint32, text []byte) []byte {
 // storedAnswer is an answer as the driver's tables hold it. They outlive any one version of Sluice.
 type storedAnswer struct {
 	Refusal string `json:"refusal,omitempty"`
-	Changed string `json:"changed,omitempty"` // the resource of a mismatch
 	Value   string `json:"value,omitempty"`
 }
 
 func encodeAnswer(answer driver.Answer) string {
-	text, _ := json.Marshal(storedAnswer{answer.Reason, answer.Key, string(answer.Value)}) // strings always can be
+	text, _ := json.Marshal(storedAnswer{answer.Reason, string(answer.Value)}) // strings always can be
 	return string(text)
 }
 
 func decodeAnswer(text string) (driver.Answer, error) {
 	var stored storedAnswer
 	err := json.Unmarshal([]byte(text), &stored)
-	answer := driver.Answer{Kind: driver.Done, Reason: stored.Refusal, Key: stored.Changed, Value: []byte(stored.Value)}
-	if stored.Changed != "" {
-		answer.Kind = driver.Mismatch
-	} else if stored.Refusal != "" {
+	answer := driver.Answer{Kind: driver.Done, Reason: stored.Refusal, Value: []byte(stored.Value)}
+	if stored.Refusal != "" {
 		answer.Kind = driver.Refused
 	}
 	return answer, err

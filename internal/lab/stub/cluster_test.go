@@ -30,6 +30,7 @@ type cluster struct {
 	t     *testing.T
 	admin api.AdminClient
 	urls  map[string]string
+	load  *workload.Workload
 
 	mu      sync.Mutex
 	effects []history.Effect
@@ -39,7 +40,7 @@ type cluster struct {
 func startCluster(t *testing.T, services, changes string) *cluster {
 	t.Parallel()
 	load := testWorkload(t, "latency = [\"1ms\", \"1ms\"]\n"+services)
-	c := &cluster{t: t, urls: map[string]string{}}
+	c := &cluster{t: t, load: load, urls: map[string]string{}}
 	for _, name := range workload.ServiceNames {
 		server := newServer(t, name, load)
 		var err error

@@ -11,8 +11,9 @@ import (
 // inventory is a database of integers with versions. A record's version starts
 // at 0, grows by one with each write, and survives a delete.
 type inventory struct {
-	env     Env
-	records table[string, record]
+	env      Env
+	records  table[string, record]
+	verdicts table[digest, verdict] // by idempotency key
 }
 
 type record struct {
@@ -54,6 +55,9 @@ func (inv *inventory) Receive(req Request) Call {
 		return withBody(req, func(req Request, w writes) Call {
 			return Call{Apply: func() Answer { return inv.writeAll(req, w.Writes) }}
 		})
+	}
+	if req.posts("/decisions") {
+		return withBody(req, inv.receiveDecision)
 	}
 	return noRoute(req)
 }

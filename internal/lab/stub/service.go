@@ -10,6 +10,7 @@
 //
 //	inventory  GET  /records/{key}       {"value","version"}
 //	           POST /writes              {"writes":[{"key","version","value"}]}; 409 {"key","version","value"}
+//	           POST /decisions           {"steps"} -> {"key","verdict","step","found","reason"}, as in docs/services.md
 //	ledger     GET  /accounts/{account}  {"balance","version"}
 //	           POST /entries             {"account","amount","memo"} -> 200 or 402 {"balance","version"}
 //	           POST /reversals           the entry's body; never refused

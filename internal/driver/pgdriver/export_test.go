@@ -1,0 +1,9 @@
+//go:build integration
+
+package pgdriver
+
+// LaneTraffic counts what the lane's idle session has sent.
+func (d *Driver) LaneTraffic() (roundTrips, statements int) {
+	p := preparedOn(d.idleSession.Load().conn)
+	return p.roundTrips, p.executed
+}
