@@ -3,6 +3,7 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -112,11 +113,18 @@ func checkStorable(value []byte) error {
 	return nil
 }
 
+// controlsSession matches, after any comments, a statement that could commit part of a batch or change how the rest runs.
+var controlsSession = regexp.MustCompile(
+	`(?is)^(\s|;|--[^\n]*\n|/\*.*?\*/)*(begin|start|commit|end|rollback|abort|savepoint|release|prepare|deallocate|set|reset|discard)\b`)
+
 func parseStatement(t *table, in scope) *Statement {
 	defer t.finish()
 	t.require("sql")
 	if _, isList := t.values["params"].([]any); t.has("params") && !isList {
 		t.failf("params", "must be a list of templates, for $1, $2 and so on")
+	}
+	if controlsSession.MatchString(t.text("sql", "")) {
+		t.failf("sql", "must not control the transaction or the session, which other workflows share")
 	}
 	return &Statement{
 		SQL:     t.text("sql", ""),

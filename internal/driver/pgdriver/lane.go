@@ -52,12 +52,16 @@ type progress struct {
 // laneSession is the connection on which one grant decides. It is not one of the pool's, so that loads cannot
 // starve the lane, and its application_name has the grant, so that a successor can find and end it.
 type laneSession struct {
-	conn       *pgconn.PgConn
-	lane       string
-	grant      uint64
-	rowCreated bool
-	lastUsed   time.Time
+	conn        *pgconn.PgConn
+	lane        string
+	grant       uint64
+	rowCreated  bool
+	redescribed int // transactions in a row that were rolled back because a table had been altered
+	lastUsed    time.Time
 }
+
+// maxRedescribed tells a migration from an intent whose own statement alters a table.
+const maxRedescribed = 5
 
 func sessionPrefix(lane string) string {
 	return fmt.Sprintf("sluice lane %.8x grant ", sha256.Sum256([]byte(lane)))
@@ -291,7 +295,14 @@ func (s *laneSession) commit(ctx context.Context, t *transaction, batch *driver.
 		for records := range t.tables {
 			t.driver.tables.Delete(records)
 		}
+		s.redescribed++
+		if s.redescribed >= maxRedescribed {
+			s.redescribed = 0
+			t.driver.suspects.commitRefused(batch, len(t.verdicts), "a table that holds records was altered each time that it was applied")
+		}
 		return errRedo
+	case err == nil:
+		s.redescribed = 0
 	case err != nil && succeeded == len(queries)-1 && causeOf(err) > causeServer && suspicion.refusal == "":
 		t.driver.suspects.commitRefused(batch, len(t.verdicts), t.driver.reason(err))
 		return errRedo

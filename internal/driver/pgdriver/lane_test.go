@@ -4,6 +4,7 @@ package pgdriver_test
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,6 +28,8 @@ func TestLane(t *testing.T) {
 		"a commit waits for the disk whatever the default":         durableCommit,
 		"a poisonous intent gets a verdict of its own":             poison,
 		"a read-only server refuses nobody":                        readOnlyServer,
+		"a full disk refuses nobody":                               fullDisk,
+		"a statement that alters a table is refused":               alteringStatement,
 		"a locked row stalls the lane once":                        lockedRow,
 		"a locked table stalls the lane once":                      lockedTable,
 		"a lock that no probe can see is backed off from":          lockedParent,
@@ -189,6 +192,30 @@ func readOnlyServer(l *lab) {
 	l.url = writable
 	l.open()
 	l.one("accepted", l.add("stock/a", 1))
+}
+
+func fullDisk(l *lab) {
+	if _, err := os.Stat("/dev/full"); err != nil {
+		l.Skip(err)
+	}
+	l.start(stockSchema, stockConfig, statement("fill", "bufferable", "COPY (SELECT repeat('x', 100000)) TO '/dev/full'", ""))
+	fill := steps{l.add("stock/b", 1), l.call("fill", "{}")}
+	verdicts, _ := l.driver.Decide(l.Context(), soon(), l.batch(steps{l.add("stock/a", 1)}, fill))
+	l.wantVerdicts(verdicts, "accepted")
+	l.after++
+	for range 10 {
+		l.wantAnswer(l.batch(fill), driver.NoAnswer, "53100")
+	}
+	l.want("SELECT n FROM stock ORDER BY k", "101;100")
+}
+
+func alteringStatement(l *lab) {
+	l.timeout = "10m" // the verdict must not depend on a time-out
+	l.start(stockSchema, stockConfig, statement("alter", "bufferable", "ALTER TABLE stock ADD x int", ""),
+		statement("truncate", "bufferable", "TRUNCATE stock", ""))
+	add := l.add("stock/a", 1)
+	l.decide("accepted refused accepted", steps{add}, steps{add, l.call("alter", "{}")}, steps{l.call("truncate", "{}"), add})
+	l.want("SELECT * FROM stock", "a,1")
 }
 
 // timeouts counts the verdicts for which the lane waited for a lock.

@@ -106,6 +106,12 @@ func (p *planner) number(u *usage, op *wire.Op) (ok bool) {
 	if !ok || i < 0 || u.columns[i].Name != op.Field {
 		return false
 	}
+	if before, known := p.expected[u]; known && before == nil {
+		// An earlier step found no row, so a statement here could only meet one that another program has inserted since.
+		text, refused := record.Apply(nil, op)
+		after, err := u.parseValue(text)
+		return record.Writes(op) && !refused && err == nil && p.overwrite(u, after)
+	}
 	c, b := u.columns[i], u.build()
 	n, conditions := "t."+c.quoted, ""
 	if c.OID == pgtype.NumericOID {

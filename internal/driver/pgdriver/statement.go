@@ -133,13 +133,6 @@ func checkParameters(statement *catalog.Statement, described *pgconn.StatementDe
 	return nil
 }
 
-func counted(call *driver.Call, tag pgconn.CommandTag) driver.Answer {
-	if least := call.Request().Statement.MinRows; tag.RowsAffected() < int64(least) {
-		return driver.Answer{Kind: driver.Refused, Reason: fmt.Sprintf("%s matched %d rows, and needs %d", call.Tool.Name, tag.RowsAffected(), least)}
-	}
-	return driver.Answer{Kind: driver.Done}
-}
-
 func appendRow(list []byte, columns []pgconn.FieldDescription, values [][]byte) []byte {
 	if len(list) > 0 {
 		list = append(list, ',')

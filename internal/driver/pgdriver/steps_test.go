@@ -257,6 +257,8 @@ func racingInsert(l *lab) {
 	for key, write := range map[string]func(string) driver.Step{
 		"stock/put":    func(key string) driver.Step { return l.put(key, `{"n":1}`) },
 		"stock/delete": l.delete,
+		"stock/add":    func(key string) driver.Step { return l.add(key, 1) },
+		"stock/check":  func(key string) driver.Step { return l.atLeast(key, 0) },
 	} {
 		l.db.Run(l, "DELETE FROM gate")
 		answer := l.inBackground(l.batch(steps{l.get(key), l.call("wait", "{}"), write(key)}))

@@ -15,7 +15,7 @@ import (
 )
 
 // fingerprintSQL is an expression that changes whenever the description of the table named $1 does.
-const fingerprintSQL = `(SELECT concat_ws(' ', c.oid, c.xmin,
+const fingerprintSQL = `(SELECT concat_ws(' ', c.oid, c.relpersistence, c.relrowsecurity, c.relhassubclass,
 		has_any_column_privilege(c.oid, 'UPDATE'), has_table_privilege(c.oid, 'DELETE'),
 		ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum),
 		ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = c.oid AND indisvalid ORDER BY 1),
