@@ -45,6 +45,9 @@ func (w *world) investigate(e *wire.Effect) *api.ResolveRequest {
 	case e.Links.Try != 0 && !e.Undo && e.Id%2 == 0: // a reversible call, whose try has aborted
 		r.Action = api.ResolveRequest_GIVE_UP
 	}
+	if e.Parked.Kind == wire.Result_REFUSED && e.Parked.Reason == overdraft {
+		w.fail("effect %d is parked, though only pending debits can have spent the credit that it undoes", e.Id)
+	}
 	if e.Parked.Kind == wire.Result_FOREIGN_WRITE {
 		w.fail("effect %d is parked for a foreign write, and there are none: %s", e.Id, e.Parked.Reason)
 	}

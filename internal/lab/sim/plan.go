@@ -34,6 +34,7 @@ type plan struct {
 
 	Approval approvalPlan
 	SellOut  bool // see sellout.go. Tools then has the one that takes, and the one that gives back
+	Ledger   ledgerPlan
 
 	Storm, FaultGap          time.Duration
 	Faults                   []string

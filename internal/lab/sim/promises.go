@@ -18,6 +18,7 @@ import (
 type promises struct {
 	world    *world
 	commits  []commit
+	outside  outside
 	serial   []state          // before the first commit, and after each
 	versions map[stored]bool  // every version of a record that was committed
 	owed     map[*run][]*call // held effects that have not landed, in their run's order
@@ -98,7 +99,7 @@ func (p *promises) committed(outcome *api.Outcome) {
 	}
 	p.placeOthers(number)
 	t.flow.committed, p.commits = r, append(p.commits, commit{r, outcome.Epoch})
-	p.serial = append(p.serial, p.replay(r, p.serial[len(p.serial)-1]))
+	p.serial = append(p.serial, p.replayAmongOutsiders(r, p.serial[len(p.serial)-1]))
 }
 
 // replay runs a committed run alone. It must be told all that it was told.
@@ -213,6 +214,10 @@ func (p *promises) refused(r *run) {
 		}
 	}
 	for _, s := range states {
+		if leaf := last.leaf(); p.world.plan.Ledger.Outsider && last.tool.root == "funds" {
+			least := p.outside.total(leaf, r.try.outsideBefore[leaf])
+			s.funds[leaf] += slices.Min(append([]int64{least}, p.outside.totals[leaf][r.try.outsideBefore[leaf]:]...))
+		}
 		for _, m := range earlier {
 			if c := p.immediate(m.call); c != nil && m.stands() {
 				c.tool.do(&s, c)
@@ -248,6 +253,9 @@ func (p *promises) told(t *try, outcome *api.Outcome) {
 		if t.flow.denied = true; !t.flow.unwanted || winner != nil {
 			w.fail("%s.%d is told of a no, which nobody gave or which came after a commit", t.flow.id, t.number)
 		}
+	}
+	if outcome.Declined {
+		p.declined(t.run)
 	}
 	p.checkLapse(t, outcome.Error)
 	if t.aborted = true; winner != nil && winner.try == t {
@@ -333,7 +341,7 @@ func (p *promises) settled() {
 	if len(uneven) > 0 {
 		w.fail("%s", slices.Min(uneven))
 	}
-	if want := p.serial[len(p.serial)-1]; w.actual != want {
+	if want := p.outside.add(p.serial[len(p.serial)-1], p.outside.made(), 1); w.actual != want {
 		w.fail("the services hold\n\t%+v\nbut the commits in epoch order leave\n\t%+v", w.actual, want)
 	}
 }

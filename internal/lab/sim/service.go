@@ -200,6 +200,10 @@ func (s *service) perform(sent *driver.Call) driver.Answer {
 	w, c := s.world, &call{tool: toolNamed(sent.Tool.Name)}
 	must(json.Unmarshal(sent.Arguments, c))
 	value, ok := "null", true
+	if s.overdraws(c, sent) {
+		w.count("ledger: refused an undo that would overdraw")
+		return driver.Answer{Kind: driver.Refused, Reason: overdraft, Balance: new(w.actual.funds[c.leaf()]), Version: s.versions[c.leaf()]}
+	}
 	if sent.Undo {
 		c.tool.undo(&w.actual, c, sent.Result)
 	} else {
@@ -211,7 +215,7 @@ func (s *service) perform(sent *driver.Call) driver.Answer {
 		answer = driver.Answer{Kind: driver.Done, Value: []byte(value)}
 		w.promises.performed(c, sent)
 	}
-	if sent.Account != "" {
+	if sent.Account != "" && (ok || !w.plan.Ledger.BareRefusals) {
 		if ok {
 			s.versions[c.leaf()]++
 		}

@@ -38,6 +38,7 @@ func TestFixedSeeds(t *testing.T) {
 		"workflow: committed", "workflow: repaired", "call refused", "service: compensated a call",
 		"replica: restarted from a checkpoint", "worker: resumed a try on another stream",
 		"workflow: committed with a yes", "log: a seal had yielded its postings",
+		"workflow: declined", "ledger: another program moved money",
 		"outbox: read back an effect that had spilled", "log: a page of the shelf expired",
 	} {
 		if summary.Paths[path].Times == 0 {

@@ -30,6 +30,8 @@ var paths = []string{"t/a/0", "t/a/1", "t/b/0", "t/b/1", "t/a", "t/b", "t"}
 type state struct {
 	stock                             [leaves]record
 	funds, cells, rooms, booked, mail numbers
+	spent                             numbers // of each account's
+	dailyLimit                        int64
 	tokens                            int64
 	rounds                            bool // the store does not keep every value as it is put
 }
@@ -143,9 +145,7 @@ var tools = []*tool{
 
 	{"balance", "ledger", "funds", reads, false, func(s *state, c *call) (string, bool) { return encode(s.funds[c.leaf()]), true }, nil},
 	{"covers", "ledger", "funds", checks, false, func(s *state, c *call) (string, bool) { return "true", s.funds[c.leaf()] >= c.N }, nil},
-	{"charge", "ledger", "funds", adds, false,
-		func(s *state, c *call) (string, bool) { return "null", take(&s.funds[c.leaf()], c.N) },
-		func(s *state, c *call, _ []byte) { add(s.funds.under(c), c.N) }},
+	{"charge", "ledger", "funds", adds, false, charge, refund},
 	{"credit", "ledger", "funds", adds, false,
 		func(s *state, c *call) (string, bool) { return add(s.funds.under(c), c.N) },
 		func(s *state, c *call, _ []byte) { add(s.funds.under(c), -c.N) }},

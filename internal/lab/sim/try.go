@@ -42,6 +42,7 @@ type try struct {
 	commitsBefore   int
 	stocksBefore    int  // how many of the database's states were over when it began
 	revoked         bool // it had an intent when its lease expired
+	outsideBefore   [leaves]int
 	aborted         bool
 	consent         consent
 }
@@ -72,6 +73,7 @@ func (k *worker) newTry(flow *workflow) *try {
 	t := &try{
 		worker: k, flow: flow, number: uint32(len(w.tries) + 1), lease: k.lease, ctx: context.Background(), hangAt: -1,
 		sentAt: w.now, commitsBefore: len(w.promises.commits), stocksBefore: len(w.db.history) - 1,
+		outsideBefore: w.promises.outside.made(),
 	}
 	w.tries = append(w.tries, t)
 	switch flow.tries++; {
@@ -139,17 +141,26 @@ func (t *try) runOnce() (r response, final bool) {
 		if refused {
 			w.promises.refused(t.run)
 		}
+		if s.vital && refused {
+			return t.decline(m.answer.Error)
+		}
 		if s.vital && !m.stands() {
-			return response{err: m.answer.Error}, refused || m.answer.Error.GetCode() == api.Error_INVALID
+			return response{err: m.answer.Error}, m.answer.Error.GetCode() == api.Error_INVALID
 		}
 	}
 	switch {
 	case t.hangAt == len(steps):
 		return response{err: errHung}, false
 	case t.flow.quitting:
-		return response{err: errQuit}, true
+		return t.decline(errQuit)
 	}
-	return t.commit(), false
+	return t.commit(""), false
+}
+
+// decline ends the workflow for good, unless the run is stale.
+func (t *try) decline(reason *api.Error) (r response, final bool) {
+	r = t.commit(reason.Message)
+	return r, r.outcome.GetDeclined()
 }
 
 // next works out a step's call from what the run has seen.
@@ -204,16 +215,18 @@ type commitRequest struct {
 }
 
 // commit leaves each request's number as the result, so that the outcome says which one committed.
-func (t *try) commit() response {
+func (t *try) commit(decline string) response {
 	w := t.world
 	return t.exchange(func(unseen []*api.MadeCall) func(*desk) response {
 		w.sealed = append(w.sealed, commitRequest{t.run, t.hop})
-		t.consent.since = cmp.Or(t.consent.since, w.now)
+		if decline == "" {
+			t.consent.since = cmp.Or(t.consent.since, w.now)
+		}
 		result := strconv.Itoa(len(w.sealed) - 1)
 		w.trace(t.host, "%s.%d commits run %d as %s", t.flow.id, t.number, t.run.number, result)
 		request := &api.CommitRequest{
 			Workflow: t.flow.id, Try: t.number, Run: t.run.number, Calls: uint32(len(t.run.calls)), Made: unseen,
-			ResultJson: result, SlowestStepMs: uint32(t.slowest.Milliseconds()),
+			ResultJson: result, Decline: decline, SlowestStepMs: uint32(t.slowest.Milliseconds()),
 		}
 		return func(d *desk) response { return d.commit(request) }
 	})

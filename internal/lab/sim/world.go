@@ -111,6 +111,7 @@ func (w *world) build() {
 	w.plan.drawLag(aside)
 	w.plan.drawDeciding(diceOf(w.result.Seed ^ 0xdec1de))
 	w.plan.drawSellOut(w.result.Seed)
+	w.plan.drawLedger(diceOf(w.result.Seed + 1<<60))
 	w.trace(nil, "%+v", *w.plan)
 	if w.plan.Files {
 		w.count("replica: ran on the real log and Pebble")
@@ -147,6 +148,7 @@ func (w *world) buildServices() {
 			answers: map[string]remembered{}, void: map[string]bool{},
 		}
 	}
+	w.actual.dailyLimit = w.plan.Ledger.DailyLimit
 	plenty := pick[int64](w.dice, 8, 30, 200)
 	for i := range leaves {
 		if w.chance(0.8) {
@@ -182,6 +184,9 @@ func (w *world) startStorm() {
 		w.arrive(true)
 	}
 	w.after(nil, w.upTo(w.plan.FaultGap), w.wreak)
+	if w.plan.Ledger.Outsider && slices.ContainsFunc(w.plan.Tools, func(name string) bool { return toolNamed(name).root == "funds" }) {
+		w.moveMoney()
+	}
 }
 
 // idle reports whether nothing is open, owed or waiting, and no courier is still at work.
