@@ -140,6 +140,9 @@ func (t *Try) sealedLook(c *Call) *wire.Look {
 // addDecider names a reviewed run's decider in its seal, if it has one, and returns the call of each step.
 // Opaque reads come first, because they saw none of the run's buffered writes.
 func (t *Try) addDecider(seal *wire.Seal) (calls []*Call) {
+	if seal.Decline != nil {
+		return t.addDeclineDecider(seal)
+	}
 	var reads []*Call
 	for _, c := range t.calls {
 		switch {
@@ -153,19 +156,24 @@ func (t *Try) addDecider(seal *wire.Seal) (calls []*Call) {
 		}
 	}
 	calls = append(reads, calls...)
-	if len(calls) == 0 {
-		return nil
-	}
 	var steps wire.Steps
 	for _, c := range calls {
 		steps.Steps = append(steps.Steps, t.step(seal, c))
 	}
+	nameDecider(seal, calls, &steps)
+	return calls
+}
+
+// nameDecider has the service of the steps' calls decide a seal, if there are any steps.
+func nameDecider(seal *wire.Seal, calls []*Call, steps *wire.Steps) {
+	if len(calls) == 0 {
+		return
+	}
 	service := calls[0].Tool.Service
-	seal.Decider = &wire.Decider{Kind: wire.Decider_STORE, Service: service.Name, Steps: encode(&steps)}
+	seal.Decider = &wire.Decider{Kind: wire.Decider_STORE, Service: service.Name, Steps: encode(steps)}
 	if service.HasLane {
 		seal.Decider.Kind = wire.Decider_LANE
 	}
-	return calls
 }
 
 func (t *Try) step(seal *wire.Seal, c *Call) *wire.Step {

@@ -15,6 +15,8 @@ import (
 // order to wait for: it does not pass the gate, and any one moment at which its answers were all true will do.
 // The values in a repair are those of one moment. A run that declines on those alone is therefore
 // valid however they have changed since, and needs no claim. Only a try that is stale twice takes claims.
+//
+// Only a decider can validate what was read from it. Such a seal goes the way of a commit that only reads.
 
 // decline aborts a try whose declining run is valid, and otherwise sends it back for repair.
 func (m *Machine) decline(t *try, seal *wire.Seal) (*wire.Reply, *obstacle) {
@@ -27,11 +29,15 @@ func (m *Machine) decline(t *try, seal *wire.Seal) (*wire.Reply, *obstacle) {
 			return reply, nil
 		}
 	}
+	m.acceptDecline(t, seal)
+	return nil, nil
+}
+
+func (m *Machine) acceptDecline(t *try, seal *wire.Seal) {
 	outcome := &api.Outcome{State: api.Outcome_ABORTED, Try: t.Id.Try, Epoch: m.next(), Error: seal.Decline, Declined: true}
 	m.cluster.Aborted++
 	m.remember(t, outcome)
 	m.end(t, outcome)
-	return nil, nil
 }
 
 func (m *Machine) repairDecline(t *try, seal *wire.Seal, repair *wire.Reply) {

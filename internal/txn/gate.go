@@ -159,7 +159,7 @@ func (m *Machine) decide(t *try, gateway uint64, seal *wire.Seal, mayRepair bool
 		m.abort(t, reason)
 		return nil, nil
 	}
-	if seal.Decline != nil {
+	if seal.Decline != nil && seal.Decider == nil {
 		return m.decline(t, seal)
 	}
 	for resource, mode := range t.footprint(seal) {

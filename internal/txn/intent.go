@@ -167,7 +167,9 @@ func (m *Machine) conclude(t *try, v *wire.Verdict, result []byte) {
 	t.Intent = nil
 	m.wakeWaiters(waitKey{holder: t.Born})
 	m.learn(seal, v)
-	if v.Kind == wire.Verdict_ACCEPTED {
+	if v.Kind == wire.Verdict_ACCEPTED && seal.Decline != nil {
+		m.acceptDecline(t, seal)
+	} else if v.Kind == wire.Verdict_ACCEPTED {
 		m.commit(t, gateway, seal, result)
 	}
 	m.unpin(intent)

@@ -143,7 +143,17 @@ func (r *resource) credit(delta int64) {
 
 // leastBalance is the least that the committed balance can be, going by the newest
 // answer: every unanswered credit may be in that answer, and every unanswered debit may not.
+//
+// Other tries may still be told the balance from an older answer, so that counts too. If it is 100,
+// and a debit of 120 committed on a top-up that only the newest answer shows, they would read -20.
 func (r *resource) leastBalance() (least int64, ok bool) {
 	k := r.Reckoning
-	return k.GetBalance() - k.GetUncommitted() - k.GetUnansweredCredits(), k.GetTrusted()
+	least = k.GetBalance() - k.GetUncommitted() - k.GetUnansweredCredits()
+	if run := k.GetRunning(); run != nil {
+		least = min(least, run.Committed-k.UnansweredCredits)
+	}
+	if r.Known {
+		least = min(least, r.balance())
+	}
+	return least, k.GetTrusted()
 }

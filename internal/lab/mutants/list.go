@@ -175,8 +175,18 @@ var mutants = []mutant{
 	{name: "balance-used-before-it-is-reconciled", file: "internal/txn/balance.go", edits: []edit{
 		{"return at != 0 && r.Reckoning.GetReconciledAt() >= at", "return at != 0 && r.Known"},
 	}},
+	{name: "decline-not-validated", file: "internal/txn/decline.go", edits: []edit{
+		{"if !t.sawOnlyItsSnapshot(seal) {", "if false {"},
+	}},
+	{name: "shared-refusal-believed", file: "internal/txn/refusal.go", edits: []edit{
+		{"if o.holder == nil && r.Owed == 0 {", "if true {"},
+	}},
+	{name: "spent-credit-is-parked", file: "internal/txn/refusal.go", edits: []edit{
+		{"if !forWantOfFunds || spentOutside || !mayChange {", "if true || !forWantOfFunds || spentOutside || !mayChange {"},
+	}},
 	{name: "unanswered-credit-covers-a-debit", file: "internal/txn/reconcile.go", edits: []edit{
-		{" - k.GetUnansweredCredits(),", ","},
+		{" - k.GetUnansweredCredits()\n", "\n"},
+		{"run.Committed-k.UnansweredCredits", "run.Committed"},
 	}},
 
 	// Nothing is released early.

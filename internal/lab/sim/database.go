@@ -219,10 +219,10 @@ func (s *service) decideNext(intent driver.Intent) *wire.Verdict {
 		v = s.transact(intent)
 	}
 	v.Number, db.applied, db.appliedID = intent.Number, intent.Number, intent.ID
-	if v.Kind == wire.Verdict_ACCEPTED {
-		db.unplaced = append(db.unplaced, transaction{seal: seal})
-	} else {
+	if v.Kind != wire.Verdict_ACCEPTED {
 		db.stored[v.Number] = v
+	} else if !w.sealed[seal].declines {
+		db.unplaced = append(db.unplaced, transaction{seal: seal})
 	}
 	w.count("database: a verdict of " + v.Kind.String())
 	return v

@@ -139,12 +139,19 @@ func (p *promises) replayAmongOutsiders(r *run, s state) state {
 
 // declined checks a run whose decline the log has accepted. All its answers must have been true at one moment.
 func (p *promises) declined(r *run) {
-	p.world.count("workflow: declined")
-	for _, s := range p.serial[r.try.commitsBefore:] {
+	w := p.world
+	w.count("workflow: declined")
+	inDatabase := func(c *call) bool { return w.plan.Deciding.Store != "" && c.tool.root == "stock" }
+	bySerialState := func(s state) bool {
 		entries, ok := p.place(r, s, r.try.outsideBefore)
-		if ok && p.explains(r, p.outside.add(s, entries, 1), func(*call) bool { return true }) {
-			return
-		}
+		return ok && p.explains(r, p.outside.add(s, entries, 1), func(c *call) bool { return !inDatabase(c) })
 	}
-	p.world.fail("%v declines on answers that no committed state gives", r)
+	// The database commits first. It may round a value that the run has put, which a decline does not find out.
+	byDatabase := func(stock [leaves]record) bool {
+		return p.explains(r, state{stock: stock}, inDatabase) || p.explains(r, state{stock: stock, rounds: true}, inDatabase)
+	}
+	if !slices.ContainsFunc(p.serial[r.try.commitsBefore:], bySerialState) ||
+		!slices.ContainsFunc(w.db.history[r.try.stocksBefore:], byDatabase) {
+		w.fail("%v declines on answers that no committed state gives", r)
+	}
 }

@@ -210,15 +210,16 @@ func (t *try) call(m *made) (r response) {
 }
 
 type commitRequest struct {
-	run *run
-	hop uint32
+	run      *run
+	hop      uint32
+	declines bool
 }
 
 // commit leaves each request's number as the result, so that the outcome says which one committed.
 func (t *try) commit(decline string) response {
 	w := t.world
 	return t.exchange(func(unseen []*api.MadeCall) func(*desk) response {
-		w.sealed = append(w.sealed, commitRequest{t.run, t.hop})
+		w.sealed = append(w.sealed, commitRequest{t.run, t.hop, decline != ""})
 		if decline == "" {
 			t.consent.since = cmp.Or(t.consent.since, w.now)
 		}
