@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"sluice/api"
+	"sluice/internal/record"
 	"sluice/internal/wire"
 )
 
@@ -60,6 +61,39 @@ func (t *Try) takeShortBalance(ctx context.Context, c *Call, b *wire.Base) error
 		return t.loadBalance(ctx, c)
 	}
 	t.bases[b.Resource] = &base{Base: b, firm: true}
+	return nil
+}
+
+// evaluateRefusedEntry answers an entry that the service refused while the try had the account to itself.
+func (t *Try) evaluateRefusedEntry(c *Call) (*api.Answer, need) {
+	earlierDebit := func(e *Call) bool { return e.stands() && e.Op != nil && e.Op.Delta < 0 && c.overlaps(e) }
+	b := t.bases[c.Resources[0]]
+	if (b == nil || !b.firm) && slices.ContainsFunc(t.calls[:c.index], earlierDebit) {
+		return nil, needFirmBase
+	}
+	if failure := t.followsUncoveredDebit(c, b); failure != nil {
+		return failure, needNothing
+	}
+	return resultAnswer(c.Call, t.result(c)), needNothing
+}
+
+// followsUncoveredDebit fails an entry if the service accepted an earlier debit of the run only because
+// of a credit that is not committed. That debit is in the service's balance, so a refusal would prove nothing.
+func (t *Try) followsUncoveredDebit(c *Call, b *base) *api.Answer {
+	if b == nil || !b.firm {
+		return nil
+	}
+	value := b.Value
+	for _, earlier := range t.calls[:c.index] {
+		if !earlier.stands() || earlier.Op == nil || earlier.Resources[0] != b.Resource {
+			continue
+		}
+		var uncovered bool
+		value, uncovered = record.Apply(value, earlier.Op)
+		if uncovered && earlier.reversible != nil {
+			return failed(api.Errorf(api.Error_SERVICE_FAILED, "%s follows call %d, which the committed balance does not cover", c.Tool.Name, earlier.index))
+		}
+	}
 	return nil
 }
 

@@ -292,3 +292,18 @@ func TestARefusalBesideACommutingCallIsNotBelieved(t *testing.T) {
 		r.want("b's call", pin.result(), "null")
 	})
 }
+
+func TestADebitIsNotRefusedBecauseOfAnEarlierOneThatSpentAPendingCredit(t *testing.T) {
+	for _, bare := range []bool{false, true} {
+		onRig(t, "", func(r *rig) {
+			r.bareRefusals = bare
+			r.move("ann", 4)
+			a, b := r.begin("a"), r.begin("b")
+			a.call("credit", "ann", 1)
+			b.call("charge", "ann", 5)
+			a.abort()
+			r.want("the second charge", b.call("charge", "ann", 1), "FAILED SERVICE_FAILED")
+			r.want("b", b.commit(), "REPAIR")
+		})
+	}
+}

@@ -76,7 +76,7 @@ func (t *Try) evaluate(c *Call) (*api.Answer, need) {
 func (t *Try) evaluateRecord(c *Call) (*api.Answer, need) {
 	c.refusedByService = c.reversible != nil && t.result(c).GetKind() == wire.Result_REFUSED
 	if c.refusedByService {
-		return resultAnswer(c.Call, t.result(c)), needNothing
+		return t.evaluateRefusedEntry(c)
 	}
 	b := t.bases[c.Resources[0]]
 	if b == nil && c.reversible == nil {
@@ -98,6 +98,9 @@ func (t *Try) evaluateRecord(c *Call) (*api.Answer, need) {
 		}
 	}
 	if c.reversible != nil && t.result(c) == nil {
+		if failure := t.followsUncoveredDebit(c, b); failure != nil && c.Op.Delta < 0 {
+			return failure, needNothing
+		}
 		return nil, needPosting
 	}
 	// An add shows no value, which is why it commutes.

@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"sluice/api"
+	"sluice/internal/record"
 	"sluice/internal/wire"
 )
 
@@ -78,4 +80,24 @@ func TestADeclineThatReadsBeyondItsRepairIsValidatedAgain(t *testing.T) {
 		a.call("get", "y", 0)
 		r.want("the second decline", a.decline(), "REPAIR")
 	})
+}
+
+func TestADeclinesConditionsHoldOfJustTheValuesThatGiveItsAnswers(t *testing.T) {
+	take := func(n int64, refused bool) *wire.Op {
+		return &wire.Op{Kind: wire.Op_ADD, Delta: -n, Min: new(int64), Refused: refused}
+	}
+	a := &wire.Access{
+		Base: &wire.Base{Value: record.Integer(8), Position: 1},
+		Ops:  []*wire.Op{take(3, false), take(4, false), take(5, true), {Kind: wire.Op_PUT, Value: []byte("1")}, {Kind: wire.Op_GET}},
+	}
+	reads := conditions(a)
+	for n := range int64(20) {
+		value := record.Integer(n)
+		if got, want := record.Holds(a.Base.Value, value, reads), record.Holds(a.Base.Value, value, a.Ops); got != want {
+			t.Errorf("on %d they hold: %t", n, got)
+		}
+	}
+	if slices.ContainsFunc(reads, record.Writes) {
+		t.Errorf("%v has a write", reads)
+	}
 }
