@@ -12,7 +12,9 @@ measurement or a counter-example overturned it, the entry says so.
 | [unfinished-work](unfinished-work.md) | calls inside steps, unawaited calls, changed inputs and lossy values in the SDKs |
 | [hand-over](hand-over.md) | why the hot record fell off a cliff, and its ceiling |
 | [deadlocks](deadlocks.md) | why a retry keeps its age, and queues for what it lost; taking turns on an account; a seed that is still late |
-| [accounts](accounts.md) | exact balances while entries are always pending |
+| [accounts](accounts.md) | exact balances while entries are always pending, and other programs make entries too |
+| [declines](declines.md) | validating a workflow that ends itself |
+| [names](names.md) | keyed hashes for calls, answers and inputs, and the order of a repair's undos |
 | [deciding-writes](deciding-writes.md) | the database has the last word on a commit |
 | [exactly-once](exactly-once.md) | keys, versions, lookups, and services with none |
 | [leases](leases.md) | a clock that stops without a leader; for HTTP callers, silence that is theirs and not their tries' |

@@ -1,5 +1,8 @@
 # Accounts
 
+**A yes is believed at the call and checked at the gate, against a balance that is reconciled with every answer of the ledger.
+A no is believed only if the committed balance explains it, or if it comes again with the account quiet.**
+
 **The problem.** A ledger shows an entry at once, committed or not. No committed workflow may have spent
 a pending credit, been refused because of a pending debit, or read a balance with either in it. Tidewater's
 revenue account always has thousands of entries pending, so waiting for it to be quiet never ends.
@@ -13,22 +16,45 @@ revenue account always has thousands of entries pending, so waiting for it to be
 
 These were weighed by counting requests and rounds. Only the last was built.
 
-**One reckoning.** When an account's row is made nothing is unsettled, so the service's balance is the
-committed one. Any answer, less the entries with a version up to its own, gives that opening balance.
-Entries logged after the first answer cannot be in it, so the reckoning waits for a fixed, finite set.
-From then on the committed balance is the opening one plus what commits, for as long as the account is
-busy. For an account that nobody else is using, its one answer is the whole reckoning.
+**Reconciling.** The first design worked the committed balance out once, from the first answer, and ignored all later ones.
+After a top-up from outside, 1,010 then read as 10 for as long as anybody retried, and after a payout goods shipped on an overdraft.
+Now the committed balance is the newest answer's, less the uncommitted entries with a version up to its own. Entries that are sent after
+that answer is logged cannot be in it, so each reconciliation waits for a fixed, finite set, and the next starts when it ends.
+It keeps counts and sums, so an answer takes constant time on the busiest account.
 
-After that an account is a record like any other. A debit that spent a pending credit is stale at the
+| for a try that needs the balance | |
+| --- | --- |
+| use the last reconciled balance | a reader never asks the ledger, so a quiet account's payout is missed until the row is forgotten |
+| wait for the account to be quiet | never ends on the revenue account |
+| **wait until its own answer from the ledger is reconciled** | chosen. A debit need not wait if the least possible balance covers it |
+
+The price falls on exact reads of a busy account. In `edges.toml`, where requests are lost and take a time-out, the wait of `reprice`
+went from 8 ms to 4.6 s at the median (one run each, of 30 s). `give-back`, which debits that account, went from 10 to 13 ms on a busy machine.
+A reconciliation for each reader should cut a third of that, and was not built.
+
+My first "least possible balance" looked only at the newest answer. A debit could then commit on a top-up while another try was still being
+told the older balance, less that debit: -20. And the simulator's seed 3133 found a debit refused because its own run's earlier debit had spent a pending credit.
+
+With that an account is a record like any other. A debit that spent a pending credit is stale at the
 gate; the repair hears a refusal, and the debit is compensated.
 
 **A no is not believed.** The gateway asks the log for the committed balance. If that is short, the
 refusal is true. If only others' pending debits make it short, the call waits for them and is then made
 again under a new key. Those waits can close a cycle, and the youngest try in it aborts.
 
-**The cost.** A model may be told that a charge went through and then, in a repair, that it did not. And
-the undo of a credit that someone has meanwhile spent can overdraw the account until that one is undone
-too, so the undo must be a request that the ledger does not refuse. If it does, the undo is parked.
+Any other refusal, by a daily limit or with no balance, used to be handed to the workflow unchecked. The call is now made again
+with the account to itself, and a second refusal keeps others out until the try ends, as an opaque call's does.
+
+**A credit that has been spent.** A ledger that forbids overdrafts refuses to undo a credit that a pending debit has spent.
+
+| option | |
+| --- | --- |
+| hold credits until the commit | the brief has them made at the call |
+| always undo a credit after the account's pending debits | every abort would wait for strangers, on ledgers that never refuse too |
+| on a refusal, wait for those debits | they may be the same try's, or wait for it |
+| **on a refusal, abort those debits' tries and undo the credit behind their refunds** | chosen. The try's older undos go ahead, since two opposite transfers each need the other's refund |
+
+**The cost.** A model may be told that a charge went through and then, in a repair, that it did not.
 
 `edges.toml` lives on these paths. Scripts: `pending_credit_spent`, `refusal_caused_by_a_pending_debit`,
-`reckoning_an_always_busy_account`, `deadlock`.
+`reckoning_an_always_busy_account`, `another_program_moves_money`, `debit_waits_for_its_own_answer_to_be_reconciled`, `deadlock`.

@@ -29,6 +29,17 @@ its resources, and a pending debit can leave too little for another.
 So the digest covers tools and arguments, and leaves out results. A hold that is made again gets a new reference, and
 on a busy resource a digest that covered it would ask for ever. The price is that a hold can be lost while a person thinks.
 
+## A slow yes
+
+An opaque read from before a forgotten change counts as stale, so after `record_memory` one unrelated write was enough: each yes had
+the read repeated, the order on top of it cancelled and opened under a new id, and the person asked again.
+
+| option | |
+| --- | --- |
+| let the gateway's refreshed read replace the sealed one | lost when the gateway restarts, since receipts carry the old position |
+| let the digest name a reversible call's result symbolically | a yes to paying "the quoted price" of 10 would cover a new price of 90 |
+| **note in the try's row that the read's resources have not changed, before anything is forgotten** | chosen: `txn/unchanged.go` |
+
 ## Smaller choices
 
 - **A no ends the id**, and not the try. Otherwise a branch that the log has not heard of yet could ask again, or commit without the tool.

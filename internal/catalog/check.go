@@ -56,6 +56,9 @@ func (c *Catalog) Warnings() (warnings []string) {
 		if tool.Tier == Reversible && len(tool.CommutesWith) > 0 {
 			warn("Sluice cannot check that its calls, undos and answers commute; if they do not, an aborted workflow can change a committed one")
 		}
+		if tool.op != nil && tool.op.entry && tool.op.min == nil {
+			warn("another program can spend this credit before its workflow commits, and nothing can then take it back")
+		}
 		if tool.Records != nil && tool.Records.Account && tool.Tier == Read {
 			warn("another program can take money out between this read and the commit; to be sure of the money, debit it")
 		}

@@ -307,3 +307,14 @@ func TestADebitIsNotRefusedBecauseOfAnEarlierOneThatSpentAPendingCredit(t *testi
 		})
 	}
 }
+
+func TestARunThatIsRefusedForFundsAndThenByALimitCommits(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		r.dailyLimit = 2
+		r.move("ann", 5)
+		a := r.begin("a")
+		r.want("the first charge", a.call("charge", "ann", 8), "REFUSED")
+		r.want("the second charge", a.call("charge", "ann", 3), "REFUSED")
+		r.want("the commit", a.commit(), "COMMITTED")
+	})
+}

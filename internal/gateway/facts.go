@@ -210,7 +210,9 @@ func (t *Try) post(ctx context.Context, c *Call) error {
 	refused := t.posting(c)
 	exclusive := doubtful(c, refused)
 	if exclusive {
-		delete(t.bases, c.reversible.Resources[0]) // its refusal must be held against the balance of that time
+		if b := t.bases[c.reversible.Resources[0]]; b != nil {
+			b.firm = false // its refusal must be held against the balance of that time
+		}
 		if err := t.withdraw(ctx, nil, func(p *wire.Posting) bool { return p == refused }); err != nil {
 			return err
 		}

@@ -167,10 +167,12 @@ func (m *Machine) conclude(t *try, v *wire.Verdict, result []byte) {
 	t.Intent = nil
 	m.wakeWaiters(waitKey{holder: t.Born})
 	m.learn(seal, v)
-	if v.Kind == wire.Verdict_ACCEPTED && seal.Decline != nil {
-		m.acceptDecline(t, seal)
-	} else if v.Kind == wire.Verdict_ACCEPTED {
-		m.commit(t, gateway, seal, result)
+	if v.Kind == wire.Verdict_ACCEPTED {
+		if seal.Decline != nil {
+			m.acceptDecline(t, seal)
+		} else {
+			m.commit(t, gateway, seal, result)
+		}
 	}
 	m.unpin(intent)
 	switch {

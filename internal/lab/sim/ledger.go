@@ -17,8 +17,11 @@ type ledgerPlan struct {
 
 const overdraft = "the undo would overdraw the account"
 
-func (p *plan) drawLedger(d dice) {
-	l := &p.Ledger
+func (p *plan) drawLedger(seed uint64) {
+	if p.SellOut {
+		return
+	}
+	d, l := diceOf(seed+1<<60), &p.Ledger
 	switch d.rand.IntN(6) {
 	case 0, 1:
 		// An opaque read shows the ledger as it is, and no runtime can keep another program from changing that.

@@ -15,7 +15,7 @@ import (
 // the simulator can send a seed another way, so the fresh ones matter more.
 var foundBugs = []uint64{
 	12, 15, 60, 72, 82, 165, 406, 497, 610, 823, 853, 12484, 16241, 16638, 16783, 20178, 20723, 21978,
-	126209, 131854, 1001235, 1085103, 3002628, 474139833733, 3133, 966222063058, 966222070234, 585077320448, 961121968001, 227975267484,
+	126209, 131854, 1001235, 1085103, 3002628, 474139833733, 3133, 12323, 966222063058, 966222070234, 585077320448, 961121968001, 227975267484,
 }
 
 func failure(t *testing.T) func(Result) {
@@ -38,7 +38,7 @@ func TestFixedSeeds(t *testing.T) {
 		"workflow: committed", "workflow: repaired", "call refused", "service: compensated a call",
 		"replica: restarted from a checkpoint", "worker: resumed a try on another stream",
 		"workflow: committed with a yes", "log: a seal had yielded its postings",
-		"workflow: declined", "ledger: another program moved money",
+		"workflow: declined",
 		"outbox: read back an effect that had spilled", "log: a page of the shelf expired",
 	} {
 		if summary.Paths[path].Times == 0 {
@@ -80,6 +80,28 @@ func TestSellOuts(t *testing.T) {
 	for _, tool := range []string{"reserve", "charge"} {
 		if reached["workload: a sell-out by "+tool] == 0 {
 			t.Errorf("no seed had a sell-out by %s", tool)
+		}
+	}
+}
+
+// Few seeds both move money and have a ledger with habits, so these are picked out.
+func TestSeedsWithAnOddLedger(t *testing.T) {
+	reached := map[string]int{}
+	for seed, found := uint64(1), 0; found < 60; seed++ {
+		plan := drawPlan(diceOf(seed))
+		plan.drawLedger(seed)
+		moves := slices.Contains(plan.Tools, "charge") && slices.Contains(plan.Tools, "credit")
+		if plan.Ledger == (ledgerPlan{}) || !moves || len(plan.Tools) > 6 || plan.Files {
+			continue
+		}
+		found++
+		result := Run(seed, nil)
+		failure(t)(result)
+		maps.Insert(reached, maps.All(result.Paths))
+	}
+	for _, path := range []string{"another program moved money", "refused an undo that would overdraw"} {
+		if reached["ledger: "+path] == 0 {
+			t.Errorf("no seed reached %q", path)
 		}
 	}
 }

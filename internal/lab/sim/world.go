@@ -111,7 +111,7 @@ func (w *world) build() {
 	w.plan.drawLag(aside)
 	w.plan.drawDeciding(diceOf(w.result.Seed ^ 0xdec1de))
 	w.plan.drawSellOut(w.result.Seed)
-	w.plan.drawLedger(diceOf(w.result.Seed + 1<<60))
+	w.plan.drawLedger(w.result.Seed)
 	w.trace(nil, "%+v", *w.plan)
 	if w.plan.Files {
 		w.count("replica: ran on the real log and Pebble")
@@ -155,6 +155,9 @@ func (w *world) buildServices() {
 			w.actual.stock[i].set(w.rand.Int64N(plenty), true)
 		}
 		w.actual.funds[i], w.actual.cells[i], w.actual.rooms[i] = w.rand.Int64N(plenty), w.rand.Int64N(plenty), w.rand.Int64N(plenty)
+		if w.plan.Ledger.NoOverdrafts {
+			w.actual.funds[i] %= 3 // so that debits often spend pending credits
+		}
 	}
 }
 

@@ -68,6 +68,17 @@ def test_catching_an_abort_commits_nothing(client, order):
     assert order.settled() == (10, [])
 
 
+def test_an_abort_on_a_stale_read_is_repaired(client, order):
+    def function(tx):
+        seen = tx.call("get", order.key())
+        if seen < 20:
+            order.overwrite(20)
+            tx.abort("too few")
+        return seen
+
+    assert client.run(function, id=order.id).value == 20
+
+
 @pytest.mark.parametrize("value", [object(), float("nan"), "\ud800"], ids=["object", "nan", "surrogate"])
 def test_a_result_that_is_not_json_aborts(client, order, value):
     with pytest.raises((TypeError, ValueError)):

@@ -39,6 +39,7 @@ class Run:
         self.repair = repair or pb.Repair()
         self.calls: list[Entry] = []
         self.sealed = False
+        self.declined: Exception | None = None  # what `Tx.abort` raised
         self.step_counts: Counter[tuple[str, str]] = Counter()
         self.running_steps: list[str] = []  # by name
         self.unstarted: list[str] = []  # the tools of coroutines from `AsyncTx.call` that nothing has awaited yet

@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from typing import Any, NoReturn, TypeVar
 
 from . import sluice_pb2 as pb
-from ._errors import CallError, Code, RefusedError, SluiceError, from_wire
+from ._errors import AbortedError, CallError, Code, RefusedError, SluiceError, from_wire
 from ._json import decode, encode
 from ._run import Entry
 from ._style import Awaiting, Blocking, Job, Style, finish
@@ -111,12 +111,20 @@ class BaseTx:
             raise SluiceError(f"run {self.run} of workflow {self._state.workflow!r} has returned", Code.SEALED)
         if self._state.cause is not None:
             raise self._state.aborted()
+        if self._run.declined is not None:
+            raise self._run.declined
 
     def abort(self, reason: str | SluiceError) -> NoReturn:
-        """Ends the try with an `AbortedError`, even if something catches that on its way out."""
+        """Ends the try with an `AbortedError`, even if something catches that on its way out.
+
+        If what the run has seen turns out to be stale, the function runs again instead. An error ends the try at once.
+        """
         with self._state.link.lock:
             self.check()
-            self._state.cancel(SluiceError(reason, Code.REQUESTED) if isinstance(reason, str) else reason)
+            if isinstance(reason, str):
+                self._run.declined = AbortedError(self._state.workflow, SluiceError(reason, Code.REQUESTED))
+                raise self._run.declined
+            self._state.cancel(reason)
         raise self._state.aborted()
 
     def _start(self, tool: str, arguments: Arguments) -> Entry:

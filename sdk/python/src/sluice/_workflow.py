@@ -135,8 +135,11 @@ class Workflow:
         while state.cause is None:
             try:
                 ending.value = await self._style.invoke(partial(self._enter, state), state.over)
+                if state.run.declined is not None:
+                    raise state.run.declined
                 commit = Commit(encode(ending.value).encode().decode())  # bad Unicode must fail here, not on resend
-            except Exception as error:
+            except Exception as raised:
+                error = state.run.declined or raised
                 await self._decline(state, error)
                 if state.cause is error or (state.outcome is not None and state.outcome.declined):
                     ending.error = error
