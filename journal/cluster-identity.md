@@ -14,7 +14,7 @@ Two blank replicas beside a lagging survivor lost 20 commits without a sign, and
 - **The name is the operator's, and not random.** Replicas already had a random identity, but a gateway has no disk, and took that of the first leader that it met.
 - **Only ids are remembered,** so a dead replica is still replaced at a new address with no restart.
 - **The number in a key is new for each term of each run of a replica.** The term alone is not enough, since two copies of a disk win the same terms.
-  PostgreSQL's lane has it too: a lane's marker is the last id applied, so one history's marker would have hidden the other's effects.
+  PostgreSQL takes no keys. Its lane remembers a random id of the last intent instead, and stops if that is not the log's.
 - **It is logged only in a leader's first entry.** The first version put it in every entry. That added 10 bytes to each, which showed as changed counts in three scripts
   that fill the log to a limit in bytes.
 - **A blank majority waits even if the survivor has everything.** The script `two_lost_disks` used to expect such a cluster to go on. The survivor cannot

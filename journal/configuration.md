@@ -21,7 +21,7 @@ Only the chosen design was built. The others were rejected on paper.
 | what is stored | the unexpanded text, and the few settings that replicas need | a schema of its fields, which every new key would have to join |
 | effects of an old version | refuse to change their terms, or park them | keep each old version and deliver through it. A service that moved could then never be given its new address, and mixing old tools with new services has cases, such as a removed `lookup`, that need the refusal anyway |
 | open workflows | the seal is sent back, and the gateway binds the same calls to the new version | abort them, which at Tidewater is 20,000 workflows for each change |
-| which keys are terms | all of a tool's but four | a list of those that matter. The old list had the tier, the service and `dedupe`, and missed `order`, `resources` and the request |
+| which keys are terms | all of a tool's but a few | a list of those that matter. The old list had the tier, the service and `dedupe`, and missed `order`, `resources` and the request |
 | a gateway's own file | any version that the cluster has had | only the present one, which keeps a gateway from restarting after every change; or any at all, which hides an edit that was never applied |
 
 The check for owed effects runs in the state machine, so nothing can commit between it and the change. It reads the outbox on every replica, which is why it is
