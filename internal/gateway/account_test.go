@@ -318,3 +318,19 @@ func TestARunThatIsRefusedForFundsAndThenByALimitCommits(t *testing.T) {
 		r.want("the commit", a.commit(), "COMMITTED")
 	})
 }
+
+func TestARefusalThatComesAfterItsTryHasAbortedIsNotPassedOn(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		r.bareRefusals = true
+		first, second := make(chan struct{}), make(chan struct{})
+		r.slow["charge ann 5"] = first
+		charge := r.begin("a").startCall("charge", "ann", 5)
+		r.slow["charge ann 5"] = second
+		close(first)
+		r.want("requests", r.count("charge ann 5"), 2)
+		_, err := r.gateway.Abort(r.Context(), &api.AbortRequest{Workflow: "a", Try: 1})
+		r.must(err)
+		close(second)
+		r.want("the charge", charge.result(), "ABORTED REQUESTED")
+	})
+}

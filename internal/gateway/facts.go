@@ -251,7 +251,11 @@ func (t *Try) post(ctx context.Context, c *Call) error {
 		return t.loadBalance(ctx, c) // the refusal may be due to debits that will never commit
 	}
 	t.postings.add(made)
-	return nil
+	if made.Exclusive && made.Result.GetKind() == wire.Result_REFUSED {
+		// If the try has aborted meanwhile, others have been let in, and may have caused the refusal.
+		_, err = t.log(ctx, &wire.Command{Body: t.touchBody()})
+	}
+	return err
 }
 
 // awaitMove gives no answer until the worker has left. An earlier one would

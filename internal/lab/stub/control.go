@@ -1,6 +1,7 @@
 package stub
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -37,6 +38,16 @@ func (s *Server) control(method string, target *url.URL, body []byte) Answer {
 			return failure(http.StatusNotFound, "only the carrier has holds")
 		}
 		c.expireHolds()
+	case "POST /control/ledger-terms":
+		l, ok := s.service.(*ledger)
+		if !ok {
+			return failure(http.StatusNotFound, "only the ledger has terms")
+		}
+		terms := new(LedgerTerms)
+		if err := json.Unmarshal(body, terms); err != nil {
+			return failure(http.StatusBadRequest, err.Error())
+		}
+		l.terms.Store(terms)
 	case "POST /control/finish":
 		if err := s.Finish(); err != nil {
 			return failure(http.StatusInternalServerError, err.Error())

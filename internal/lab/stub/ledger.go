@@ -2,6 +2,7 @@ package stub
 
 import (
 	"net/http"
+	"sync/atomic"
 
 	"sluice/internal/lab/history"
 	"sluice/internal/lab/workload"
@@ -13,11 +14,22 @@ type ledger struct {
 	env      Env
 	seen     *dedupe
 	accounts table[string, account]
+	terms    atomic.Pointer[LedgerTerms]
+}
+
+// LedgerTerms are the ways in which a real ledger differs from one that only refuses overdrafts.
+// POST /control/ledger-terms sets them. The checker knows nothing of them.
+type LedgerTerms struct {
+	Fee          int64 `json:"fee"`           // taken with each debit, and not returned
+	DailyLimit   int64 `json:"daily_limit"`   // on each account's debits that stand, unless it is 0
+	BareRefusals bool  `json:"bare_refusals"` // a refusal has no balance
+	NoOverdrafts bool  `json:"no_overdrafts"` // not even by a reversal
 }
 
 type account struct {
 	Balance int64  `json:"balance"`
 	Version uint64 `json:"version"`
+	debited int64
 }
 
 type entry struct {
@@ -66,20 +78,36 @@ func (l *ledger) read(s *shard[string, account], name string) account {
 	return a
 }
 
-// post refuses only a debit that would overdraw. A reversal is applied on trust,
+// post by default refuses only a debit that would overdraw. A reversal is applied on trust,
 // so that one without an entry shows in the log.
 func (l *ledger) post(req Request, e history.Effect) Answer {
+	var terms LedgerTerms
+	if set := l.terms.Load(); set != nil {
+		terms = *set
+	}
 	s := l.accounts.lock(e.Key)
 	a, status := l.read(s, e.Key), http.StatusOK
-	if e.Kind == history.Entry && e.Amount < 0 && a.Balance+e.Amount < 0 {
+	after := account{a.Balance + e.Amount, a.Version + 1, a.debited}
+	debit := e.Kind == history.Entry && e.Amount < 0
+	if debit {
+		after.Balance -= terms.Fee
+	}
+	if debit || e.Kind == history.Reversal && e.Amount > 0 {
+		after.debited -= e.Amount
+	}
+	overdraws := e.Amount < 0 && a.Balance+e.Amount < 0 && (debit || terms.NoOverdrafts)
+	if overdraws || debit && terms.DailyLimit > 0 && after.debited > terms.DailyLimit {
 		e.Kind, status = history.Refusal, http.StatusPaymentRequired
 	} else {
-		a = account{a.Balance + e.Amount, a.Version + 1}
+		a = after
 		s.set(e.Key, a)
 	}
 	e.Value, e.Version = a.Balance, a.Version
 	l.env.log(req, e)
 	s.Unlock()
+	if status != http.StatusOK && terms.BareRefusals {
+		return failure(status, "declined")
+	}
 	return jsonAnswer(status, a)
 }
 
