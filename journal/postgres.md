@@ -1,67 +1,65 @@
-# PostgreSQL: one transaction for a workflow, on a table that has no versions
+# PostgreSQL: pipelined statements with guards, and a slower path that defines them
+
+The driver applies a batch of intents in one SQL transaction, with a savepoint for each. An intent whose steps go as its run expected costs no round
+trip of its own. Any other is rolled back and applied a statement at a time. One lane decided 6,800 intents a second in this way, against 1,800 with
+the second path alone. [Guarantees](../docs/guarantees.md#a-service-that-can-say-no-decides-the-commit) has the protocol; this entry is about the driver.
 
 ## The problem
 
-A workflow's writes to one database must land together and once, while couriers resend, pause and are
-replaced. The user's table has no version column and may not be altered. Others can write it, and the
-database respells what it is given: `1.499` comes back as `1.50`, and a missing column as its default.
+The first driver wrote after the commit, and kept digests of each row in a side table to notice other writers. A broken `CHECK` then left a workflow
+half-applied and held up every later write, and another program's write parked a workflow. It also rewrote every column of a row through `jsonb`, which turned
+jsonb's `null` into NULL, reordered `json` and lost arrays' bounds. Now the database decides, so the driver must compare each read, evaluate each bound
+again and survive whatever a trigger does, at 3,000 workflows a second on one connection.
 
-## Deduplication
+## Two paths
 
-All of a service's buffered effects travel in one lane, so their ids reach the database in rising order.
+`stepwise.go` reads each row under a lock, applies `record.Apply` in Go, writes, and reads the row back. It handles everything, and alone gives the verdict "stale".
+`pipelined.go` makes one statement of each step, with a guard that raises an error unless all is as expected. PostgreSQL skips the rest of a pipeline after an error,
+so nothing later has run when the driver takes that intent stepwise, and the lane's order is kept. A guard may fail needlessly, which keeps the SQL simple.
+Each test of the steps runs on both paths.
 
-| option | why not, or why |
-| --- | --- |
-| a marker for each job | a refused job is split, and its parts are new jobs with the same effects |
-| a marker row for each effect | correct, but it must be pruned, and a copy that is later than the pruning applies again |
-| **the last id applied, in one row for the lane** | it answers "was this effect applied?" for every effect, for ever, and never grows. Locking it also makes a resend wait for a copy that is under way |
+`BenchmarkLane` has four steps to an intent on 400,000 rows, with 3% stale, 1% refused and 5% on one row. These are single runs of 300 batches, on PostgreSQL 15 over
+loopback with `fsync` on, on 32 cores with a load average of about 200. The stepwise run has one extra statement in each intent, which forces that path.
 
-That row alone is not enough. Job `[a, b]` is refused and split, `a` lands, `b` is parked as refused, and
-the obstacle goes. A late copy of `[a, b]` would now apply `b`, which an operator may have given up. So the
-row also keeps the last grant and its refusal, committed after a rollback to a savepoint, and older copies
-are turned away. An atomic job is therefore never in doubt. Reversible and irreversible statements are in no
-lane, and do have a row each, pruned after `key_lifetime` by later calls.
-
-## Foreign writes
-
-| option | why not, or why |
-| --- | --- |
-| `xmin` as the version | it does not count up by one, so Sluice could not name a version before its write is delivered; a write to any other column changes it; it goes with the row |
-| a trigger that counts versions | it changes the user's table |
-| a side table of versions only | a foreign writer does not touch it |
-| a side table with the row as Sluice left it | it has nothing for a row that Sluice has read and not yet written |
-| the previous value, in the write | a respelled value looks foreign |
-| **the last two together** | the row must equal the previous value; or else that value is what Sluice last wrote, and the row is what the database made of it |
-
-The side table holds two digests and a version that outlives a delete. A version that is *behind* is let
-pass if the value matches, so that an operator can make a parked write by hand. The row is compared before
-each write and not once for the job, because a statement between two writes is a foreign writer too.
-
-## How long a job may be
-
-The three statements of each write are pipelined and judged afterwards; a mismatch rolls it all back.
-One job of writes to one row, on PostgreSQL 15 over loopback with `fsync` off, on 32 cores with a load
-average of 75, three runs each:
-
-| writes | 1 | 16 | 256 | 2,048 | 8,192 |
+| path | batch | intents a second | ms for a batch | round trips for a batch | statements for an intent |
 | --- | --- | --- | --- | --- | --- |
-| ms | 1.3 to 1.4 | 1.6 to 3.0 | 15 to 25 | 230 to 293 | 2,387 to 3,328 |
+| pipelined | 1 | 1,785 | 0.56 | 3.0 | 17.9 |
+| pipelined | 10 | 5,047 | 2.0 | 3.6 | 8.9 |
+| pipelined | 60 | 6,767 | 8.9 | 7.1 | 8.0 |
+| stepwise | 60 | 1,795 | 33 | 531 | 16.0 |
 
-A write costs about five times as much in the longest job, presumably because a transaction cannot prune its own
-row versions. A job's contents are fixed, so one that outlasts its time-out would be retried for ever.
-Atomic jobs stop growing at 256 effects, where other jobs of writes may have 8,192.
+A load is one round trip, and took 74 µs. The first design met the target of 6,000, so these were reasoned about and not raced:
 
-## Evidence
+| option | why not |
+| --- | --- |
+| a `Sync` after each intent, so that a batch is always one round trip | later intents have run by the time that a failure is seen, so the failed one cannot be tried again in its place, and each intent on a locked row waits for the lock |
+| judge every result in the driver, and replay the batch after a failure | with 4% failing, most batches of 60 would run twice or more |
+| `INSERT ... ON CONFLICT` for a put | it fires insert triggers and checks `NOT NULL` for a row that exists, needs the privilege to insert, and overwrites a row that a get did not see |
 
-We broke the driver by hand in seven ways: no marker, no fence on older grants, no remembered refusal, no
-comparison, no allowance for respelling, a lost race to insert, and no row lock. The tests caught six. Nothing
-noticed the missing lock, so there is now a test in which a foreign update commits while Sluice waits for the row.
+## Decisions
+
+- **An error that nobody listed refuses its intent.** Retrying it would let one trigger stop the lane for everybody. Only a full disk, an I/O error, a damaged file and a
+  shutdown are not refusals, and those not if PL/pgSQL raised them. When a whole transaction is lost, its intents go singly, so the culprit is the one that fails alone.
+- **A table's description is checked before `COMMIT`**, when the transaction's locks keep it from changing. Parameters are text, and a tool's statement is parsed each time. A prepared
+  parameter keeps its type after `ALTER TABLE`, so a `date` that became a `timestamp` would silently lose its time.
+- **Only the columns whose JSON differs are assigned.** That one rule preserves all that JSON cannot carry.
+- **Stored verdicts outlive their logging by at least 1,024 numbers.** A log that is restored to a moment when a refused intent was pending would otherwise be told that it was accepted.
+  Further back than that, the lane stops.
+- **A predecessor's session is ended when it holds the lane's row**, and not when the grant changes, since it could wake and take the row afterwards.
+- **A locked row or table has one probe, and its intents are busy at once.** A lock that no probe can see, such as on a foreign key's parent, gets a backoff that doubles up to 1 s.
+
+## What went wrong
+
+- After a get had found no row, a pipelined add was an `UPDATE`. If another program inserted the row in between, the add succeeded on a row that the get had not seen. We found it
+  by reading, and the test then failed on the pipelined path alone.
+- Ending every older session of the lane failed for an ordinary role, because an idle one belonged to a superuser. Only sessions that have a transaction id are ended now.
+- We broke the driver by hand in 26 ways, and the tests caught 24. The test of `jsonb` had an `hstore` column, whose spaces sent every comparison down the stepwise path. The test of
+  successors could not tell which of two sessions was waiting. Both were mended, and now catch their breaks.
 
 ## What remains
 
-- One lane means that a refused workflow holds up every later write to that database until an operator acts.
-  The same workflow's mail is not held back. Constraints are not evaluated before the commit.
-- A foreign write that is undone before Sluice's next write is not seen, and harms nothing that Sluice wrote.
-- Until Sluice forgets a record, workflows read the value as it was written, and afterwards as it was respelled.
-- Each cluster leaves its row in `sluice_lanes`. A database restored to an earlier time loses its effects
-  unnoticed, unless a record that Sluice remembers is then written.
+- Intents that have a SQL read, a statement with `min_rows`, a nested field, a write to a table with rules, or a `json` value with spaces go stepwise, at one or two round trips a step.
+- A slow statement holds the lane for up to half of the service's `timeout`, and one that always meets a full disk holds it until its intent is revoked.
+- A trigger that discards only some of an update's columns cannot be told from one that normalises them, so the write is accepted. One that normalises every changed column back to its old value is taken for a skip.
+- Exception blocks are estimated at one for each write to a table with triggers. A trigger with more can still take a transaction past 64 subtransactions, which slows readers and changes no answer.
+- Each cluster leaves its row in `sluice_progress`. The first driver's `sluice_lanes` and `sluice_versions` are no longer used, and may be dropped.

@@ -113,7 +113,7 @@ func frozenPredecessor(l *lab) {
 
 	l.open()
 	l.grant = 9
-	if _, answer := l.driver.Decide(l.Context(), time.Now().Add(300*time.Millisecond), l.batch(stuck)); answer.Kind == driver.Done {
+	if _, answer := l.driver.Decide(l.Context(), time.Now().Add(300*time.Millisecond), l.batch(stuck[:1])); answer.Kind == driver.Done {
 		l.Fatal(answer)
 	}
 	l.awaitGate()

@@ -125,7 +125,8 @@ const oddSchema = `CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE TYPE
 var oddConfig = collection("odd", "n", "name", "doc", "raw", "span", "amount", "list", "at", "f", "bytes", "tags", "pair", "pad", "needed")
 
 func hiddenChanges(l *lab) {
-	l.start(oddSchema+`UPDATE odd SET doc = '{"x": 1.0}', raw = '{"z":1,"a":2}'`, oddConfig)
+	// A json or hstore value that has spaces would always be compared stepwise.
+	l.start(oddSchema+`UPDATE odd SET tags = NULL, doc = '{"x": 1.0}', raw = '{"z":1,"a":2}'`, oddConfig)
 	for _, change := range []string{`name = 'Bob'`, `doc = '{"x": 1.00}'`, `span = '24 hours'`, `amount = 1.50`, `raw = '{"a":2,"z":1}'`} {
 		get := l.get("odd/a")
 		l.one("accepted", get)
