@@ -12,10 +12,11 @@ import (
 
 // SQLSTATEs.
 const (
-	guardFailed      = "SL001" // raised by sluice_unexpected, in schema.sql
-	uniqueViolation  = "23505"
-	lockNotAvailable = "55P03"
-	deadlockDetected = "40P01"
+	guardFailed       = "SL001" // raised by sluice_unexpected, in schema.sql
+	protocolViolation = "08P01" // as when a statement is given the wrong number of parameters
+	uniqueViolation   = "23505"
+	lockNotAvailable  = "55P03"
+	deadlockDetected  = "40P01"
 )
 
 var errProtocol = errors.New("the server's answers do not match the requests")

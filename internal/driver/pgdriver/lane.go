@@ -232,7 +232,8 @@ func (p *progress) check(batch *driver.Batch) driver.Answer {
 		return driver.Answer{Kind: driver.Refused, Reason: fmt.Sprintf("grant %d has taken the lane over from grant %d", p.grant, batch.Grant)}
 	case p.decided > last || p.forgotten > batch.After:
 		return mismatch("the database has decided %d workflows, but the log has its verdicts for only %d and %d more pending. "+
-			"Sluice was restored from a backup, or a copy of this cluster uses the same database", p.decided, batch.After, len(batch.Intents))
+			"Sluice was restored from a backup, or a copy of this cluster uses the same database",
+			p.decided, batch.After, len(batch.Intents))
 	}
 	return driver.Answer{Kind: driver.Done}
 }

@@ -2,6 +2,7 @@ package pgdriver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"regexp"
@@ -306,6 +307,8 @@ func (s *stepper) repeatRead(ctx context.Context, step *driver.Step) error {
 	}
 	if err == nil {
 		err = checkCount(step.Call, result.count)
+	} else if hasCode(err, protocolViolation) {
+		err = s.miscounted(ctx, step.Call, err)
 	}
 	if err != nil {
 		refusal, refused := s.driver.refusal(err, pgx.ReadOnly)
@@ -322,6 +325,19 @@ func (s *stepper) repeatRead(ctx context.Context, step *driver.Step) error {
 		return errStale
 	}
 	return nil
+}
+
+// miscounted returns the error that Send gives for a statement with the wrong number of parameters, or else violation.
+func (s *stepper) miscounted(ctx context.Context, call *driver.Call, violation error) error {
+	if _, err := s.send(ctx); err != nil {
+		return err
+	}
+	statement := call.Request().Statement
+	described, err := s.conn.Prepare(ctx, "", statement.SQL, nil)
+	if err != nil {
+		return violation
+	}
+	return cmp.Or(checkParameters(statement, described), violation)
 }
 
 var orderBy = regexp.MustCompile(`(?is)\border\b.*\bby\b`)

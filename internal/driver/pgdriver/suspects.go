@@ -68,7 +68,8 @@ func (s *suspects) sessionLost(batch *driver.Batch, intents int, reason string) 
 		s.sessionsLost++
 	}
 	if s.sessionsLost >= maxSessionsLost {
-		s.refusal = fmt.Sprintf("the database's session ended or timed out %d times while it applied this workflow: %s", s.sessionsLost, reason)
+		s.refusal = fmt.Sprintf("the database's session ended or timed out %d times while it applied this workflow: %s",
+			s.sessionsLost, reason)
 	}
 }
 
@@ -114,7 +115,8 @@ func (d *Driver) explainDelay(ctx context.Context, conn *pgconn.PgConn, took tim
 		return ""
 	}
 	next := &explanation{asked: time.Now()}
-	_, _ = exchange(ctx, conn, query{sql: oldestSnapshotSQL, params: texts(number(oldSnapshot)), onRow: scan(&next.text)}) // it is only a hint
+	oldest := query{sql: oldestSnapshotSQL, params: texts(number(oldSnapshot)), onRow: scan(&next.text)}
+	_, _ = exchange(ctx, conn, oldest) // it is only a hint
 	if next.text != "" {
 		next.text += ", which slows every write to a busy row; end it"
 	}
