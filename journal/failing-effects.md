@@ -25,6 +25,17 @@ out would starve it. So it waits in a list by due time, and the two take turns. 
 **An outcome that outlives its owed effects.** A count for each workflow would add a row to every commit. A commit's effects have consecutive ids, so an expired outcome
 is looked up against the outbox. The sweep of the disk runs on another thread, and gets a copy of counts by spans of a million ids.
 
+## Evidence
+
+At 54c02e4, on a machine that was busy with other work. The first two ran at 0.15 of their rate, which is 450 workflows a second, and have not been repeated at the full rate.
+
+| run | seed | violations, in doubt | |
+| --- | --- | --- | --- |
+| [ten minutes without email](outage.md) | 405342553 | 0, 0 | none failed; a backlog of 267,000; no mail was more than 4.3 s overdue, of 28 allowed; no process rose by more than 343 MB |
+| `disaster.toml` | 3692888960 | 0, 0 | no effect was more than 12.7 s overdue, of 91 allowed |
+| `edges.toml` | | 0, 0 | |
+| the simulator | 600 fresh seeds | none failed | |
+
 ## What remains
 
 - A lone effect that gets 500 or silence looks just like an outage. It holds nothing up, but is parked only when `key_lifetime` ends.
