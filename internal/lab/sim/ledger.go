@@ -102,6 +102,20 @@ func (o *outside) add(s state, entries [leaves]int, sign int64) state {
 	return s
 }
 
+// since returns the states with each total that the other program's entries on an account have had since a time.
+func (o *outside) since(before [leaves]int, leaf int, states []state) (all []state) {
+	if leaf >= leaves {
+		return states
+	}
+	for entries := before[leaf]; entries <= len(o.totals[leaf]); entries++ {
+		for _, s := range states {
+			s.funds[leaf] += o.total(leaf, entries)
+			all = append(all, s)
+		}
+	}
+	return all
+}
+
 // place returns the fewest outside entries on each account, and no fewer than least, that explain a run's answers.
 func (p *promises) place(r *run, s state, least [leaves]int) (entries [leaves]int, ok bool) {
 	entries = least

@@ -213,11 +213,10 @@ func (p *promises) refused(r *run) {
 			states = append(states, state{stock: stock, rounds: p.world.actual.rounds})
 		}
 	}
+	if last.tool.root == "funds" {
+		states = p.outside.since(r.try.outsideBefore, last.leaf(), states)
+	}
 	for _, s := range states {
-		if leaf := last.leaf(); p.world.plan.Ledger.Outsider && last.tool.root == "funds" {
-			least := p.outside.total(leaf, r.try.outsideBefore[leaf])
-			s.funds[leaf] += slices.Min(append([]int64{least}, p.outside.totals[leaf][r.try.outsideBefore[leaf]:]...))
-		}
 		for _, m := range earlier {
 			if c := p.immediate(m.call); c != nil && m.stands() {
 				c.tool.do(&s, c)
