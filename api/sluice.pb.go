@@ -158,34 +158,34 @@ const (
 	Error_LEASE_LOST        Error_Code = 10
 	Error_DEADLINE          Error_Code = 11
 	Error_DEADLOCK          Error_Code = 12
-	Error_REQUESTED         Error_Code = 13  // aborted by the caller or an operator
-	Error_FOREIGN_WRITE     Error_Code = 14  // something else wrote to a record, or something is still owed to it after a restore
-	Error_UNAVAILABLE       Error_Code = 15  // this gateway cannot serve the try; resume it on another
-	Error_DENIED            Error_Code = 16  // a person said no, which ends every try of the id
-	Error_REFUSED_AT_COMMIT Error_Code = 130 // the service that decides the commit said no, as for a constraint; the message has its words
+	Error_REQUESTED         Error_Code = 13 // aborted by the caller or an operator
+	Error_FOREIGN_WRITE     Error_Code = 14 // something else wrote to a record, or something is still owed to it after a restore
+	Error_UNAVAILABLE       Error_Code = 15 // this gateway cannot serve the try; resume it on another
+	Error_DENIED            Error_Code = 16 // a person said no, which ends every try of the id
+	Error_REFUSED_AT_COMMIT Error_Code = 17 // the service that decides the commit said no, as for a constraint; the message has its words
 )
 
 // Enum value maps for Error_Code.
 var (
 	Error_Code_name = map[int32]string{
-		0:   "CODE_UNSPECIFIED",
-		1:   "INVALID",
-		2:   "UNKNOWN_TOOL",
-		3:   "TOO_LARGE",
-		4:   "ID_REUSED",
-		5:   "NOT_FOUND",
-		6:   "SEALED",
-		7:   "REFUSED",
-		8:   "SERVICE_FAILED",
-		9:   "OVERLOADED",
-		10:  "LEASE_LOST",
-		11:  "DEADLINE",
-		12:  "DEADLOCK",
-		13:  "REQUESTED",
-		14:  "FOREIGN_WRITE",
-		15:  "UNAVAILABLE",
-		16:  "DENIED",
-		130: "REFUSED_AT_COMMIT",
+		0:  "CODE_UNSPECIFIED",
+		1:  "INVALID",
+		2:  "UNKNOWN_TOOL",
+		3:  "TOO_LARGE",
+		4:  "ID_REUSED",
+		5:  "NOT_FOUND",
+		6:  "SEALED",
+		7:  "REFUSED",
+		8:  "SERVICE_FAILED",
+		9:  "OVERLOADED",
+		10: "LEASE_LOST",
+		11: "DEADLINE",
+		12: "DEADLOCK",
+		13: "REQUESTED",
+		14: "FOREIGN_WRITE",
+		15: "UNAVAILABLE",
+		16: "DENIED",
+		17: "REFUSED_AT_COMMIT",
 	}
 	Error_Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":  0,
@@ -205,7 +205,7 @@ var (
 		"FOREIGN_WRITE":     14,
 		"UNAVAILABLE":       15,
 		"DENIED":            16,
-		"REFUSED_AT_COMMIT": 130,
+		"REFUSED_AT_COMMIT": 17,
 	}
 )
 
@@ -5197,12 +5197,12 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x04OPEN\x10\x01\x12\r\n" +
 	"\tCOMMITTED\x10\x02\x12\v\n" +
 	"\aABORTED\x10\x03B\x0f\n" +
-	"\r_input_digest\"\xbb\x03\n" +
+	"\r_input_digest\"\xba\x03\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.sluice.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
 	"\tretryable\x18\x03 \x01(\bR\tretryable\x12$\n" +
-	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\xa8\x02\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\xa7\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\x10\n" +
@@ -5225,8 +5225,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\rFOREIGN_WRITE\x10\x0e\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x0f\x12\n" +
 	"\n" +
-	"\x06DENIED\x10\x10\x12\x16\n" +
-	"\x11REFUSED_AT_COMMIT\x10\x82\x01\"\x12\n" +
+	"\x06DENIED\x10\x10\x12\x15\n" +
+	"\x11REFUSED_AT_COMMIT\x10\x11\"\x12\n" +
 	"\x10ListToolsRequest\":\n" +
 	"\x11ListToolsResponse\x12%\n" +
 	"\x05tools\x18\x01 \x03(\v2\x0f.sluice.v1.ToolR\x05tools\"\xc2\x01\n" +
