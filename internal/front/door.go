@@ -22,11 +22,15 @@ type door struct {
 	mu      sync.Mutex
 	rules   admission.Door
 	limited bool // as last logged
+	// queued is how many of the open tries were waiting their turn on a record or an account at the last probe. They
+	// make no work, so the rules are not told of them. Otherwise one long queue would look like a surge, and would
+	// use up the limit on open tries, so that workflows which never touch its record would be refused.
+	queued int64
 }
 
 func (d *door) admit(workflow string, open int64) *api.Error {
 	d.mu.Lock()
-	after, ok := d.rules.Admit(time.Since(d.started), workflow, int(open))
+	after, ok := d.rules.Admit(time.Since(d.started), workflow, int(max(0, open-d.queued)))
 	d.mu.Unlock()
 	if ok {
 		return nil
@@ -48,9 +52,10 @@ func (d *door) busy() bool {
 	return d.rules.Busy()
 }
 
-func (d *door) observe(delay time.Duration, open int64) {
+func (d *door) observe(delay time.Duration, open, queued int64) {
 	d.mu.Lock()
-	d.rules.Observe(time.Since(d.started), delay, int(open))
+	d.queued = queued
+	d.rules.Observe(time.Since(d.started), delay, int(max(0, open-queued)))
 	was, is := d.limited, d.rules.Limit() != 0
 	d.limited = is
 	d.mu.Unlock()
@@ -75,10 +80,11 @@ func (s *server) probe(ctx context.Context) error {
 			socket.Outgoing.Leave()
 		}
 		s.probingSince.Store(new(time.Now()))
-		if _, err := s.gateway.Confirm(ctx, &wire.Query{Body: &wire.Query_Probe{Probe: &wire.Probe{}}}); err != nil {
+		reply, err := s.gateway.Confirm(ctx, &wire.Query{Body: &wire.Query_Probe{Probe: &wire.Probe{}}})
+		if err != nil {
 			return nil // the gateway is stopping
 		}
 		s.probingSince.Store(nil)
-		s.door.observe(time.Since(due), s.open.Load())
+		s.door.observe(time.Since(due), s.open.Load(), int64(reply.Queued))
 	}
 }

@@ -35,6 +35,7 @@ type Machine struct {
 	claims     frontier.Table
 	intents    intentLocks
 	waiters    map[waitKey]map[*wire.Wait]*try
+	queued     map[uint64]int                   // by gateway, the waits at the gate or in an account's queue; none is 0
 	holdWaits  int                              // waits for another try's reversible effect
 	lines      map[string]*btree.BTreeG[caller] // by service; none is empty
 	turns      map[string]*btree.BTreeG[turn]   // by record; none is empty
@@ -84,6 +85,7 @@ func Load(store table.Store) *Machine {
 		waiters:    map[waitKey]map[*wire.Wait]*try{},
 		lines:      map[string]*btree.BTreeG[caller]{},
 		turns:      map[string]*btree.BTreeG[turn]{},
+		queued:     map[uint64]int{},
 		debits:     map[string]*debitQueue{},
 		subtrees:   map[string]*subtree{},
 		asking:     map[*try]bool{},
@@ -149,7 +151,9 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 		return m.judge(gateway+command.Id, body.Verdict)
 	case *wire.Command_Query:
 		if command.Try == nil {
-			return m.Query(body.Query)
+			reply := m.Query(body.Query)
+			reply.Queued = uint32(m.queued[gateway])
+			return reply
 		}
 	}
 	if command.Try == nil {

@@ -153,6 +153,7 @@ func (m *Machine) indexWait(t *try, w *wire.Wait) {
 	if w.Need != nil {
 		m.joinDebits(t, w)
 	}
+	m.countQueued(w, +1)
 	key := keyOf(w)
 	if m.waiters[key] == nil {
 		m.waiters[key] = map[*wire.Wait]*try{}
@@ -173,6 +174,7 @@ func (m *Machine) unindexWait(t *try, w *wire.Wait) {
 	if w.Need != nil {
 		m.leaveDebits(t, w)
 	}
+	m.countQueued(w, -1)
 	key := keyOf(w)
 	if delete(m.waiters[key], w); len(m.waiters[key]) == 0 {
 		delete(m.waiters, key)
@@ -182,6 +184,16 @@ func (m *Machine) unindexWait(t *try, w *wire.Wait) {
 	}
 	w.Holder, w.Resource, w.AtGate, w.InLine = 0, "", false, false
 	w.Need, w.Behind, w.Urgent = nil, false, false
+}
+
+func (m *Machine) countQueued(w *wire.Wait, n int) {
+	if !w.AtGate && w.Need == nil {
+		return
+	}
+	m.queued[w.Gateway] += n
+	if m.queued[w.Gateway] == 0 {
+		delete(m.queued, w.Gateway)
+	}
 }
 
 func (m *Machine) endWaits(t *try, reply *wire.Reply) {

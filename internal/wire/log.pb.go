@@ -1104,6 +1104,7 @@ type Reply struct {
 	Parked               []*Effect                    `protobuf:"bytes,16,rep,name=parked,proto3" json:"parked,omitempty"`
 	Resolutions          *api.ListResolutionsResponse `protobuf:"bytes,17,opt,name=resolutions,proto3" json:"resolutions,omitempty"`
 	JobsLeft             uint32                       `protobuf:"varint,18,opt,name=jobs_left,json=jobsLeft,proto3" json:"jobs_left,omitempty"`
+	Queued               uint32                       `protobuf:"varint,120,opt,name=queued,proto3" json:"queued,omitempty"` // to a logged query with no try: how many of the asking gateway's commands wait their turn on a resource
 	Approvals            *api.ListApprovalsResponse   `protobuf:"bytes,23,opt,name=approvals,proto3" json:"approvals,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -1303,6 +1304,13 @@ func (x *Reply) GetResolutions() *api.ListResolutionsResponse {
 func (x *Reply) GetJobsLeft() uint32 {
 	if x != nil {
 		return x.JobsLeft
+	}
+	return 0
+}
+
+func (x *Reply) GetQueued() uint32 {
+	if x != nil {
+		return x.Queued
 	}
 	return 0
 }
@@ -5112,7 +5120,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\vresolutions\x18\v \x01(\v2!.sluice.v1.ListResolutionsRequestH\x00R\vresolutions\x12J\n" +
 	"\rconfiguration\x18d \x01(\v2\".sluice.v1.GetConfigurationRequestH\x00R\rconfiguration\x12?\n" +
 	"\tapprovals\x18\x1e \x01(\v2\x1f.sluice.v1.ListApprovalsRequestH\x00R\tapprovalsB\x06\n" +
-	"\x04body\"\xad\b\n" +
+	"\x04body\"\xc5\b\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.sluice.v1.ErrorR\x05error\x12,\n" +
@@ -5140,7 +5148,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\tworkflows\x18\x0f \x01(\v2 .sluice.v1.ListWorkflowsResponseR\tworkflows\x12+\n" +
 	"\x06parked\x18\x10 \x03(\v2\x13.sluice.wire.EffectR\x06parked\x12D\n" +
 	"\vresolutions\x18\x11 \x01(\v2\".sluice.v1.ListResolutionsResponseR\vresolutions\x12\x1b\n" +
-	"\tjobs_left\x18\x12 \x01(\rR\bjobsLeft\x12>\n" +
+	"\tjobs_left\x18\x12 \x01(\rR\bjobsLeft\x12\x16\n" +
+	"\x06queued\x18x \x01(\rR\x06queued\x12>\n" +
 	"\tapprovals\x18\x17 \x01(\v2 .sluice.v1.ListApprovalsResponseR\tapprovals\"\x94\x01\n" +
 	"\x03Try\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x10\n" +

@@ -1,0 +1,29 @@
+package txn
+
+import (
+	"strings"
+	"testing"
+
+	"sluice/internal/wire"
+)
+
+func TestAGatewayIsToldHowManyOfItsTriesWaitTheirTurn(t *testing.T) {
+	w := newWorld(t)
+	expect := func(gateway uint64, want uint32, script string) {
+		t.Helper()
+		for line := range strings.SplitSeq(script, ";") {
+			w.step(line)
+		}
+		got := ^uint32(0)
+		probe := &wire.Query{Body: &wire.Query_Probe{Probe: &wire.Probe{}}}
+		w.log(gateway, &wire.Command{Body: &wire.Command_Query{Query: probe}}, func(r *wire.Reply) { got = r.Queued })
+		if got != want {
+			t.Errorf("after %q gateway %d has %d queued, not %d", script, gateway, got, want)
+		}
+	}
+	expect(1, 1, "a: begin stock/1; b: add stock/1 1; b: seal")
+	expect(1, 1, "given bank/1=1; c: entry bank/1 -1; deliver e1; d: balance bank/1 refused=-1")
+	expect(1, 2, "d: entry bank/1 -1 again")
+	expect(2, 0, "start-gateway 2")
+	expect(1, 0, "a: abort; c: seal")
+}
