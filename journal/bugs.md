@@ -572,6 +572,12 @@ One now holds for 8 s. Test: `TestAMissedAppointmentExpires`.
 
 `waiting-is-silence` changes something only if a timer fires late, so the test that had caught it did so by luck. `TestALateTimerDoesNotTakeWaitingForSilence` needs none.
 
+## A pause restarted the lifetime of a key
+
+Found by seed 766169473082, one in 30,000. A request was answered "no effect" while a duplicate of it took effect, as can happen
+behind a proxy that retries. The outbox then treated the effect as never sent, and counted its key's lifetime anew at each try.
+The last try came after the service had forgotten the key, and the undo was made twice. The lifetime now runs from the first grant.
+
 ## Known, and not fixed
 
 None of these is known to lose data or to give a wrong answer.

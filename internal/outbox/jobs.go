@@ -117,7 +117,8 @@ func (o *Outbox) Reclaim(gateway uint64, workflow string, payload []byte) {
 
 func (o *Outbox) grant(e *wire.Effect, gateway uint64, direct bool) (grant uint64) {
 	o.resume(e)
-	if e.Grants++; e.Grants == 1 {
+	e.Grants++
+	if e.FirstWallMs == 0 {
 		e.FirstWallMs = o.owner.WallMs()
 	}
 	if e.Links.JobSize == 0 {

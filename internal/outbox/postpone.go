@@ -23,7 +23,9 @@ func (o *Outbox) postpone(e *wire.Effect, p *wire.Postponement) {
 	o.recall(e.Id)
 	e.Failing = p.Failing
 	if p.NoEffect && e.Grants == 1 {
-		e.Grants = 0 // no copy is abroad, so a later refusal is final and the key's lifetime starts again
+		// A later refusal is then final. But the key's lifetime does not start again: a proxy may have sent the
+		// request twice and passed on only the copy's failure, and the service remembers the key from that time.
+		e.Grants = 0
 	}
 	row := o.postponed.Insert(e.Id)
 	*row = wire.PostponedRow{Effect: e.Id, Service: e.Service, DueUs: o.owner.ClockUs() + p.PauseUs}

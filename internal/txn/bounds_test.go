@@ -90,3 +90,17 @@ func TestOnlyExpiredOutcomesAreSwept(t *testing.T) {
 		t.Errorf("kept %q", kept)
 	}
 }
+
+// If it did, an effect whose duplicate had landed could be sent again after its service had forgotten the key.
+func TestAPauseDoesNotRestartTheLifetimeOfAKey(t *testing.T) {
+	w := newWorld(t)
+	for _, line := range []string{"tick 1s", "a: hold mail/1", "a: seal"} {
+		w.step(line)
+	}
+	first := w.sending("e1").job.Effects[0].FirstWallMs
+	w.step("postpone e1 pause=1s is=harmless")
+	w.step("tick 1500ms")
+	if again := w.sending("e1").job.Effects[0]; first == 0 || again.Grants != 1 || again.FirstWallMs != first {
+		t.Errorf("it was first given out at %d, and is now %v", first, again)
+	}
+}
