@@ -61,11 +61,13 @@ func findClaim(list []*wire.Claim, resource string, mode frontier.Mode) *wire.Cl
 	return nil
 }
 
-// dropClaim ends one of the claims that have a budget, if the try has it.
-func (m *Machine) dropClaim(t *try, resource string, mode frontier.Mode) {
-	if claim := findClaim(t.Claims, resource, mode); claim != nil {
-		t.Claims = slices.DeleteFunc(t.Claims, func(other *wire.Claim) bool { return other == claim })
-		m.removeClaims(t, &[]*wire.Claim{claim})
+// dropClaims ends the try's claims on a whole record, apart from its scope.
+func (m *Machine) dropClaims(t *try, resource string) {
+	for _, mode := range []frontier.Mode{frontier.Read, frontier.Add, frontier.Write} {
+		if claim := findClaim(t.Claims, resource, mode); claim != nil {
+			t.Claims = slices.DeleteFunc(t.Claims, func(other *wire.Claim) bool { return other == claim })
+			m.removeClaims(t, &[]*wire.Claim{claim})
+		}
 	}
 }
 

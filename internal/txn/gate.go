@@ -333,7 +333,7 @@ func (m *Machine) claimReads(t *try, seal *wire.Seal) {
 			m.addClaim(t, &t.Claims, a.Base.Resource, frontier.Read)
 			continue
 		}
-		m.dropClaim(t, a.Base.Resource, frontier.Read) // with which it may have waited for an intent
+		m.dropClaims(t, a.Base.Resource) // with which it may have waited for an intent
 		if t.Repairs >= unclaimedRepairs {
 			m.claimAnswers(t, a)
 		}

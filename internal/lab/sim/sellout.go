@@ -26,7 +26,8 @@ func (p *plan) drawSellOut(seed uint64) {
 		p.Tools = []string{"charge", "credit"}
 	}
 	p.Workflows, p.Keys, p.Rivals, p.Storm = sellOutWorkflows, 1, 0, 1000*ms
-	p.Claims, p.MaxOpen, p.Idle, p.RecordMemory = "lazy", 1000, 30000*ms, 30000*ms
+	p.Claims, p.MaxOpen, p.Idle = "lazy", 1000, 30000*ms
+	p.RecordMemory = 2 * settleWithin // a record that is forgotten lets its whole queue go
 	p.Lagging, p.Approval = false, approvalPlan{}
 	for name, s := range p.Services {
 		s.Concurrency, s.MaxBacklog = 1000, 1000
