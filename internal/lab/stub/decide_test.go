@@ -106,3 +106,19 @@ func TestTheInventoryRemembersARefusal(t *testing.T) {
 		}
 	}
 }
+
+func TestADeclineOnARecordThatAnotherWriterHasChangedIsRepaired(t *testing.T) {
+	c := startDecidingCluster(t)
+	restock := sync.OnceFunc(func() {
+		c.must(postJSON(c.urls[workload.Inventory]+"/writes", `{"writes":[{"key":"stock/1","version":0,"value":9}]}`))
+	})
+	reserve := func(a *agent) {
+		a.call("restock", client.Args{"key": "stock/2", "qty": 1})
+		a.call("reserve", client.Args{"key": "stock/1", "qty": 8})
+		restock()
+	}
+	c.must(c.run(reserve))
+	c.wantWritesAndMails(3, 0)
+	c.wantError(c.run(reserve), "reserve was refused")
+	c.wantWritesAndMails(3, 0)
+}
