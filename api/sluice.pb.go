@@ -1456,7 +1456,8 @@ type CallRequest struct {
 	//
 	// With a run and an index, a unary caller that has hung up may send the very same request again.
 	// If the first copy still waits, both get its answer. If not, it is answered anew, and a change
-	// is still made only once. Any other request for an index that is in flight is INVALID.
+	// is still made only once. Any other request for an index that is in flight is INVALID, and so
+	// is another call at the index of one that succeeded.
 	Run   uint32 `protobuf:"varint,5,opt,name=run,proto3" json:"run,omitempty"`
 	Index uint32 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
 	// Answered calls of this run that the gateway has not seen on this stream.
@@ -1900,8 +1901,10 @@ type CommitRequest struct {
 	Try        uint32                 `protobuf:"varint,2,opt,name=try,proto3" json:"try,omitempty"`
 	ResultJson string                 `protobuf:"bytes,3,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"` // remembered with the outcome
 	Run        uint32                 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`                                // as in CallRequest
-	Calls      uint32                 `protobuf:"varint,5,opt,name=calls,proto3" json:"calls,omitempty"`                            // how many the run made; unused when run is 0
-	Made       []*MadeCall            `protobuf:"bytes,6,rep,name=made,proto3" json:"made,omitempty"`
+	// How many the run made, which must be as many as the gateway has. When run is 0 it may be left out,
+	// unless the try was resumed. Give it anyway: it finds a call that was lost, or was sent twice.
+	Calls uint32      `protobuf:"varint,5,opt,name=calls,proto3" json:"calls,omitempty"`
+	Made  []*MadeCall `protobuf:"bytes,6,rep,name=made,proto3" json:"made,omitempty"`
 	// Not empty if the function has declined, by failing: the reason. Nothing is committed. If all that the
 	// run saw was true at one moment, the try aborts with Outcome.declined. Otherwise it is repaired.
 	Decline       string `protobuf:"bytes,60,opt,name=decline,proto3" json:"decline,omitempty"`

@@ -278,9 +278,10 @@ func (d *desk) absent(key tryKey) (*api.Outcome, error) {
 	if outcome != nil || err != nil {
 		return outcome, err
 	}
-	code := api.Error_UNAVAILABLE
+	code, advice := api.Error_UNAVAILABLE, ""
 	if d == d.caller.unary {
 		code = api.Error_NOT_FOUND
+		advice = ". Ask the gateway that began it. If that one is gone, so are its calls: abort it, and begin another try"
 	}
-	return nil, api.Errorf(code, "try %d of workflow %q is not open on this gateway", key.try, key.workflow)
+	return nil, api.Errorf(code, "try %d of workflow %q is not open on this gateway%s", key.try, key.workflow, advice)
 }

@@ -56,6 +56,10 @@ func (t *Try) accept(r *api.CallRequest) (*Call, *api.Error) {
 	if r.Run == 0 {
 		index = uint32(len(t.calls))
 	}
+	if r.Index != 0 && r.Index != index {
+		return nil, api.Errorf(api.Error_INVALID, "a call without a run is the next call, which is %d and not %d. "+
+			"To send a call again, give both its run and its index", index, r.Index)
+	}
 	c, err := t.place(index, r.Tool, r.ArgumentsJson, 0)
 	if err != nil {
 		return nil, err
@@ -130,6 +134,10 @@ func (t *Try) place(index uint32, tool, arguments string, told tag) (*Call, *api
 	}
 	if old := t.calls[index]; old != nil && old.done != nil {
 		return nil, api.Errorf(api.Error_INVALID, "call %d is in flight already", index)
+	}
+	if old := t.calls[index]; old != nil && old.stands() && (old.asked.tool != tool || old.asked.arguments != arguments) {
+		return nil, api.Errorf(api.Error_INVALID, "call %d of run %d was another call, which this one would drop. "+
+			"Give a new call the next index", index, t.run)
 	}
 	c := &Call{index: int(index), told: told}
 	c.asked.tool, c.asked.arguments = tool, arguments

@@ -70,7 +70,14 @@ func (t *Try) endRun(r *api.CommitRequest) *api.Error {
 	if err := t.enterRun(r.Run, r.Made); err != nil {
 		return err
 	}
-	if r.Run != 0 && int(r.Calls) != len(t.calls) {
+	counted := r.Run != 0 || r.Calls != 0
+	if !counted && t.resumed {
+		// The caller charges and mails through one gateway, which dies. It begins the try again here, and commits.
+		// That run has no calls, so the charge would be undone, and the caller would be told COMMITTED.
+		return api.Errorf(api.Error_INVALID, "the try was resumed on this gateway, which does not have its earlier calls. "+
+			`Make them all again, and give their number as "calls"`)
+	}
+	if counted && int(r.Calls) != len(t.calls) {
 		return api.Errorf(api.Error_INVALID, "run %d is said to have made %d calls, but has %d", t.run, r.Calls, len(t.calls))
 	}
 	if err := t.complete(len(t.calls)); err != nil {

@@ -48,6 +48,7 @@ type Try struct {
 	logged   bool   // txn knows of it
 	unheard  bool   // it has made calls since txn last heard of it
 	heardUs  int64  // when that was, by the log's clock
+	resumed  bool   // it may have made calls elsewhere
 	absent   bool   // its caller is
 	prefix   string // of its placeholders, once that has been needed
 }
@@ -84,6 +85,7 @@ func (g *Gateway) Begin(ctx context.Context, r *api.BeginRequest, permits func(t
 	}
 	t.postings.add(reply.Postings...)
 	t.question = reply.Question
+	t.resumed = r.Hop > 0 || reply.Open
 	return t, nil, nil
 }
 
@@ -180,10 +182,17 @@ func (t *Try) Abort(ctx context.Context, r *api.AbortRequest) (*api.Outcome, err
 // InputDigest identifies the try's input.
 func (t *Try) InputDigest() uint64 { return t.id.Digest }
 
-// Repeats returns an error unless other, a second beginning of this try, has the same input.
+// Repeats returns an error unless other, a second beginning of this try, has the same input and comes
+// before any call. A script that starts again from its Begin would otherwise make each of its calls twice.
 func (t *Try) Repeats(other *Try) error {
 	if t.id.Digest != other.id.Digest {
 		return api.Errorf(api.Error_ID_REUSED, "workflow id %q is already in use with other input", t.id.Workflow)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.calls) > 0 {
+		return api.Errorf(api.Error_INVALID, "try %d of workflow %q has made calls already. "+
+			"To start again, abort it and begin another try", t.id.Try, t.id.Workflow)
 	}
 	return nil
 }

@@ -89,7 +89,9 @@ func (m *Machine) peek(id *wire.Try) *wire.Reply {
 	if m.tries.Len() >= int(m.settings().MaxOpen) {
 		return &wire.Reply{Error: m.tooMany()}
 	}
-	return m.blank()
+	reply := m.blank()
+	reply.Open = m.lookUp(id) != nil
+	return reply
 }
 
 func (m *Machine) lookUp(id *wire.Try) *try {

@@ -555,7 +555,8 @@ export type CallRequest = Message<"sluice.v1.CallRequest"> & {
    *
    * With a run and an index, a unary caller that has hung up may send the very same request again.
    * If the first copy still waits, both get its answer. If not, it is answered anew, and a change
-   * is still made only once. Any other request for an index that is in flight is INVALID.
+   * is still made only once. Any other request for an index that is in flight is INVALID, and so
+   * is another call at the index of one that succeeded.
    *
    * @generated from field: uint32 run = 5;
    */
@@ -845,7 +846,8 @@ export type CommitRequest = Message<"sluice.v1.CommitRequest"> & {
   run: number;
 
   /**
-   * how many the run made; unused when run is 0
+   * How many the run made, which must be as many as the gateway has. When run is 0 it may be left out,
+   * unless the try was resumed. Give it anyway: it finds a call that was lost, or was sent twice.
    *
    * @generated from field: uint32 calls = 5;
    */

@@ -1,0 +1,51 @@
+package node_test
+
+import (
+	"net/http"
+	"testing"
+)
+
+// The second gateway has none of the calls, so its commit would refund the charge, send no mail, and say COMMITTED.
+func TestATryThatMovedGatewaysDoesNotCommitWithoutItsCalls(t *testing.T) {
+	t.Parallel()
+	for _, hop := range []string{"'hop':0", "'hop':1"} {
+		c := start(t)
+		w := c.begin("w")
+		w.call("sit", "{'key':'1'}")
+		w.call("mail", "{'key':'seated'}")
+		w.gateway = 1
+		w.commit().fails(http.StatusNotFound, "NOT_FOUND", "begin another try")
+		w.send("Begin", hop).has("outcome.state", "OPEN")
+		w.commit().fails(http.StatusBadRequest, "INVALID", "does not have its earlier calls")
+		w.send("Commit", "'calls':2").fails(http.StatusBadRequest, "INVALID", "but has 0")
+
+		w.call("sit", "{'key':'1'}")
+		w.call("mail", "{'key':'seated'}")
+		w.send("Commit", "'calls':2").has("outcome.state", "COMMITTED")
+		c.delivered("sit 1", "mail seated")
+	}
+}
+
+func TestAnHTTPCallerCannotDropOrDoubleACallByASlip(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	const mail, other = "'tool':'mail','arguments':{'key':'a'}", "'tool':'mail','arguments':{'key':'b'}"
+
+	w := c.begin("no-index")
+	w.send("Call", "'run':1,'tool':'mail','arguments':{'key':'{{sluice:'}").fails(http.StatusBadRequest, "INVALID", "placeholder")
+	w.send("Call", "'run':1,"+mail).has("answer.kind", "HELD") // a call that failed may be corrected
+	w.send("Call", "'run':1,"+mail).has("answer.kind", "HELD")
+	w.send("Call", "'run':1,"+other).fails(http.StatusBadRequest, "INVALID", "the next index")
+
+	w = c.begin("no-run")
+	w.send("Call", mail)
+	w.send("Call", "'index':1,"+other).has("answer.kind", "HELD")
+	w.send("Call", "'index':1,"+other).fails(http.StatusBadRequest, "INVALID", "without a run")
+	w.send("Commit", "'calls':1").fails(http.StatusBadRequest, "INVALID", "but has 2")
+
+	w = c.begin("script-started-again")
+	w.send("Begin", "").has("outcome.state", "OPEN")
+	w.send("Call", mail)
+	w.send("Begin", "").fails(http.StatusBadRequest, "INVALID", "another try")
+	c.delivered()
+}
