@@ -41,8 +41,21 @@ ABORT_TOOL = Tool(
     held=False,
 )
 
+# How providers say that a model ended its own turn, in lower case. Others mean a token limit, a filter or an error.
+_ANSWER_ENDINGS = {"stop", "end_turn", "stop_sequence", "eos", "eos_token", "complete", "completed"}
+_CALL_ENDINGS = {"tool_calls", "tool_call", "tool_use", "function_call"}
+
 # How long a call waits for the one that the model wrote before it, which the framework may never make.
 ORDER_SECONDS = 1
+
+
+def is_own_ending(ending: object, has_calls: bool) -> bool:
+    """Reports whether a provider's reason for stopping, if it gave one, fits a whole response.
+
+    A response that stopped to call a tool, and has no call, has lost that call on the way.
+    """
+    reason = str(ending).lower()
+    return not ending or reason in _ANSWER_ENDINGS or (has_calls and reason in _CALL_ENDINGS)
 
 
 class Unwinding(BaseException):
@@ -104,6 +117,7 @@ class AgentRun:
     def __init__(self, tx: BaseTx, steps: Steps):
         self.tx, self.steps = tx, steps
         self.unseen_refusal: str | None = None  # of a call since the last model response
+        self.asked_to_abort = False  # by a model, even if the framework never ran that call
         self._lock = threading.Lock()
         self._requests: dict[tuple[str, str], list[ToolRequest]] = {}  # by call id and tool; some models reuse ids
 
@@ -125,6 +139,7 @@ class AgentRun:
         with self._lock:
             self.unseen_refusal, request = None, None
             for id, tool in calls:
+                self.asked_to_abort |= tool == ABORT_TOOL.name
                 if tool in self.tx._tools:
                     request = ToolRequest(request)
                     self._requests.setdefault((id, tool), []).append(request)
@@ -266,12 +281,15 @@ async def transact(
         steps[tx.try_.id].rewind()
         start = time.monotonic()
         try:
-            with _entered(new_run(tx, steps[tx.try_.id])):
+            run = new_run(tx, steps[tx.try_.id])
+            with _entered(run):
                 last[tx.try_.id], answer = await loop()
         except Unwinding as abort:
             raise abort.error from abort.error.__cause__
         finally:
             tx._thought_for(time.monotonic() - start)
+        if run.asked_to_abort:  # its call was malformed, or over a limit, and its last answer may be "I have aborted"
+            tx.abort("the model asked to abort")
         return answer
 
     def enter(tx: BaseTx) -> Any:

@@ -17,7 +17,8 @@ _scalar = json.JSONEncoder(ensure_ascii=False, allow_nan=False).encode
 def encode(value: Any, *, class_names: bool = False) -> str:
     """Returns JSON that is the same for equal values, so that a repair recognises its calls.
 
-    With `class_names` the text is not JSON, but tells `Approve(order=1)` from `Reject(order=1)`.
+    With `class_names` the text is not JSON, but tells `Approve(order=1)` from `Reject(order=1)`, and a mapping
+    keeps its order. That is for the input of a step, whose body can see both.
     """
     if value is None or isinstance(value, str | int | float):
         return _scalar(value)
@@ -30,7 +31,8 @@ def encode(value: Any, *, class_names: bool = False) -> str:
     if isinstance(value, Mapping):
         if not all(isinstance(key, str) for key in value):
             raise TypeError("the keys of a JSON object must be strings: convert them with str()")
-        members = (f"{_scalar(key)}:{encode(value[key], class_names=class_names)}" for key in sorted(value))
+        keys = value if class_names else sorted(value)
+        members = (f"{_scalar(key)}:{encode(value[key], class_names=class_names)}" for key in keys)
         return "{" + ",".join(members) + "}"
     return (type(value).__qualname__ if class_names else "") + encode(_fields(value), class_names=class_names)
 
@@ -48,7 +50,8 @@ def _check_dump(value: Any, dumped: Any, path: str) -> None:
     """Refuses a Pydantic model whose dump leaves something out, as it does for secrets and for excluded fields."""
     masked = hasattr(value, "get_secret_value") and dumped == str(value)
     not_finite = isinstance(value, float) and not math.isfinite(value)
-    if masked or not_finite or (dumped is None and value is not None):
+    merged = isinstance(value, Mapping) and isinstance(dumped, dict) and len({str(key) for key in value}) < len(value)
+    if masked or not_finite or merged or (dumped is None and value is not None):
         raise TypeError(f"{path} would be lost in JSON: pass a dict of the values that matter instead")
     if hasattr(value, "model_dump"):
         for name, private in (getattr(value, "__pydantic_private__", None) or {}).items():
@@ -63,9 +66,16 @@ def _check_dump(value: Any, dumped: Any, path: str) -> None:
             _check_dump(item, dumped_item, f"{path}[{index}]")
 
 
-def decode(text: str) -> Any:
+def decode(text: str, *, unique_names: bool = False) -> Any:
     """Parses JSON. A number that a float would round becomes a `Decimal`, so writing it back does not change it."""
-    return json.loads(text, parse_float=_fraction) if text else None
+    hook = _unique_members if unique_names else None
+    return json.loads(text, parse_float=_fraction, object_pairs_hook=hook) if text else None
+
+
+def _unique_members(members: list[tuple[str, Any]]) -> dict[str, Any]:
+    if len(dict(members)) < len(members):
+        raise ValueError("an object has the same name twice")
+    return dict(members)
 
 
 def _fraction(text: str) -> float | Decimal:

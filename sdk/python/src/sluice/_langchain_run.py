@@ -4,6 +4,7 @@ Callbacks see what each model really answered, beneath every middleware and in e
 not show that: a middleware that gives up writes a message which looks just like a final answer.
 """
 
+import itertools
 import json
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -12,16 +13,13 @@ from uuid import UUID
 from langchain_core.caches import BaseCache
 from langchain_core.callbacks import BaseCallbackHandler
 from langchain_core.globals import get_llm_cache, set_llm_cache
-from langchain_core.messages import AIMessage, BaseMessage
+from langchain_core.messages import AIMessage, BaseMessage, ToolMessage
 from langchain_core.outputs import Generation, LLMResult
 from langgraph.errors import ParentCommand
 
-from ._agent import AgentRun, Steps, running
+from ._agent import ABORT_TOOL, AgentRun, Steps, is_own_ending, running
 from ._tx import BaseTx
 
-# How providers say that a model ended its own turn, in lower case. Others mean a token limit, a filter or an error.
-OWN_ENDINGS = {"stop", "end_turn", "stop_sequence", "eos", "eos_token", "complete", "completed"}
-OWN_ENDINGS |= {"tool_calls", "tool_call", "tool_use", "function_call"}
 ENDING_FIELDS = ("finish_reason", "stop_reason", "stopReason", "done_reason", "status")
 
 
@@ -39,6 +37,9 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         self._parents: dict[UUID, UUID | None] = {}
         self._requesters: dict[str | None, UUID] = {}  # for each call id, the model's task
         self._deciders: set[UUID] = set()  # tasks within which it was decided to change something
+        self._tool_tasks: dict[str, UUID] = {}  # for each call id, the latest task that ran it
+        self._changes: set[str] = set()  # the ids of the models' calls that changed something
+        self._refusals: dict[str, str] = {}  # by call id, until a model is shown them
         self._lost_work: str | None = None
 
     def on_chain_start(self, serialized: Any, inputs: Any, *, run_id: UUID, **details: Any) -> None:
@@ -46,10 +47,28 @@ class GraphRun(AgentRun, BaseCallbackHandler):
 
     def on_tool_start(self, serialized: Any, input_str: str, *, run_id: UUID, **details: Any) -> None:
         self._parents[run_id] = details.get("parent_run_id")
+        if id := details.get("tool_call_id"):
+            if self._tool_tasks.get(id) in self._deciders:
+                self._lost_work = "a tool was run again after it had changed something through Sluice"
+            self._tool_tasks[id] = run_id
 
     def on_chat_model_start(self, serialized: Any, messages: Any, *, run_id: UUID, **details: Any) -> None:
         self._parents[run_id] = details.get("parent_run_id")
+        for prompt in messages:
+            self._note_shown(prompt)
         self.check()
+
+    def _note_shown(self, prompt: Sequence[BaseMessage]) -> None:
+        """Takes what a model is about to read. If that says that a change failed, the model would make it again."""
+        for result in _latest_results(prompt):
+            changed = (
+                result.tool_call_id in self._changes or self._tool_tasks.get(result.tool_call_id) in self._deciders
+            )
+            if changed and result.status == "error":
+                self._lost_work = "a tool reported an error after it had changed something through Sluice"
+        for id, refusal in list(self._refusals.items()):
+            if any(getattr(message, "tool_call_id", None) == id or refusal in message.text for message in prompt):
+                self._refusals.pop(id, None)
 
     def on_llm_error(self, error: BaseException, **details: Any) -> None:
         self._model_failure = error
@@ -61,6 +80,10 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             self._responses.pop(message.id, None)
             self._responses[message.id] = message.model_copy()
             self._requesters |= {call["id"]: run_id for call in message.tool_calls}
+            for call in message.tool_calls:  # some models reuse ids
+                self._tool_tasks.pop(call["id"] or "", None)
+                self._changes.discard(call["id"] or "")
+            self.asked_to_abort |= any(call["name"] == ABORT_TOOL.name for call in message.invalid_tool_calls)
             self.note_response((call["id"] or "", call["name"]) for call in message.tool_calls)
 
     def on_chain_error(self, error: BaseException, *, run_id: UUID, **details: Any) -> None:
@@ -84,6 +107,12 @@ class GraphRun(AgentRun, BaseCallbackHandler):
     def note_change(self, call_id: str, task: UUID | None) -> None:
         """Takes a call that changed something. If no model asked for it, the code around its own task did."""
         self._deciders.update(self._ancestors(self._requesters.get(call_id, task)))
+        self._changes.add(call_id)
+
+    def note_refusal(self, call_id: str, error: object) -> None:
+        """Takes a model's call that did nothing. The answer of a model that was not shown it does not settle it."""
+        if call_id in self._requesters:
+            self._refusals[call_id] = str(error)
 
     def _ancestors(self, task: UUID | None) -> Iterator[UUID]:
         while task is not None:
@@ -109,6 +138,16 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             self._require(f"its last model request failed with {self._model_failure!r}")
         elif last is not None:
             self._require(self._why_not_final(last, state))
+        self._require(self._why_left_open(messages))
+
+    def _why_left_open(self, messages: Sequence[BaseMessage]) -> str | None:
+        """Finds a loop that was cut off, after which another model, such as one that writes titles, spoke last."""
+        answered = {message.tool_call_id for message in messages if isinstance(message, ToolMessage)}
+        for message in messages:
+            for call in message.tool_calls if isinstance(message, AIMessage) else []:
+                if call["id"] not in answered and not self.was_made(call["id"] or "", call["name"]):
+                    return f"the model's call of {call['name']} was never made"
+        return next((f"the model was not told that {refusal}" for refusal in self._refusals.values()), None)
 
     def _require(self, objection: str | None) -> None:
         if objection and not self.declared_finished:
@@ -120,18 +159,30 @@ class GraphRun(AgentRun, BaseCallbackHandler):
     def _why_not_final(self, response: AIMessage, state: Any) -> str | None:
         for field in ENDING_FIELDS:
             ending = response.response_metadata.get(field)
-            if ending and str(ending).lower() not in OWN_ENDINGS:
+            if not is_own_ending(ending, bool(response.tool_calls or response.invalid_tool_calls)):
                 return f"the model's last answer was cut short ({field} is {ending!r})"
         if response.invalid_tool_calls:
             return "the model's last tool call was malformed"
         tools = {call["name"] for call in response.tool_calls}
+        if response.additional_kwargs.get("refusal") or not (tools or response.text.strip()):
+            return "the model's last answer was empty, or its provider refused the request"
         if tools and not tools & self.direct_tools and state.get("structured_response") is None:
             return f"the model did not answer after it had asked for {', '.join(sorted(tools))}"
         if not all(self.was_made(call["id"] or "", call["name"]) for call in response.tool_calls):
             return "a call of its last turn was never made"
         if self.unseen_refusal:
             return f"the model was not told that {self.unseen_refusal}"
+        results = {result.tool_call_id: result for result in state["messages"] if isinstance(result, ToolMessage)}
+        for call in response.tool_calls:
+            if call["id"] in results and results[call["id"]].status == "error":
+                return f"the call of {call['name']} in its last turn failed"
         return None
+
+
+def _latest_results(messages: Sequence[BaseMessage]) -> list[ToolMessage]:
+    """Returns the tool results that follow the model's last message."""
+    since = itertools.takewhile(lambda message: not isinstance(message, AIMessage), reversed(messages))
+    return [message for message in since if isinstance(message, ToolMessage)]
 
 
 def last_ai_message(messages: Sequence[BaseMessage]) -> AIMessage | None:

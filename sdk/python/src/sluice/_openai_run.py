@@ -1,6 +1,7 @@
 """Records the model requests of one run of the OpenAI Agents SDK, and says whether its agents finished."""
 
 import dataclasses
+import functools
 import inspect
 from collections.abc import Awaitable, Callable
 from typing import Any
@@ -8,7 +9,7 @@ from typing import Any
 import agents
 from agents.run import CallModelData, ModelInputData
 
-from ._agent import AgentRun, Steps, running
+from ._agent import AgentRun, Steps, is_own_ending, running
 from ._errors import Code, SluiceError
 from ._tx import BaseTx
 
@@ -20,10 +21,14 @@ class RunnerRun(AgentRun):
         super().__init__(tx, steps)
         self._open_turns: list[set[str]] = []
         self._changes: set[str] = set()  # the ids of calls that change something
+        self._returned: dict[str, Any] = {}  # by call id, what each tool that ran to its end returned
 
     async def respond(self, model: agents.Model, ask: Callable[[], Awaitable[Any]], request: dict[str, Any]) -> Any:
         """Answers a model request from the record, or else by asking."""
         self.check()
+        for tool in request["tools"]:
+            if isinstance(tool, agents.FunctionTool):
+                _watch(tool)
         key = _key(model, request)
         found, response = self.steps.recall(key)
         if not found:
@@ -36,6 +41,8 @@ class RunnerRun(AgentRun):
         calls = _calls(response)
         if calls:
             self._open_turns.append(set(calls))
+        for id in calls:  # some models reuse ids
+            self._returned.pop(id, None)
         self.note_response(calls.items())
         return response
 
@@ -47,6 +54,19 @@ class RunnerRun(AgentRun):
             )
         self._changes.add(id)
 
+    def note_return(self, id: str, value: Any) -> None:
+        self._returned[id] = value
+
+    def require_true_results(self, items: list[Any]) -> None:
+        """Aborts if a guardrail has replaced the result of a change. A model that reads "failed" makes it again."""
+        unread = self._changes & self._returned.keys() & set().union(*self._open_turns)
+        results = {item["call_id"]: item["output"] for item in items if item.get("type") == "function_call_output"}
+        if any(results[id] != self._returned[id] for id in unread & results.keys()):
+            self.refuse(
+                "the result of a call that changes something was replaced, so the model cannot know what it did. "
+                "Reject such a call with an input guardrail"
+            )
+
     def require_finished(self, result: agents.RunResult) -> None:
         """Aborts unless the run finished. The SDK raises for most other endings, but not for a nested agent's."""
         if result.interruptions:
@@ -55,6 +75,10 @@ class RunnerRun(AgentRun):
             self.refuse("the agent did not finish: the model's last answer was empty or cut short")
         if self.unseen_refusal:  # the agent stops at a tool's result
             self.refuse(f"the agent did not finish: the model was not told that {self.unseen_refusal}")
+        results = {item.call_id: item.output for item in result.new_items if item.type == "tool_call_output_item"}
+        for id, tool in _calls(result.raw_responses[-1]).items():
+            if id not in self._returned or results.get(id) is not self._returned[id]:
+                self.refuse(f"the agent did not finish: the call of {tool} in its last turn failed, or was rejected")
         own = {id for response in result.raw_responses for id in _calls(response)}
         if self._changes - own and any(turn - own for turn in self._open_turns):
             self.refuse("a nested agent did not finish: it changed something, and its model gave no final answer")
@@ -67,7 +91,38 @@ def _calls(response: agents.ModelResponse) -> dict[str, str]:
 
 def _cut_short(response: agents.ModelResponse) -> bool:
     said = [item for item in response.output if item.type != "reasoning"]
-    return not said or any(getattr(item, "status", None) == "incomplete" for item in said)
+    return not any(map(_counts, said)) or any(getattr(item, "status", None) == "incomplete" for item in said)
+
+
+def _counts(item: Any) -> bool:
+    """Reports whether an item is a call or an answer. Commentary is what a model says while it is still working."""
+    if item.type != "message":
+        return True
+    has_text = any(part.type == "output_text" and part.text.strip() for part in item.content)
+    return has_text and getattr(item, "phase", None) != "commentary"
+
+
+def _watch(tool: agents.FunctionTool) -> None:
+    """Has a tool tell the workflow's run when it returns. Outside a workflow nothing changes.
+
+    The SDK turns an exception, a time-out or a guardrail's rejection into text, and ends an agent at a final tool
+    with that text as if it were a result. No hook tells the two apart, so this goes beneath the SDK's error handler.
+    """
+    handled = hasattr(tool.on_invoke_tool, "_invoke_tool_impl")
+    owner, name = (tool.on_invoke_tool, "_invoke_tool_impl") if handled else (tool, "on_invoke_tool")
+    invoke = getattr(owner, name)
+    if getattr(invoke, "watched", False):
+        return
+
+    @functools.wraps(invoke)
+    async def watched(context: Any, arguments: str) -> Any:
+        value, run = await invoke(context, arguments), running()
+        if isinstance(run, RunnerRun):
+            run.note_return(getattr(context, "tool_call_id", ""), value)
+        return value
+
+    watched.watched = True  # type: ignore[attr-defined]
+    setattr(owner, name, watched)
 
 
 def _key(model: agents.Model, request: dict[str, Any]) -> str:
@@ -101,6 +156,9 @@ def recording(given: agents.RunConfig | dict[str, Any] | None) -> agents.RunConf
         raise SluiceError("input_queue cannot be used, because a repair would run without its input", Code.INVALID)
 
     async def before_request(data: CallModelData[Any]) -> ModelInputData:
+        run = running()
+        if isinstance(run, RunnerRun):
+            run.require_true_results(data.model_data.input)
         for model in (config.model, data.agent.model):
             if isinstance(model, agents.Model):
                 _record(model)
@@ -148,7 +206,7 @@ def _refusing_truncation(fetch: Callable[..., Awaitable[Any]]) -> Callable[..., 
     async def checked(*args: Any, **kwargs: Any) -> Any:
         completion, run = await fetch(*args, **kwargs), running()
         for choice in getattr(completion, "choices", None) or []:
-            if run and choice.finish_reason in ("length", "content_filter") and not choice.message.tool_calls:
+            if run and not choice.message.tool_calls and not is_own_ending(choice.finish_reason, has_calls=False):
                 run.refuse(f"the agent did not finish: the model's answer was cut short ({choice.finish_reason})")
         return completion
 

@@ -65,6 +65,7 @@ class _CatalogTool(BaseTool):
         except (RefusedError, CallError) as error:
             if not id:
                 raise  # to the graph's own code, which would not read a message
+            run.note_refusal(id, error)
             return run.tell_refusal(error)
         if run.changes_something(self.name):
             run.note_change(id, getattr(ensure_config().get("callbacks"), "parent_run_id", None))

@@ -99,7 +99,7 @@ def _function_tool(tool: Tool) -> agents.FunctionTool:
     async def invoke(context: ToolContext[Any], arguments_json: str) -> str:
         run = _current()
         try:
-            arguments = decode(arguments_json or "{}")
+            arguments = decode(arguments_json or "{}", unique_names=True)
         except ValueError as error:
             return run.tell_refusal(f"The arguments are not JSON ({error})")
         if not isinstance(arguments, dict):

@@ -1,0 +1,179 @@
+"""Endings that look like a finish, and changes that a framework reports as failures. See test_agents.py for scripts."""
+
+import dataclasses
+import json
+
+import agents
+import pytest
+from agents.testing import ScriptedModel, assistant_message, function_call
+from langchain.agents import create_agent
+from langchain.agents.middleware import ToolCallLimitMiddleware, ToolRetryMiddleware, wrap_tool_call
+from langchain_core.messages import AIMessage
+from langchain_core.tools import ToolException, tool
+from langgraph.graph import START, MessagesState, StateGraph
+from langgraph.prebuilt import ToolNode
+from test_agent_hazards import UNDONE, caller, failing_once, malformed, middleware, run, runner  # noqa: F401
+from test_agents import agents_model, agents_output, chat_model
+
+import sluice
+
+# ruff: noqa: F811
+
+
+@pytest.mark.parametrize(
+    "last",
+    [
+        AIMessage(""),
+        AIMessage("Sorry.", additional_kwargs={"refusal": "I cannot help with that."}),
+        AIMessage([{"type": "refusal", "refusal": "I cannot help with that."}]),
+        AIMessage("Now I will book.", response_metadata={"finish_reason": "tool_calls"}),
+    ],
+)
+def test_a_response_that_is_no_answer_does_not_commit(run, middleware, order, last):
+    with pytest.raises(sluice.AbortedError, match="did not finish"):
+        run(create_agent(chat_model([[("charge", order.text())], last.model_copy()]), middleware=[middleware]))
+    assert order.settled() == UNDONE
+
+
+def test_a_final_tool_that_failed_does_not_commit(run, middleware, order):
+    @tool(return_direct=True)
+    def done(count: int) -> str:
+        """Ends the work."""
+        return "done"
+
+    with pytest.raises(sluice.AbortedError, match="last turn failed"):
+        run(create_agent(chat_model([[("charge", order.text())], [("done", {})]]), [done], middleware=[middleware]))
+    assert order.settled() == UNDONE
+
+
+@pytest.mark.parametrize("second_turn", ["never run", "refused"])
+def test_another_models_answer_does_not_finish_an_agent(run, middleware, order, second_turn):
+    model, titler = chat_model([[("charge", order.text())], [("reserve", order.key(qty=11))]]), chat_model(["A title"])
+
+    def think(state):
+        return {"messages": [model.invoke(state["messages"])]}
+
+    steps = [("first", think), ("tools", ToolNode(middleware.tools)), ("second", think)]
+    steps += [("more", ToolNode(middleware.tools))] if second_turn == "refused" else []
+    steps += [("title", lambda _: {"messages": [titler.invoke("Give this chat a title.")]})]
+    with pytest.raises(sluice.AbortedError, match="did not finish"):
+        run(StateGraph(MessagesState).add_sequence(steps).add_edge(START, "first").compile())
+    assert order.settled() == UNDONE
+
+
+@pytest.mark.parametrize("obstacle", ["malformed", "over a limit"])
+def test_an_abort_that_was_not_run_still_aborts(run, middleware, order, obstacle):
+    abort = malformed("abort_workflow") if obstacle == "malformed" else [("abort_workflow", {"reason": "sold out"})]
+    model = chat_model([[("charge", order.text())], abort, "I have aborted."])
+    with pytest.raises(sluice.AbortedError, match="asked to abort"):
+        run(create_agent(model, middleware=[middleware, ToolCallLimitMiddleware(run_limit=1)]))
+    assert order.settled() == UNDONE
+
+
+def test_a_tool_that_reports_an_error_after_its_charge_does_not_commit(run, middleware, order):
+    @tool
+    def pay() -> str:
+        """Charges, and prints a receipt."""
+        caller(middleware)("charge", order.text())
+        raise ToolException("the printer is jammed: try again")
+
+    pay.handle_tool_error = True
+    with pytest.raises(sluice.AbortedError, match="after it had changed something"):
+        run(create_agent(chat_model([[("pay", {})], [("pay", {})], "Paid."]), [pay], middleware=[middleware]))
+    assert order.settled() == UNDONE
+
+
+@pytest.mark.parametrize(("asked", "retries"), [("charge", 0), ("pay", 0), ("pay", 1), ("charge", 1)])
+def test_a_middleware_that_fails_after_a_charge_never_doubles_it(middleware, order, asked, retries):
+    flaky = failing_once()
+
+    @tool
+    def pay() -> str:
+        """Charges."""
+        return caller(middleware)("charge", order.text())
+
+    @wrap_tool_call
+    def audit(request, handler):
+        result = handler(request)
+        flaky()
+        return result
+
+    turn = [(asked, order.text() if asked == "charge" else {})]
+    stack = [ToolRetryMiddleware(max_retries=retries, initial_delay=0), audit, middleware]
+    agent = create_agent(chat_model([turn, "Paid."] if retries else [turn, turn, "Paid."]), [pay], middleware=stack)
+    if (asked, retries) == ("charge", 1):  # Sluice knows this call by its id, so the retry gets the first answer
+        middleware.invoke(agent, {"messages": "Pay."}, id=order.id)
+        assert order.settled() == (10, ["charge()"])
+    else:
+        with pytest.raises(sluice.AbortedError, match="after it had changed something"):
+            middleware.invoke(agent, {"messages": "Pay."}, id=order.id)
+        assert order.settled() == UNDONE
+
+
+# The OpenAI Agents SDK.
+
+
+def replacing(runner, name, **settings):
+    return [dataclasses.replace(tool, **settings) if tool.name == name else tool for tool in runner.tools]
+
+
+def rejection(_):
+    return agents.ToolGuardrailFunctionOutput.reject_content("That failed.")
+
+
+@pytest.mark.parametrize("last", [{"content": assistant_message(" ").content}, {"phase": "commentary"}])
+def test_a_blank_answer_or_commentary_does_not_commit(runner, order, last):
+    answer = assistant_message("Now I will book.").model_copy(update=last)
+    model = ScriptedModel([agents_output([("charge", order.text())]), [answer]])
+    with pytest.raises(sluice.AbortedError, match="did not finish"):
+        runner.run_sync(agents.Agent(name="shipper", model=model, tools=runner.tools), "Ship it.", id=order.id)
+    assert order.settled() == UNDONE
+
+
+@pytest.mark.parametrize("trouble", [None, "raises", "arguments", "input guardrail", "output guardrail", "unknown"])
+def test_an_agent_commits_at_its_final_tool_only_if_that_succeeded(runner, order, trouble):
+    @agents.function_tool(failure_error_function=lambda *_: "Sorry.")
+    def done(count: int) -> int:
+        if trouble == "raises":
+            raise OSError("the printer is jammed")
+        return count
+
+    if trouble == "input guardrail":
+        done.tool_input_guardrails = [agents.tool_input_guardrail(rejection)]
+    elif trouble == "output guardrail":
+        done.tool_output_guardrails = [agents.tool_output_guardrail(rejection)]
+    last = [("done", {} if trouble == "arguments" else {"count": 1}), *([("boook", {})] * (trouble == "unknown"))]
+    agent = agents.Agent(
+        name="shipper", tools=[done, *runner.tools], tool_use_behavior={"stop_at_tool_names": ["done"]}
+    )
+    agent.model = agents_model([[("charge", order.text())], last])
+    config = agents.RunConfig(tool_not_found_behavior="return_error_to_model")
+    if trouble:
+        with pytest.raises(sluice.AbortedError, match="last turn failed"):
+            runner.run_sync(agent, "Ship it.", id=order.id, run_config=config)
+    else:
+        runner.run_sync(agent, "Ship it.", id=order.id, run_config=config)
+    assert order.settled() == (UNDONE if trouble else (10, ["charge()"]))
+
+
+def test_a_guardrail_that_hides_a_charge_from_the_model_does_not_commit(runner, order):
+    tools = replacing(runner, "charge", tool_output_guardrails=[agents.tool_output_guardrail(rejection)])
+    model = agents_model([[("charge", order.text())], [("charge", order.text())], "Charged."])
+    with pytest.raises(sluice.AbortedError, match="was replaced"):
+        runner.run_sync(agents.Agent(name="shipper", model=model, tools=tools), "Ship it.", id=order.id)
+    assert order.settled() == UNDONE
+
+
+def test_a_malformed_abort_still_aborts(runner, order):
+    abort = function_call("abort_workflow", '{"reason": "sold', call_id="abort")
+    model = ScriptedModel([agents_output([("charge", order.text())]), [abort], agents_output("I have aborted.")])
+    with pytest.raises(sluice.AbortedError, match="asked to abort"):
+        runner.run_sync(agents.Agent(name="shipper", model=model, tools=runner.tools), "Ship it.", id=order.id)
+    assert order.settled() == UNDONE
+
+
+def test_arguments_with_a_repeated_name_are_refused(runner, order):
+    arguments = json.dumps(order.key(qty=1))[:-1] + ', "qty": 2}'
+    model = ScriptedModel([[function_call("reserve", arguments, call_id="1")], agents_output("I could not.")])
+    runner.run_sync(agents.Agent(name="shipper", model=model, tools=runner.tools), "Ship it.", id=order.id)
+    assert order.settled() == (10, [])
