@@ -117,6 +117,7 @@ var badArguments = []struct{ tool, arguments, want string }{
 	{"reserve", `{"key":"a","qty":1e999999999}`, "exponent"},
 	{"charge", `{"account":"a","amount":1,"memo":"{{sluice:0}}"}`, "only a held call"},
 	{"book", `{"subject":"a","memo":"{{sluice:5f:0.parcels[0].ref}}"}`, "is not a placeholder"},
+	{"book", `{"subject":"a","memo":"{{{SLUICE:5F:0.REF}}"}`, "is not a placeholder"},
 	{"book", `{"subject":"a","memo":"{{sluice:5f:0.ref"}`, "is not a placeholder"},
 	{"book", `{"subject":"a","memo":"{{sluice:secret}}/track/77"}`, "is not a placeholder"},
 	{"book", `{"subject":"{{sluice:0.id}}","memo":""}`, "depends on a placeholder"},

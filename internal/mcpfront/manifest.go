@@ -65,3 +65,8 @@ func mismatched(h handle, named manifest, calls []call) reply {
 		"If all the work has succeeded, call commit again with the right list. Otherwise finish the work, or abort."
 	return reply{Status: statusMismatch, Workflow: h.String(), Calls: listing, Message: message}
 }
+
+// repeatedCommitNote is for a commit that comes after the one that counted, when there is nothing left to compare
+// its manifest with. It may be a copy whose answer was lost, or it may name a call that came too late.
+const repeatedCommitNote = ` It had committed before this commit arrived, so this commit's "calls" were not checked. ` +
+	`A call that was not in the first commit's list, or that was answered "Too late", has NOT happened.`

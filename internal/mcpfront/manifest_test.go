@@ -25,6 +25,14 @@ func commitOvertakesItsTurn(s *stage) {
 	s.expect(10, "charge(a)", "book()")
 }
 
+func commitThatNamesALateCall(s *stage) {
+	s.call("charge", s.text("a"), statusOK)
+	s.call("commit", nil, statusCommitted)
+	s.call("book", s.text(""), statusCommitted, "Too late")
+	s.call("commit", object{"calls": []string{"charge", "book"}}, statusCommitted, "has NOT happened")
+	s.expect(10, "charge(a)")
+}
+
 func commitBesideARefusal(s *stage) {
 	s.call("reserve", object{"key": s.name, "qty": 1}, statusOK)
 	s.call("reserve", object{"key": s.name, "qty": 11}, statusRefused)

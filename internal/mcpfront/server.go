@@ -170,6 +170,9 @@ func (s *server) ask(text string, r *request) reply {
 	} else {
 		answer = s.recall(r.ctx, h)
 	}
+	if r.do == doCommit && answer.Status == statusCommitted && (w == nil || w.committing != r) {
+		answer.Message += repeatedCommitNote
+	}
 	return answer.to(r.do)
 }
 

@@ -36,7 +36,7 @@ func For(prefix string, call int) string { return Marker + prefix + strconv.Itoa
 // Compact JSON never escapes their characters, so text may be a call's arguments.
 func Find(text string) (found []Placeholder, err error) {
 	for from := 0; ; {
-		offset := strings.Index(text[from:], Marker)
+		offset := indexMarker(text[from:])
 		if offset < 0 {
 			return found, nil
 		}
@@ -50,7 +50,24 @@ func Find(text string) (found []Placeholder, err error) {
 	}
 }
 
+// indexMarker ignores case, so that a placeholder in text that was put in capitals is refused, and not mailed as it is.
+func indexMarker(text string) int {
+	for at := 0; ; at++ {
+		offset := strings.Index(text[at:], "{{")
+		if offset < 0 {
+			return -1
+		}
+		at += offset
+		if strings.EqualFold(text[at:min(at+len(Marker), len(text))], Marker) {
+			return at
+		}
+	}
+}
+
 func parse(text string, start int) (p Placeholder, ok bool) {
+	if !strings.HasPrefix(text[start:], Marker) {
+		return p, false
+	}
 	inside, _, closed := strings.Cut(text[start+len(Marker):], "}}")
 	name, path, hasPath := strings.Cut(inside, ".")
 	prefix := name[:strings.IndexByte(name, ':')+1]
