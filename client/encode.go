@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding"
 	"encoding/json"
 	"fmt"
@@ -92,6 +93,9 @@ func (in *inspection) checkFields(v reflect.Value, path string) error {
 	if in.identity {
 		in.types = append(in.types, path+":"+v.Type().String())
 	}
+	if err := checkAmbiguousFields(v, path); err != nil {
+		return err
+	}
 	for field, member := range v.Fields() {
 		name := path + "." + field.Name
 		switch tagged := field.Tag.Get("json") == "-"; {
@@ -105,6 +109,60 @@ func (in *inspection) checkFields(v reflect.Value, path string) error {
 		}
 	}
 	return nil
+}
+
+// checkAmbiguousFields refuses a value such as struct{ Order; Customer } when both have an ID. JSON has neither.
+func checkAmbiguousFields(v reflect.Value, path string) error {
+	embedded := 0
+	for field := range v.Type().Fields() {
+		if isInlined(field) {
+			embedded++
+		}
+	}
+	if embedded < 2 || !v.CanInterface() {
+		return nil
+	}
+	var members map[string]json.RawMessage
+	_ = json.Unmarshal([]byte(jsonOf(v)), &members) // a struct that does not marshal itself is an object
+	for _, name := range namesSet(v) {
+		if _, kept := members[name]; !kept {
+			return fmt.Errorf("%s embeds several structs with a field %s, which would be lost in JSON: give them names", path, name)
+		}
+	}
+	return nil
+}
+
+// namesSet lists the JSON names of a struct's fields that are set, with those of the structs that it inlines.
+func namesSet(v reflect.Value) (names []string) {
+	for field, member := range v.Fields() {
+		name, options, _ := strings.Cut(field.Tag.Get("json"), ",")
+		switch {
+		case member.IsZero() || name == "-":
+		case isInlined(field):
+			names = append(names, namesSet(reflect.Indirect(member))...)
+		case strings.Contains(options, "omit") && isEmpty(member):
+		case field.IsExported():
+			names = append(names, cmp.Or(name, field.Name))
+		}
+	}
+	return names
+}
+
+// isEmpty reports whether omitempty or omitzero leaves out a value that is not its type's zero.
+func isEmpty(v reflect.Value) bool {
+	if v.Kind() == reflect.Slice || v.Kind() == reflect.Map {
+		return v.Len() == 0
+	}
+	if !v.CanInterface() {
+		return false
+	}
+	zeroer, ok := v.Interface().(interface{ IsZero() bool })
+	return ok && zeroer.IsZero()
+}
+
+func isInlined(field reflect.StructField) bool {
+	name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+	return name == "" && embedsStruct(field)
 }
 
 // embedsStruct reports whether JSON has the field's own exported fields, even if the field is unexported.

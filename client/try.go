@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -55,8 +56,8 @@ const (
 	aborting
 )
 
-// A commit is never withdrawn. It is resent until it is answered, even after the
-// try's context has ended, because only its answer says what happened.
+// A commit is resent until it is answered, even after the try's context has ended,
+// because only its answer says what happened. The exception is one that needs approval.
 type commit struct {
 	result  string
 	decline string  // the reason, if the run is only to be validated
@@ -92,7 +93,7 @@ func (t *try) advanceLocked() {
 	if t.stream != l.stream && t.stream.alive() { // it stays with a gateway that still serves
 		l = &link{stream: t.stream, lease: l.lease}
 	}
-	doomed := t.phase == aborting || t.ctx.Err() != nil && !t.mayCommit()
+	doomed := t.phase == aborting || t.ctx.Err() != nil && (!t.mayCommit() || t.needsApproval())
 	switch {
 	case t.client.ctx.Err() != nil:
 		t.cancel(context.Cause(t.client.ctx))
@@ -116,6 +117,12 @@ func (t *try) advanceLocked() {
 }
 
 func (t *try) mayCommit() bool { return t.commit != nil && t.commit.decline == "" }
+
+// needsApproval reports whether the run may wait for a person. If its caller gives up, it is aborted:
+// otherwise a yes would commit it hours later. The abort's answer says whether the commit came first.
+func (t *try) needsApproval() bool {
+	return slices.ContainsFunc(t.tx.calls, func(c *call) bool { return t.client.tools[c.tool].GetNeedsApproval() })
+}
 
 func (t *try) hasRequest() bool { return !closed(t.begun) || t.commit != nil || t.tx.unanswered > 0 }
 

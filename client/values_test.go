@@ -38,6 +38,14 @@ func TestAValueThatJSONWouldLoseIsRefused(t *testing.T) {
 		{errors.New("no"), false, false},
 		{*big.NewInt(1), false, false},
 		{dated{time.Unix(1, 0), 1}, false, false},
+		{struct {
+			approve
+			reject
+		}{approve{1}, reject{2}}, false, false},
+		{struct {
+			approve
+			embedded
+		}{approve{1}, embedded{2}}, true, true},
 		{"\xff", false, false},
 		{omitted{1}, false, true},
 		{hidden{}, true, true},

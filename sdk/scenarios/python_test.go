@@ -24,7 +24,7 @@ func TestPythonAsyncio(t *testing.T) { testRunner(t, python, "../python/tests/ru
 func TestPythonSuite(t *testing.T) {
 	t.Parallel()
 	binary := Build(t, "sluice/cmd/sluice")
-	rig, shop := StartShop(t, binary, time.Minute)
+	rig, shop := StartShop(t, binary, time.Minute, WireTool)
 	secure := secureProxy(t, rig.Gateways[0].Addr, "sesame")
 	free, err := rig.Group.FreeAddr()
 	must(t, err)

@@ -20,7 +20,7 @@ func TestTypeScript(t *testing.T) { testRunner(t, "node", compiled(t, "runner.js
 // TestTypeScriptClient runs the SDK's own tests, of what the scenarios' protocol cannot say.
 func TestTypeScriptClient(t *testing.T) {
 	t.Parallel()
-	rig, shop := StartShop(t, Build(t, "sluice/cmd/sluice"), time.Minute)
+	rig, shop := StartShop(t, Build(t, "sluice/cmd/sluice"), time.Minute, WireTool)
 	guarded := guardWithTLS(t, rig.GatewayAddrs()[0], "open sesame")
 	cmd := exec.CommandContext(t.Context(), "node", compiled(t, "client.test.js"))
 	cmd.Env = append(os.Environ(), "GATEWAYS="+rig.GatewayList(), "SHOP="+shop.URL, "TLS_GATEWAY="+guarded.Listener.Addr().String(),

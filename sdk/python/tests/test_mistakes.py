@@ -10,7 +10,7 @@ from decimal import Decimal
 
 import pydantic
 import pytest
-from conftest import PATIENCE_SECONDS
+from conftest import PATIENCE_SECONDS, fetch, until
 
 import sluice
 
@@ -174,3 +174,49 @@ def test_a_client_from_before_a_fork_is_refused_and_serves_the_parent_still(orde
     command = [sys.executable, "-c", FORKING, order.id]
     printed = subprocess.check_output(command, env=os.environ, text=True, timeout=PATIENCE_SECONDS)
     assert printed.split() == ["True", "True", "0", "2"]
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+def test_a_step_that_is_never_awaited_aborts(async_client, order):
+    async def function(tx):
+        await tx.call("charge", order.text())
+        tx.step("book", None, lambda: tx.call("book", order.text()))
+
+    with aborts_as_unfinished(order):
+        asyncio.run(async_client.run(function, id=order.id))
+
+
+def test_a_step_whose_input_is_in_another_order_runs_again(client, order):
+    def function(tx):
+        stock = tx.call("get", order.key())
+        ranked = dict.fromkeys(["near", "far"] if stock == 10 else ["far", "near"])
+        best = tx.step("choose", ranked, lambda: next(iter(ranked)))
+        if tx.run == 1:
+            order.overwrite(20)
+        return best
+
+    assert client.run(function, id=order.id).value == "far"
+
+
+def test_a_model_whose_keys_collide_in_json_is_refused(client, order):
+    class Lines(pydantic.BaseModel):
+        quantities: dict
+
+    with pytest.raises(TypeError, match="would be lost"):
+        client.run(lambda tx: None, id=order.id, input=Lines(quantities={1: 5, "1": 7}))
+
+
+def test_a_caller_that_gives_up_withdraws_its_request_for_approval(client, async_client, order):
+    async def function(tx):
+        await tx.call("charge", order.text())
+        await tx.call("wire", order.text())
+
+    async def give_up():
+        running = asyncio.create_task(async_client.run(function, id=order.id))
+        approvals = f"http://{os.environ['SLUICE_GATEWAYS'].split(',')[0]}/v1/ListApprovals"
+        await asyncio.to_thread(until, lambda: order.id in str(fetch(approvals, b"{}")))
+        running.cancel()
+
+    asyncio.run(give_up())
+    until(lambda: client.outcome(order.id).state == "ABORTED")
+    assert order.settled() == (10, ["charge()", "refund()"])

@@ -68,7 +68,7 @@ export class OpenTry {
     const stream = this.#stream && !this.#stream.life.over ? this.#stream : this.job.link.stream; // it stays with a gateway that still serves
     if (life.over) this.life.cancel(life.cause);
     if (this.#hops > 0 && this.#lease !== lease) this.life.cancel(new SluiceError("LEASE_LOST", "the worker's lease expired", true));
-    const doomed = this.#phase === "aborting" || (this.life.over && !this.mayCommit());
+    const doomed = this.#phase === "aborting" || (this.life.over && (!this.mayCommit() || this.#needsApproval()));
     if (life.over || (doomed && this.#hops === 0)) return this.#end();
     if (!stream) return;
     if (doomed) {
@@ -105,6 +105,11 @@ export class OpenTry {
 
   get #name(): { workflow: string; try: number } {
     return { workflow: this.job.id, try: this.info.id };
+  }
+
+  /** If the caller gives up on such a run, it is aborted: otherwise a yes would commit it hours later. */
+  #needsApproval(): boolean {
+    return this.run.calls.some((call) => this.job.tools.get(call.tool)?.needsApproval);
   }
 
   #hasRequest(): boolean {

@@ -6,6 +6,7 @@ import { copy, decode, encode } from "./json.js";
 import type { Stream } from "./stream.js";
 import { type Signature, Transcript } from "./transcript.js";
 import type { OpenTry } from "./try.js";
+import { trackUnhandled } from "./unhandled.js";
 import { Work } from "./work.js";
 import type { Try } from "./workflow.js";
 
@@ -101,6 +102,7 @@ export class Run implements Tx {
   readonly #owner: OpenTry;
   readonly #transcript?: Transcript;
   readonly #work = new Set<Work<unknown>>(); // the calls and steps that the function has not finished awaiting
+  readonly #unhandled = new Set<Promise<unknown>>(); // rejected with a call's error
   #sealed = false;
   #usedAfterSeal = false;
 
@@ -128,7 +130,10 @@ export class Run implements Tx {
 
   call<T>(tool: string, args?: object): Promise<T> {
     const value = this.#attempt(tool, args).then((answer) => {
-      if (answer.error) throw answer.error;
+      if (answer.error) {
+        trackUnhandled(answer.error, this.#unhandled);
+        throw answer.error;
+      }
       return answer.kind === "HELD" ? new Placeholder(decode(answer.json)) : decode(answer.json);
     });
     return new Work(`a call of ${tool}`, value, this.#work);
@@ -182,6 +187,9 @@ export class Run implements Tx {
     await nextTurn();
     const left = unfinished?.name ?? (this.#usedAfterSeal ? "code that went on to use tx" : undefined);
     if (left) this.#owner.life.cancel(new SluiceError("INVALID", `the function returned before it had awaited ${left}: await every call and step, or throw`));
+    if (this.#unhandled.size > 0) {
+      this.#owner.life.cancel(new SluiceError("INVALID", "a call was refused or failed, and nothing handled its error: await every promise that makes a call"));
+    }
   }
 
   /** Ends a run whose function has thrown, and waits for its calls. */

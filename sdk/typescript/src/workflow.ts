@@ -133,6 +133,7 @@ export async function runJob<T>(job: Job): Promise<Result<T>> {
 
 function check({ id, timeoutMs = 0, branches = 0, maxTries = 0 }: Workflow): void {
   if (!id || typeof id !== "string") throw new SluiceError("INVALID", "a workflow's id is required, and must be a string");
+  if (/\p{Surrogate}/u.test(id)) throw new SluiceError("INVALID", "the workflow's id has half of a surrogate pair, so another id could be sent as the same text");
   if (id.length > maxBatchBytes) throw new SluiceError("TOO_LARGE", `the workflow's id is ${id.length} characters long`);
   if (!(timeoutMs >= 0) || [branches, maxTries].some((n) => !Number.isInteger(n) || n < 0)) {
     throw new SluiceError("INVALID", "timeoutMs must not be negative, and branches and maxTries must be whole numbers");

@@ -180,3 +180,38 @@ test("an observer that fails does not hide the commit", async () => {
   const observe = { ended: () => assert.fail("the metrics server is down") };
   assert.equal((await client.run({ id: "observer", observe }, () => 1)).value, 1);
 });
+
+test("a caller that gives up withdraws its request for approval", async () => {
+  const until = async (done: () => Promise<boolean>) => {
+    for (const deadline = Date.now() + patienceMs; !(await done()); await sleep(10)) assert.ok(Date.now() < deadline);
+  };
+  const approvals = async () => (await fetch(`http://${GATEWAYS.split(",")[0]}/v1/ListApprovals`, { method: "POST", body: "{}" })).text();
+  const caller = new AbortController();
+  const running = client.run({ id: "withdrawn", signal: caller.signal }, (tx) => tx.call("wire", { order: "withdrawn" }));
+  await until(async () => (await approvals()).includes("withdrawn"));
+  caller.abort();
+  await assert.rejects(running);
+  await until(async () => (await client.outcome("withdrawn")).state === "ABORTED");
+});
+
+test("a refusal that ends as an unhandled rejection aborts, unless it is handled later", async (t) => {
+  const runners = process.listeners("unhandledRejection");
+  let reported = new Latch();
+  process.removeAllListeners("unhandledRejection").on("unhandledRejection", () => reported.set()); // as a server that only logs them
+  t.after(() => runners.reduce((all, listener) => all.on("unhandledRejection", listener), process.removeAllListeners("unhandledRejection")));
+  const ship = (id: string, handles: boolean) =>
+    client.run({ id }, async (tx) => {
+      reported = new Latch();
+      const reserving = (async () => void (await tx.call("reserve", { key: id, qty: 11 })))();
+      await tx.call("charge", { order: id });
+      await reported.promise;
+      if (handles) await reserving.catch(() => {});
+    });
+  await assert.rejects(ship("unhandled", false), /nothing handled/);
+  await expectEffects("unhandled", ["charge()", "refund()"]);
+  await ship("handled", true);
+});
+
+test("an id that UTF-8 would alter is refused", async () => {
+  await assert.rejects(client.run({ id: "cut \ud83d" }, () => 1), /surrogate/);
+});

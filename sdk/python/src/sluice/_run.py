@@ -39,10 +39,12 @@ class Run:
         self.repair = repair or pb.Repair()
         self.calls: list[Entry] = []
         self.sealed = False
+        self.needs_approval = False
         self.declined: Exception | None = None  # what `Tx.abort` raised
         self.step_counts: Counter[tuple[str, str]] = Counter()
         self.running_steps: list[str] = []  # by name
         self.unstarted: list[str] = []  # the tools of coroutines from `AsyncTx.call` that nothing has awaited yet
+        self.unstarted_steps: list[str] = []  # likewise, the names of those from `AsyncTx.step`
         self.tasks: set[asyncio.Task[Any]] = set()  # those that have made a call or a step
         self._guessing = guessing
         self._unmatched = {i: (entry.made.tool, entry.made.arguments_json) for i, entry in enumerate(last)}
@@ -62,6 +64,8 @@ class Run:
             return f"the answer to a call of {tools[0]} was unread"
         if self.running_steps:
             return f"step {self.running_steps[0]} was running"
+        if self.unstarted_steps:
+            return f"step {self.unstarted_steps[0]} had not been awaited"
         for task in self.tasks:
             # `_log_traceback` is how asyncio itself knows that an exception "was never retrieved".
             if not task.done() or getattr(task, "_log_traceback", False):
@@ -71,6 +75,7 @@ class Run:
     def add(self, tool: str, arguments_json: str, declared: pb.Tool | None) -> Entry:
         entry = Entry(pb.MadeCall(index=len(self.calls), tool=tool, arguments_json=arguments_json))
         self.calls.append(entry)
+        self.needs_approval |= declared is not None and declared.needs_approval
         if self.number > 1 and (answer := self._recall(entry, declared)):
             entry.from_transcript = True
             entry.settle(answer)

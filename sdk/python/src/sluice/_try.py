@@ -23,7 +23,11 @@ MAX_REASON_BYTES = 200
 
 @dataclass
 class Commit:
-    """It is never withdrawn, but resent until it is answered, because only its answer says what happened."""
+    """It is resent until it is answered, because only its answer says what happened.
+
+    One that needs approval is aborted instead if its caller gives up, or a yes would commit it hours later.
+    The abort's answer says whether the commit came first.
+    """
 
     result_json: str
     decline: str = ""  # the reason, if the run is only to be validated
@@ -102,7 +106,8 @@ class TryState:
         if self._hops and self._lease != self.link.lease:
             self._doom(SluiceError("the worker's lease expired", Code.LEASE_LOST, retryable=True))
         stream = self._way()
-        doomed = self._phase == "aborting" or (self.cause is not None and not self.may_commit())
+        withdrawable = not self.may_commit() or self.run.needs_approval
+        doomed = self._phase == "aborting" or (self.cause is not None and withdrawable)
         if doomed and not self._hops:
             self._end(None)
         elif stream is None:

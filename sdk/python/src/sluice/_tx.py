@@ -218,11 +218,17 @@ class AsyncTx(BaseTx):
         self._note_task()
         return AsyncCall(self._state, self._start(tool, arguments))
 
-    async def step(self, name: str, input: Any, body: Callable[[], Awaitable[T]]) -> T:
-        """Like `Tx.step`."""
-        self._note_task()
-        await asyncio.sleep(0)  # so that the calls of the same `gather` start before the step, and not during it
-        return await self._step(name, input, body)
+    def step(self, name: str, input: Any, body: Callable[[], Awaitable[T]]) -> Job[T]:
+        """Like `Tx.step`. Returning without having awaited it aborts the try."""
+
+        async def awaited() -> T:
+            self._run.unstarted_steps.remove(name)
+            self._note_task()
+            await asyncio.sleep(0)  # so that the calls of the same `gather` start before the step, and not during it
+            return await self._step(name, input, body)
+
+        self._run.unstarted_steps.append(name)
+        return awaited()
 
     def _note_task(self) -> None:
         with contextlib.suppress(RuntimeError):  # a thread may start a call, and has no task
