@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -74,6 +75,11 @@ func (t *Tool) bind(arguments string) (*Call, error) {
 	if err := call.bindNames(values); err != nil {
 		return nil, err
 	}
+	if t.Tier != Read {
+		if err := cmp.Or(t.Request.checkWrite(values), t.Undo.checkWrite(values)); err != nil {
+			return nil, err
+		}
+	}
 	return call, errors.Join(t.Request.check(values), t.Undo.check(values))
 }
 
@@ -140,7 +146,7 @@ func (r *Request) check(values *template.Values) error {
 		return err
 	}
 	for _, header := range r.Headers {
-		if _, err := header.Value.Line(values); err != nil && !errors.Is(err, template.ErrMissing) {
+		if _, err := header.Header(values); err != nil && !errors.Is(err, template.ErrMissing) {
 			return err
 		}
 	}

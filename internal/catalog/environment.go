@@ -45,17 +45,23 @@ func parseURL(t *table, service *Service, schemes ...string) *url.URL {
 	return parsed
 }
 
-// credentialsIn returns the password and the query's values, as far as they came from the environment.
+// credentialsIn returns the password, the query's values and any token in the path, as far as they came from the environment.
 func credentialsIn(address *url.URL, secrets []string) []string {
 	password, _ := address.User.Password()
 	parts := []string{cmp.Or(password, address.User.Username())} // a user without a password is a token
 	for _, values := range inOrder(address.Query()) {
 		parts = append(parts, values...)
 	}
-	return slices.DeleteFunc(parts, func(part string) bool {
+	parts = slices.DeleteFunc(parts, func(part string) bool {
 		return !slices.ContainsFunc(secrets, func(secret string) bool {
 			unescaped, _ := url.QueryUnescape(secret)
 			return strings.Contains(secret, part) || strings.Contains(unescaped, part)
 		})
 	})
+	for _, secret := range secrets {
+		if secret != "" && strings.Contains(address.Path, secret) { // a variable that also has the host is an address
+			parts = append(parts, secret)
+		}
+	}
+	return parts
 }

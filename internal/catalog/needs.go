@@ -27,22 +27,15 @@ func (t *Tool) CheckResults(undo bool, hold, result []byte) error {
 			continue
 		}
 		switch value := hole.Within(source); {
-		case value.Type == gjson.Null, value.Raw == `""`, value.Raw == "[]" && request.queries(hole):
+		case value.Type == gjson.Null, value.Raw == `""`:
 			return fmt.Errorf("tool %s needs %s, which its service's answer did not have, or which was lost", t.Name, hole)
 		case strings.Contains(value.Raw, placeholder.Secret):
 			return fmt.Errorf("tool %s needs %s, which held a credential. If that is no secret, name its variable under public",
 				t.Name, hole)
 		}
 	}
-	return nil
-}
-
-// queries reports whether a hole fills a query parameter, which an empty list would leave out.
-func (r *Request) queries(hole template.Hole) bool {
-	for _, parameter := range r.Query {
-		if holes := parameter.Value.Holes(); len(holes) == 1 && holes[0] == hole {
-			return true
-		}
+	if err := request.checkLists(&template.Values{Hold: hold, Result: result}); err != nil {
+		return fmt.Errorf("tool %s: %w", t.Name, err)
 	}
-	return false
+	return nil
 }

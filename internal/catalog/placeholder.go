@@ -27,7 +27,13 @@ func (t *Tool) Fill(arguments []byte, quotes []*wire.Quote) ([]byte, error) {
 	}
 	filled, err := t.fill(string(arguments), quotes, true)
 	if err != nil {
-		return t.fill(string(arguments), quotes, false)
+		filled, err = t.fill(string(arguments), quotes, false)
+	}
+	if err == nil {
+		err = t.Request.checkWrite(&template.Values{Arguments: filled})
+	}
+	if err != nil {
+		return nil, err
 	}
 	return filled, nil
 }

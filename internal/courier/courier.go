@@ -140,6 +140,8 @@ func (c *Courier) Read(ctx context.Context, call *catalog.Call) (*wire.Result, [
 	switch {
 	case failure != nil:
 		return nil, e.waits, failure
+	case answer.Kind == driver.Failed:
+		return nil, e.waits, e.failed(false, "%s", answer.Reason)
 	case answer.Kind == driver.Done && len(answer.Value) == 0:
 		return nil, e.waits, e.failed(false, "its answer is longer than max_answer, %d bytes", e.service.MaxAnswer)
 	}

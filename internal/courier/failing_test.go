@@ -60,3 +60,16 @@ func TestACourierThatIsLeavingHandsAFailedJobBackAtOnce(t *testing.T) {
 		t.Errorf("it made %d requests: %v", len(w.requests), err)
 	}
 }
+
+func TestAnAttemptThatNeverLeftIsNotLookedUp(t *testing.T) {
+	w := newWorld(t, "lookup", false)
+	w.fates, w.refusesConnections = slices.Repeat([]fate{unavailable}, failuresInOneSlot), true
+	if _, _, err := w.courier().deliver(t.Context(), proto.CloneOf(w.job), pooled); err == nil {
+		t.Fatal("it was not handed back")
+	}
+	w.report = nil
+	w.pass(2 * w.service.KeyLifetime)
+	if w.expect(t, wire.Result_DONE, ""); w.applied != 1 {
+		t.Errorf("it took effect %d times", w.applied)
+	}
+}

@@ -48,7 +48,7 @@ func (e *errand) send(ctx context.Context, job *wire.Job) (*wire.Result, error) 
 	case catalog.DedupeKey:
 		return d.underKey(ctx, effect.Grants > 1)
 	case catalog.DedupeLookup:
-		return d.withLookup(ctx)
+		return d.withLookup(ctx, effect.HarmlessAttempts)
 	}
 	return d.atMostOnce(ctx, effect.HarmlessAttempts)
 }
@@ -133,9 +133,10 @@ func (d *delivery) forgottenBy(then time.Time) bool {
 
 // withLookup logs an attempt only when every earlier one is known to be dead. It asks the
 // service even after an answer that says "no effect", which a proxy may have given after the effect.
-func (d *delivery) withLookup(ctx context.Context) (*wire.Result, error) {
+// Only an attempt that never left the gateway needs no lookup, so a long outage does not outlast what a lookup can show.
+func (d *delivery) withLookup(ctx context.Context, harmlessAttempts uint32) (*wire.Result, error) {
 	for {
-		if d.attempts > 0 {
+		if d.attempts > harmlessAttempts {
 			if result, err := d.resolve(ctx); result != nil || err != nil {
 				return result, err
 			}
@@ -147,7 +148,17 @@ func (d *delivery) withLookup(ctx context.Context) (*wire.Result, error) {
 		if answered(answer) {
 			return resultOf(answer), nil
 		}
+		if answer.NotSent {
+			harmlessAttempts = d.attempts
+			d.logHarmless()
+		}
 	}
+}
+
+// logHarmless records that the last attempt had no effect. Otherwise the next courier would have to doubt it.
+func (d *delivery) logHarmless() {
+	attempt := &wire.Attempt{Effect: d.effect, Number: d.attempts, DeadlineWallNs: d.logged.UnixNano(), NoEffect: true}
+	d.config.Log.Send(&wire.Command{Body: &wire.Command_Attempt{Attempt: attempt}})
 }
 
 // resolve finds out what became of the last logged attempt. It returns no
@@ -207,9 +218,8 @@ func (d *delivery) atMostOnce(ctx context.Context, harmlessAttempts uint32) (*wi
 	}
 	for {
 		answer, err := d.attempt(ctx)
-		if answer.Kind == driver.Retry { // or the next courier would have to doubt it
-			attempt := &wire.Attempt{Effect: d.effect, Number: d.attempts, DeadlineWallNs: d.logged.UnixNano(), NoEffect: true}
-			d.config.Log.Send(&wire.Command{Body: &wire.Command_Attempt{Attempt: attempt}})
+		if answer.Kind == driver.Retry {
+			d.logHarmless()
 		}
 		switch {
 		case err != nil:

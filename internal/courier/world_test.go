@@ -80,6 +80,8 @@ type world struct {
 	answers    map[string]driver.Answer
 	rows       map[string]driver.Write // at their current version
 	written    []string
+
+	refusesConnections bool // when it is unavailable
 }
 
 type landing struct {
@@ -203,7 +205,7 @@ func (w *world) request(deadline time.Time, apply func(refuse bool) driver.Answe
 	case served, refused:
 		answer, wait = land(), 10*time.Millisecond
 	case unavailable:
-		answer, wait = driver.Answer{Kind: driver.Retry, Reason: "busy", RetryAfter: w.retryAfter}, time.Millisecond
+		answer, wait = driver.Answer{Kind: driver.Retry, Reason: "busy", RetryAfter: w.retryAfter, NotSent: w.refusesConnections}, time.Millisecond
 	case lostReply:
 		land()
 	case lastMoment:

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os/exec"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/tidwall/gjson"
@@ -56,12 +57,30 @@ func NewRedactor(secrets []string) *Redactor {
 	r := &Redactor{}
 	for _, secret := range secrets {
 		if len(secret) >= minSecret {
-			quoted := template.AppendString(nil, secret)
-			r.spellings = append(r.spellings, quoted[1:len(quoted)-1], []byte(url.QueryEscape(secret)))
+			for _, spelling := range spellingsOf(secret) {
+				r.spellings = append(r.spellings, []byte(spelling))
+			}
 		}
 	}
 	slices.SortFunc(r.spellings, func(a, b []byte) int { return cmp.Compare(len(b), len(a)) })
 	return r
+}
+
+// spellingsOf returns the usual ways in which a secret appears in compact JSON: in a string, in JSON
+// within a string, and in a URL. Libraries differ in whether they escape a slash, and in how they escape a space.
+func spellingsOf(secret string) []string {
+	inString := func(text string) string {
+		quoted := template.AppendString(nil, text)
+		return string(quoted[1 : len(quoted)-1])
+	}
+	once, inQuery := inString(secret), url.QueryEscape(secret)
+	inURL := strings.ReplaceAll(inQuery, "+", "%20")
+	spellings := []string{
+		once, inString(once), inString(strings.ReplaceAll(once, "/", `\/`)),
+		inQuery, inURL, strings.ReplaceAll(inURL, "%2F", "/"), url.PathEscape(secret),
+	}
+	slices.Sort(spellings)
+	return slices.Compact(spellings)
 }
 
 // Redact takes the secrets out of a result, which is compact JSON. It leaves a mark that

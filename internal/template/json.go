@@ -70,6 +70,23 @@ func (j *JSON) Holes() []Hole {
 	return holes
 }
 
+// CheckTexts returns an error if a string that is more than one hole lacks an argument.
+func (j *JSON) CheckTexts(values *Values) error {
+	if j.text != nil && !j.text.isHole() {
+		for _, hole := range j.text.holes {
+			if !hole.Runtime() && values.Get(hole).Type == gjson.Null {
+				return hole.fault(ErrMissing)
+			}
+		}
+	}
+	for _, child := range j.children {
+		if err := child.value.CheckTexts(values); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Append renders the document onto out.
 func (j *JSON) Append(out []byte, values *Values) []byte {
 	out, present := j.appendIfPresent(out, values)
@@ -107,7 +124,7 @@ func (j *JSON) appendIfPresent(out []byte, values *Values) ([]byte, bool) {
 
 func (t *Text) appendJSON(out []byte, values *Values) ([]byte, bool) {
 	if t.isHole() {
-		value := values.get(t.holes[0])
+		value := values.Get(t.holes[0])
 		if value.Type == gjson.String && value.Raw == "" {
 			return AppendString(out, value.Str), true
 		}

@@ -92,8 +92,8 @@ func (t *Text) Plain(values *Values) (string, error) {
 // List is Plain with any number of results: none if a value is missing, and one
 // for each element if the template is a single hole that holds a list.
 func (t *Text) List(values *Values) (list []string) {
-	if t.isHole() && values.get(t.holes[0]).IsArray() {
-		for _, element := range values.get(t.holes[0]).Array() {
+	if t.isHole() && values.Get(t.holes[0]).IsArray() {
+		for _, element := range values.Get(t.holes[0]).Array() {
 			list = append(list, plain(element))
 		}
 	} else if text, err := t.Plain(values); err == nil {
@@ -141,7 +141,7 @@ func (t *Text) CheckPath(values *Values) error {
 		if hole.Runtime() {
 			continue
 		}
-		if _, err := hole.segments(values.get(hole)); err != nil {
+		if _, err := hole.segments(values.Get(hole)); err != nil {
 			return hole.fault(err)
 		}
 	}
@@ -174,7 +174,7 @@ func ProperPath(path string) bool {
 func (t *Text) render(values *Values, spell func(Hole, gjson.Result) (string, error)) (string, error) {
 	out := t.literals[0]
 	for i, hole := range t.holes {
-		value := values.get(hole)
+		value := values.Get(hole)
 		if value.Type == gjson.Null {
 			return "", hole.fault(ErrMissing)
 		}

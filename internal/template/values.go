@@ -19,7 +19,8 @@ type Values struct {
 	Writes    []byte // {@writes}: a batch of rendered writes; also {@steps}, those of an intent
 }
 
-func (v *Values) get(hole Hole) gjson.Result {
+// Get returns what fills a hole.
+func (v *Values) Get(hole Hole) gjson.Result {
 	value := v.named(hole.Name)
 	if hole.path != "" {
 		return value.Get(hole.path)

@@ -18,7 +18,7 @@ import (
 
 func TestMain(m *testing.M) {
 	if os.Getenv("GIVEN") != "" { // started by stdioConfig
-		_ = newMCPServer(newTally()).Run(context.Background(), &mcp.StdioTransport{})
+		_ = newMCPServer(newTally()).Run(context.Background(), &mcp.IOTransport{Reader: os.Stdin, Writer: hangingOutput{os.Stdout}})
 		return
 	}
 	os.Setenv("SLUICE_TEST_SECRET", secret)

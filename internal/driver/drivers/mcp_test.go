@@ -27,6 +27,7 @@ func newMCPServer(effects *tally) *mcp.Server {
 	server := mcp.NewServer(&mcp.Implementation{Name: "upstream"}, nil)
 	mcp.AddTool(server, &mcp.Tool{Name: "act"}, func(_ context.Context, _ *mcp.CallToolRequest, in named) (*mcp.CallToolResult, any, error) {
 		text := `{"id": 9007199254740993}`
+		misbehave(in.Name)
 		switch {
 		case strings.HasPrefix(in.Name, "unknown"):
 			return nil, nil, errors.New(in.Name)
@@ -116,7 +117,8 @@ func TestAnMCPServerOnStdio(t *testing.T) {
 	send("unknown", driver.NoAnswer, "reported an error") // it may have got halfway
 	send("crash", driver.NoAnswer, "no answer")
 	send("a", driver.Done, "")
-	sender(t, stdioConfig("tier = 'read'"))("unknown", driver.Refused, "reported an error")
+	sender(t, stdioConfig("tier = 'read'"))("unknown", driver.Failed, "reported an error") // it may have crashed
+	sender(t, stdioConfig("tier = 'read'\nrequest.refused.contains = 'unknown'"))("unknown", driver.Refused, "reported an error")
 	sender(t, stdioConfig("request.tool = 'absent'"))("a", driver.NoAnswer, "absent") // its code can also follow an effect
 	sender(t, stdioConfig("request = { tool = 'absent', refused.contains = 'unknown tool' }"))("a", driver.Refused, "absent")
 }

@@ -2,12 +2,15 @@ package httpdriver
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tidwall/gjson"
@@ -55,8 +58,34 @@ func isWhole(r response) bool {
 	return !r.tooLong && (len(body) == 0 || body[0] != '{' && body[0] != '[' || gjson.ValidBytes(body))
 }
 
-// result returns the body of a success as compact JSON without credentials.
-func (d *Driver) result(r response) []byte { return d.bounded(d.credentials.Redact(compact(r))) }
+// result returns the body of a success as compact JSON without credentials, or nothing if that would not be what the service said.
+func (d *Driver) result(r response) []byte {
+	if !utf8.Valid(r.body) || isCutShort(r.body) {
+		return nil
+	}
+	return d.bounded(d.credentials.Redact(compact(r)))
+}
+
+// isCutShort reports whether a body is the start of a JSON object or list.
+// HTTP cannot show that of a body which ends when its connection does.
+func isCutShort(body []byte) bool {
+	if isWhole(response{body: body}) {
+		return false
+	}
+	_, err := jsontext.AppendFormat(nil, body)
+	return errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// unreadable says why the successful answer to a read has no result, if its body is damaged.
+func unreadable(answer driver.Answer, r response) driver.Answer {
+	switch {
+	case isCutShort(r.body):
+		answer.Kind, answer.Reason = driver.NoAnswer, "its answer was cut short"
+	case !utf8.Valid(r.body):
+		answer.Kind, answer.Reason = driver.Failed, "its answer is not UTF-8"
+	}
+	return answer
+}
 
 // shown returns the body of a failure as compact JSON without any secret.
 func (d *Driver) shown(r response) []byte { return d.bounded(d.secrets.Hide(compact(r))) }
@@ -123,15 +152,22 @@ func serviceTime(timing string) time.Duration {
 	return 0
 }
 
-// retryAfter reads seconds, or a date by the service's own clock.
+// firstUnixTime, which is in 2001, tells a Unix time from a number of seconds. Some services send one as Retry-After.
+const firstUnixTime = 1e9
+
+// retryAfter reads seconds, or a time by the service's own clock.
 func retryAfter(r response) time.Duration {
 	if r.retryAfter == "" {
 		return 0
 	}
-	if seconds, err := strconv.ParseUint(r.retryAfter, 10, 32); err == nil {
+	seconds, err := strconv.ParseUint(r.retryAfter, 10, 32)
+	if err == nil && seconds < firstUnixTime {
 		return time.Duration(seconds) * time.Second
 	}
-	at, err := http.ParseTime(r.retryAfter)
+	at := time.Unix(int64(seconds), 0)
+	if err != nil {
+		at, err = http.ParseTime(r.retryAfter)
+	}
 	if err != nil {
 		return 0
 	}

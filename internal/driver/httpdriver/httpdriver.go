@@ -125,6 +125,9 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 	switch answer.Kind {
 	case driver.Done:
 		answer.Value = d.result(response)
+		if answer.Value == nil && !response.tooLong && call.Tool.Tier == catalog.Read {
+			return unreadable(answer, response)
+		}
 	case driver.Refused:
 		answer.Value = d.shown(response)
 	default:
@@ -177,9 +180,12 @@ func (d *Driver) exchange(ctx context.Context, deadline time.Time, pattern *cata
 	got, err := d.transport.roundTrip(ctx, deadline, request)
 	switch {
 	case errors.Is(err, errNotSent):
-		return driver.Answer{Kind: driver.Retry, Reason: "cannot connect: " + driver.Describe(err)}, response{}
+		return driver.Answer{Kind: driver.Retry, NotSent: true, Reason: "cannot connect: " + driver.Describe(err)}, response{}
 	case err != nil:
 		return driver.Answer{Kind: driver.NoAnswer, Reason: "no answer: " + driver.Describe(err)}, response{}
+	case isCached(got) && needsFreshAnswer(pattern):
+		reason := fmt.Sprintf("a cache answered for service %s, in spite of Cache-Control: no-cache", d.service.Name)
+		return driver.Answer{Reason: reason}, response{}
 	}
 	return d.classify(&pattern.Evidence, got), got
 }
@@ -202,8 +208,11 @@ func (d *Driver) render(pattern *catalog.Request, values *template.Values) (*req
 		r.headers = append(r.headers, header{"Content-Type", media})
 	}
 	r.headers = append(r.headers, d.headers...)
+	if needsFreshAnswer(pattern) {
+		r.headers = append(r.headers, noCache)
+	}
 	for _, parameter := range pattern.Headers {
-		value, err := parameter.Value.Line(values)
+		value, err := parameter.Header(values)
 		if err == nil {
 			r.headers = append(r.headers, header{parameter.Name, value})
 		} else if !errors.Is(err, template.ErrMissing) {

@@ -47,5 +47,5 @@ type response struct {
 	body    []byte
 	tooLong bool // the body was dropped
 
-	serverTiming, retryAfter, date string
+	serverTiming, retryAfter, date, age string
 }

@@ -43,13 +43,19 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 	if err != nil {
 		return driver.Answer{Kind: driver.Retry, Reason: "cannot connect: " + driver.Describe(err)}
 	}
+	if s.suspect.Load() {
+		return driver.Answer{Kind: driver.Retry, Reason: "not sent, as a call has timed out and the server may have hung"}
+	}
 	upstream := call.Request().Upstream
 	ctx, post := watchPost(ctx)
 	result, err := s.call(ctx, &mcp.CallToolParams{Name: upstream.Tool, Arguments: json.RawMessage(upstream.Arguments.Append(nil, call.Values()))})
 	if err == nil {
 		return d.answer(call, result, valueOf(post.raw()))
 	}
-	if ctx.Err() == nil && replyIn(err) == nil {
+	switch {
+	case errors.Is(ctx.Err(), context.DeadlineExceeded):
+		d.probe(s)
+	case ctx.Err() == nil && replyIn(err) == nil:
 		d.drop(s)
 	}
 	if reason := post.turnedAway.Load(); reason != nil {
@@ -70,7 +76,7 @@ func replyIn(err error) *jsonrpc.Error {
 	return reply
 }
 
-// failed reads a protocol error, which refuses a write only if it shows a declared sign. Its code alone
+// failed reads a protocol error, which refuses a call only if it shows a declared sign. Its code alone
 // proves nothing: the official TypeScript server has sent "invalid params" after running a tool whose result was malformed.
 func (d *Driver) failed(call *driver.Call, err error) driver.Answer {
 	reply := replyIn(err)
@@ -82,19 +88,21 @@ func (d *Driver) failed(call *driver.Call, err error) driver.Answer {
 		Particular: true,
 	}
 	body, _ := json.Marshal(reply) // it has just been decoded
-	if call.Tool.Tier == catalog.Read || call.Request().Refused.Match(http.StatusOK, body) != nil {
+	if call.Request().Refused.Match(http.StatusOK, body) != nil {
 		answer.Kind = driver.Refused
+	} else if call.Tool.Tier == catalog.Read {
+		answer.Kind = driver.Failed
 	}
 	return answer
 }
 
-// answer reads a tool's result. An error refuses a write only if it shows a declared sign: the
+// answer reads a tool's result. An error refuses a call only if it shows a declared sign: the
 // official servers also report an error when the tool has run to its end and returned a malformed result.
+// A read that has crashed looks like one that found nothing, and a workflow must not commit on that "no".
 func (d *Driver) answer(call *driver.Call, result *mcp.CallToolResult, value []byte) driver.Answer {
 	evidence := call.Request().Evidence
 	done, refused := evidence.Done.Match(http.StatusOK, value) != nil, evidence.Refused.Match(http.StatusOK, value) != nil
 	failed, what := result.IsError || result.NeedsInput(), "reported an error"
-	refused = refused || failed && !done && call.Tool.Tier == catalog.Read
 	var answer driver.Answer
 	switch {
 	case result.NeedsInput():
@@ -106,6 +114,8 @@ func (d *Driver) answer(call *driver.Call, result *mcp.CallToolResult, value []b
 	}
 	if refused && !done {
 		answer.Kind = driver.Refused
+	} else if failed && call.Tool.Tier == catalog.Read {
+		answer.Kind = driver.Failed
 	}
 	value = d.secrets.Hide(value)
 	answer.Value, answer.Particular = d.bounded(value), true

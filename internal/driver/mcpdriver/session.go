@@ -47,6 +47,8 @@ type session struct {
 
 	stop context.CancelFunc // closes it, once its calls have returned
 	kill context.CancelFunc // ends its process
+
+	suspect atomic.Bool // a call has timed out, and the server has not answered a ping since
 }
 
 func newSessions(service *catalog.Service) *sessions {
@@ -117,6 +119,26 @@ func (p *sessions) drop(s *session) {
 	}
 }
 
+// probe pings a server on stdio after a call has timed out, and replaces the server unless it replies.
+// It gets no calls meanwhile: one that has hung would put each of them in doubt, and nobody else restarts it.
+func (p *sessions) probe(s *session) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.service.MCP.Command) == 0 || p.life.Err() != nil || s.suspect.Swap(true) {
+		return
+	}
+	p.running.Go(func() {
+		ctx, cancel := context.WithTimeout(p.life, p.service.Timeout)
+		defer cancel()
+		defer time.AfterFunc(p.service.Timeout+wedgePatience, s.kill).Stop()
+		if err := s.Ping(ctx, nil); err != nil && replyIn(err) == nil {
+			p.drop(s)
+			return
+		}
+		s.suspect.Store(false)
+	})
+}
+
 func (s *session) call(ctx context.Context, params *mcp.CallToolParams) (*mcp.CallToolResult, error) {
 	deadline, _ := ctx.Deadline()
 	defer time.AfterFunc(time.Until(deadline)+wedgePatience, s.kill).Stop()
@@ -141,7 +163,7 @@ func (p *sessions) transport(alive context.Context) mcp.Transport {
 		}
 	}
 	command.Env = append(command.Env, config.Env...) // its stderr is dropped, as it may echo these
-	return recordingTransport{&mcp.CommandTransport{Command: command}}
+	return recordingTransport{process{command}}
 }
 
 // post is what is known of a call that the library does not pass on.
@@ -160,6 +182,12 @@ func watchPost(ctx context.Context) (context.Context, *post) {
 
 // turnAway is the statuses that come before a tool runs. 404 is a session that the server has forgotten.
 var turnAway = []int{http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusTooManyRequests}
+
+// isTurnedAway also takes 400 for a forgotten session, as servers that follow the TypeScript SDK's examples mean it.
+// Within a session a tool's errors come with 200. Without one they may come with 400.
+func isTurnedAway(request *http.Request, status int) bool {
+	return slices.Contains(turnAway, status) || status == http.StatusBadRequest && request.Header.Get("Mcp-Session-Id") != ""
+}
 
 // poster adds the service's headers to each request, and watches a call's first.
 type poster struct {
@@ -186,7 +214,7 @@ func (p *poster) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
 		watched.turnedAway.Store(new("cannot connect: " + driver.Describe(err)))
-	} else if err == nil && slices.Contains(turnAway, response.StatusCode) {
+	} else if err == nil && isTurnedAway(request, response.StatusCode) {
 		watched.turnedAway.Store(new(fmt.Sprintf("the server answered %d", response.StatusCode)))
 	}
 	return response, err

@@ -2,11 +2,13 @@ package smtpdriver
 
 import (
 	"bytes"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"mime"
 	"mime/quotedprintable"
 	"net/mail"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,7 +34,7 @@ func compose(message *catalog.Message, id string, now time.Time) []byte {
 	header("From", message.From.String())
 	header("To", addressList(message.To))
 	header("Reply-To", addressList(message.ReplyTo))
-	header("Subject", strings.ReplaceAll(mime.QEncoding.Encode("utf-8", message.Subject), "?= =?", "?=\r\n =?"))
+	header("Subject", encodeSubject(message.Subject))
 	header("MIME-Version", "1.0")
 	header("Content-Type", "text/plain; charset=utf-8")
 	header("Content-Transfer-Encoding", "quoted-printable")
@@ -41,6 +43,19 @@ func compose(message *catalog.Message, id string, now time.Time) []byte {
 	_, _ = io.WriteString(body, message.Text) // a buffer takes it all
 	_ = body.Close()
 	return out.Bytes()
+}
+
+// encodeSubject also encodes ASCII that a reader would alter: outer spaces, and text that looks like an encoded word.
+func encodeSubject(subject string) string {
+	if !strings.Contains(subject, "=?") && strings.TrimSpace(subject) == subject {
+		return strings.ReplaceAll(mime.QEncoding.Encode("utf-8", subject), "?= =?", "?=\r\n =?")
+	}
+	const runesInWord = 10 // which keeps each line within the 76 bytes that RFC 2047 allows
+	var words []string
+	for runes := range slices.Chunk([]rune(subject), runesInWord) {
+		words = append(words, "=?utf-8?b?"+base64.StdEncoding.EncodeToString([]byte(string(runes)))+"?=")
+	}
+	return strings.Join(words, "\r\n ")
 }
 
 func addressList(addresses []*mail.Address) string {

@@ -61,7 +61,7 @@ var mutants = []mutant{
 		{"copyAbroad = true", `copyAbroad, d.call.Key = true, d.call.Key+"1"`},
 	}},
 	{name: "resend-without-a-lookup", file: "internal/courier/send.go", edits: []edit{
-		{"for {\n\t\tif d.attempts > 0 {", "for inherited := d.attempts; ; {\nif d.attempts > 0 && d.attempts == inherited {"},
+		{"for {\n\t\tif d.attempts > harmlessAttempts {", "for inherited := d.attempts; ; {\nif d.attempts > 0 && d.attempts == inherited {"},
 	}},
 	{name: "outage-blamed-on-its-effects", file: "internal/courier/failing.go", edits: []edit{
 		{"(answer.Particular || e.health.answeredSince(e.kind, now.Add(-quarter)))", "true"},

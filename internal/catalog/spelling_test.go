@@ -1,0 +1,69 @@
+package catalog
+
+import (
+	"testing"
+
+	"sluice/internal/wire"
+)
+
+const spelled = `
+[services.s]
+url = "http://s"
+done = { status = [200] }
+[services.m]
+driver = "mcp"
+command = ["m"]
+[tools]
+query = { service = "s", request = { method = "DELETE", path = "/", query.id = "{v}" } }
+read = { service = "s", tier = "read", request = { path = "/", query.id = "{v}" } }
+form = { service = "s", request = { path = "/", encoding = "form" } }
+header = { service = "s", request = { path = "/", headers.Id = "{v}" } }
+text = { service = "s", request = { path = "/", body.text = "Dear {v}, it has shipped" } }
+upstream = { service = "m", request.arguments.text = "Dear {v}, it has shipped" }
+[tools.undone]
+service = "s"
+tier = "reversible"
+request.path = "/"
+undo = { path = "/", encoding = "form", body.id = "{@result.id}" }
+`
+
+func TestAValueThatARequestWouldLoseIsRefused(t *testing.T) {
+	c, err := Parse("test.toml", []byte(spelled))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		tool, arguments string
+		allowed         bool
+	}{
+		{"query", `{"v":[1]}`, true}, {"query", `{}`, true}, {"read", `{"v":[]}`, true},
+		{"query", `{"v":[]}`, false}, {"query", `{"v":[1,null]}`, false},
+		{"form", `{}`, true}, {"form", `{"v":[{"a":1,"b":null}]}`, true},
+		{"form", `{"v":[]}`, false}, {"form", `{"v":{"a":{}}}`, false}, {"form", `{"v":[null]}`, false},
+		{"header", `{"v":"a b"}`, true}, {"header", `{"v":"a "}`, false},
+		{"text", `{"v":"Ann"}`, true}, {"text", `{}`, false}, {"upstream", `{"v":null}`, false},
+	} {
+		if _, err := c.Tools[test.tool].Bind(test.arguments); (err == nil) != test.allowed {
+			t.Errorf("%s with %s: %v", test.tool, test.arguments, err)
+		}
+	}
+	quotes := []*wire.Quote{{Index: 3, Result: []byte(`{"ids":[]}`)}}
+	if filled, err := c.Tools["query"].Fill([]byte(`{"v":"{{sluice:3.ids}}"}`), quotes); err == nil {
+		t.Errorf("a quote was filled to %s", filled)
+	}
+	if c.Tools["undone"].CheckResults(true, nil, []byte(`{"id":[]}`)) == nil {
+		t.Error("an undo may go with an empty form")
+	}
+}
+
+func TestATokenInAPathIsACredential(t *testing.T) {
+	t.Setenv("BASE", "https://chat.example/api")
+	t.Setenv("TOKEN", "123456:abcdef")
+	c, err := Parse("test.toml", []byte(`services.s.url = "${BASE}/bot${TOKEN}"`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := c.Services["s"].Credentials; len(got) == 0 || got[len(got)-1] != "123456:abcdef" {
+		t.Errorf("got %q", got)
+	}
+}
