@@ -40,3 +40,19 @@ Histories that were edited by hand passed the check in four ways. Each edit is n
 
 A wait for a failed request cannot be matched in that way. A gateway that was paused sees a time-out although the stub answered. Calling that a violation would be a false alarm, so the
 part that the stub's log does not bear out simply stays in the added wait.
+
+## The first runs
+
+All were on one 32-core machine that other work shared, so they say more about the promises than about speed. None that was checked had a violation or an effect in doubt.
+
+| workload | load average | workflows | failed | `put-away` declined | `ship` p50, p99 in ms |
+| --- | --- | --- | --- | --- | --- |
+| postgres.toml for 30 s | 24 to 36 | 89,936 | 0 | | 19, 47 |
+| postgres.toml for 40 s | 49 to 58 | 120,719 | 0 | | 508, 14,775 |
+| postgres.toml | 33 to 110 | 359,850 | 1 | 34% | 189, 26,581 |
+| postgres.toml | 52 to 83 | 359,001 | 210 | 33% | 287, 16,765 |
+| postgres-faults.toml | 104 to 146 | 180,371 | 1 | 33% | 307, 12,158 |
+
+The slowest lease expiry in postgres-faults.toml was 3.2 s. Every failure was `OVERLOADED`. **A run on PostgreSQL suffers far more from a busy machine than one on the stubs**: just after the fourth run, at a
+load average of 61 to 83, `ship`'s p99 on tidewater.toml was 153 ms. One more run, at 48 to 77, was stopped before its check. Its tries were refused by the gateways' admission control (128,562 times), because the
+database's lane did not keep up (55,595), and in the queues for the manifests and the hot record (14,244). Which of these comes first was not found.
