@@ -32,6 +32,10 @@ The price falls on exact reads of a busy account. In `edges.toml`, where request
 went from 8 ms to 4.6 s at the median (one run each, of 30 s). `give-back`, which debits that account, went from 10 to 13 ms on a busy machine.
 A reconciliation for each reader should cut a third of that, and was not built.
 
+A user who knows that nothing else moves money need not pay that. With `sole_writer = true` a known balance is given at once, as it was before.
+The default is the safe one, and `sluice bench` makes the declaration when its workload has no other program on the ledger. In one run of
+`edges.toml` at half its rate, `reprice` then had a median wait of 11 ms.
+
 My first "least possible balance" looked only at the newest answer. A debit could then commit on a top-up while another try was still being
 told the older balance, less that debit: -20. And the simulator's seed 3133 found a debit refused because its own run's earlier debit had spent a pending credit.
 

@@ -114,7 +114,9 @@ type Records struct {
 	Service *Service
 	// Account says that they are balances, changed by reversible entries.
 	Account bool
-	Terms   uint64 // as in Tool
+	// SoleWriter is the user's word that only Sluice makes entries on these accounts, and that the service takes no fees.
+	SoleWriter bool
+	Terms      uint64 // as in Tool
 
 	Table *SQLTable // for PostgreSQL, in place of all that follows
 
@@ -209,6 +211,11 @@ func (c *Catalog) Settings() *wire.Settings {
 		MaxOpen:         uint32(c.Runtime.MaxClusterOpen),
 		MaxApprovals:    uint32(c.Runtime.MaxApprovals),
 		Duties:          c.duties(),
+	}
+	for _, records := range inOrder(c.Records) {
+		if records.SoleWriter {
+			settings.SoleWriter = append(settings.SoleWriter, records.Name)
+		}
 	}
 	for _, service := range inOrder(c.Services) {
 		settings.Services = append(settings.Services, &wire.ServiceLimits{

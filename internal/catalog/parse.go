@@ -152,7 +152,7 @@ func (c *Catalog) parseRecords(name string, t *table) *Records {
 	records.Load = parseLoad(t)
 	records.VersionPath = t.text("version_path", "version")
 	if records.Account {
-		records.ValuePath = t.text("balance_path", "balance")
+		records.ValuePath, records.SoleWriter = t.text("balance_path", "balance"), t.flag("sole_writer")
 		if records.Service.Dedupe != DedupeKey || !records.Service.RemembersRefusals {
 			t.failf("account", `needs a service with dedupe = "key" and remembers_refusals = true`)
 		}

@@ -29,7 +29,7 @@ func (m *Machine) readAccount(t *try, read *wire.Read) (*wire.Reply, *obstacle) 
 		m.reconcile(r)
 		m.eased(r)
 	}
-	if t.mayUseBalance(r) {
+	if m.mayUseBalance(t, r) {
 		return nil, nil
 	}
 	if o := m.reconciling(t, r); o != nil {
@@ -92,7 +92,11 @@ func (t *try) answeredAt(account string) (at uint64) {
 	return at
 }
 
-func (t *try) mayUseBalance(r *resource) bool {
+// mayUseBalance is true at once of a balance that nothing but Sluice's own commits can have changed.
+func (m *Machine) mayUseBalance(t *try, r *resource) bool {
+	if r.Known && slices.Contains(m.settings().SoleWriter, root(r.Name)) {
+		return true
+	}
 	at := t.answeredAt(r.Name)
 	return at != 0 && r.Reckoning.GetReconciledAt() >= at
 }
@@ -122,7 +126,7 @@ func (m *Machine) awaitBalance(t *try, a *wire.Access) *obstacle {
 		return nil
 	}
 	r := m.resources.Get(a.Base.Resource)
-	if r == nil || t.mayUseBalance(r) || t.surelyCovers(r, a.Ops) {
+	if r == nil || m.mayUseBalance(t, r) || t.surelyCovers(r, a.Ops) {
 		return nil
 	}
 	return m.reconciling(t, r)
@@ -137,7 +141,7 @@ func (m *Machine) current(t *try, a *wire.Access) *wire.Base {
 	switch r := m.resources.Get(a.Base.Resource); {
 	case record.Unconditional(a.Ops):
 		return nil
-	case r != nil && t.mayUseBalance(r):
+	case r != nil && m.mayUseBalance(t, r):
 		return m.base(a.Base)
 	case r != nil && t.surelyCovers(r, a.Ops):
 		return nil

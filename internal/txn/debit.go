@@ -75,7 +75,7 @@ func (m *Machine) refuseDebit(t *try, post *wire.Post) *wire.Reply {
 	if r == nil || !post.Informed || r.balance() >= need {
 		return nil
 	}
-	if !t.mayUseBalance(r) {
+	if !m.mayUseBalance(t, r) {
 		return &wire.Reply{Bases: []*wire.Base{m.askService(r.Name)}}
 	}
 	if t.Repairs > 0 {

@@ -232,7 +232,7 @@ func (m *Machine) covers(e *escrow, t *try, newcomer *wire.Access) bool {
 
 // committedRange bounds a committed value. Of an account that is being reconciled, only the least is known.
 func (m *Machine) committedRange(t *try, a *wire.Access) (lowest, highest []byte, known bool) {
-	if r := m.resources.Get(a.Base.Resource); a.Account && r != nil && !t.mayUseBalance(r) {
+	if r := m.resources.Get(a.Base.Resource); a.Account && r != nil && !m.mayUseBalance(t, r) {
 		least, known := r.leastBalance()
 		return record.Integer(least), record.Integer(math.MaxInt64 / 2), known
 	}

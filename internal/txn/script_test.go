@@ -70,6 +70,9 @@ func (w *world) stepCluster(verb string, a arguments) bool {
 	case "outsider-enters":
 		w.enter(w.stored(a.words[0]), w.number(a.words[1]), false)
 		w.tainted = true
+	case "sole-writer":
+		w.settings.SoleWriter = a.words
+		w.limit(arguments{})
 	case "limit":
 		w.limit(a)
 	case "configure":

@@ -3537,6 +3537,7 @@ type Settings struct {
 	Services        []*ServiceLimits       `protobuf:"bytes,9,rep,name=services,proto3" json:"services,omitempty"`
 	Duties          []*Duty                `protobuf:"bytes,10,rep,name=duties,proto3" json:"duties,omitempty"`
 	MaxApprovals    uint32                 `protobuf:"varint,11,opt,name=max_approvals,json=maxApprovals,proto3" json:"max_approvals,omitempty"`
+	SoleWriter      []string               `protobuf:"bytes,130,rep,name=sole_writer,json=soleWriter,proto3" json:"sole_writer,omitempty"` // the collections of accounts on which no other program makes entries
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -3646,6 +3647,13 @@ func (x *Settings) GetMaxApprovals() uint32 {
 		return x.MaxApprovals
 	}
 	return 0
+}
+
+func (x *Settings) GetSoleWriter() []string {
+	if x != nil {
+		return x.SoleWriter
+	}
+	return nil
 }
 
 // Duty is a kind of effect that a configuration can deliver: a tool's, or the writes to a collection.
@@ -5356,7 +5364,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05Leave\"<\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\fR\x06secret\"\x99\x03\n" +
+	"\x06secret\x18\x02 \x01(\fR\x06secret\"\xbb\x03\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_us\x18\x01 \x01(\x03R\aleaseUs\x12(\n" +
 	"\x10courier_lease_us\x18\x02 \x01(\x03R\x0ecourierLeaseUs\x12\x17\n" +
@@ -5369,7 +5377,9 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\bservices\x18\t \x03(\v2\x1a.sluice.wire.ServiceLimitsR\bservices\x12)\n" +
 	"\x06duties\x18\n" +
 	" \x03(\v2\x11.sluice.wire.DutyR\x06duties\x12#\n" +
-	"\rmax_approvals\x18\v \x01(\rR\fmaxApprovals\"`\n" +
+	"\rmax_approvals\x18\v \x01(\rR\fmaxApprovals\x12 \n" +
+	"\vsole_writer\x18\x82\x01 \x03(\tR\n" +
+	"soleWriter\"`\n" +
 	"\x04Duty\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aservice\x18d \x01(\tR\aservice\x12\x14\n" +

@@ -3679,6 +3679,17 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SoleWriter) > 0 {
+		for iNdEx := len(m.SoleWriter) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SoleWriter[iNdEx])
+			copy(dAtA[i:], m.SoleWriter[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SoleWriter[iNdEx])))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0x92
+		}
+	}
 	if m.MaxApprovals != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxApprovals))
 		i--
@@ -6726,6 +6737,12 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.MaxApprovals != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxApprovals))
+	}
+	if len(m.SoleWriter) > 0 {
+		for _, s := range m.SoleWriter {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15913,6 +15930,38 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SoleWriter", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SoleWriter = append(m.SoleWriter, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

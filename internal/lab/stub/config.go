@@ -2,6 +2,7 @@ package stub
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -45,6 +46,8 @@ func configure(w *workload.Workload, urls map[string]string, claims string, door
 	if w.Store == workload.Postgres {
 		usePostgres(config, urls[workload.Inventory])
 	}
+	movesMoney := func(o workload.Outsider) bool { return o.Verb == workload.Credit || o.Verb == workload.Charge }
+	section(config, "records", workload.Ledger)["sole_writer"] = !slices.ContainsFunc(w.Outsiders, movesMoney)
 	if w.Services[workload.Carrier].Reject > 0 {
 		section(config, "tools", "book")["hold"] = "hold"
 	}
