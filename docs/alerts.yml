@@ -57,3 +57,6 @@ groups:
         expr: max(sluice_pending_approvals) > 0
         for: 15m
         annotations: { summary: "{{ $value }} workflows wait for a yes. See `sluice approvals`." }
+      - alert: SluiceCertificateExpiring
+        expr: (sluice_gateway_certificate_expiry_seconds > 0) - time() < 30 * 86400
+        annotations: { summary: "The certificate of {{ $labels.instance }} ends within 30 days. Run `sluice certs` again." }

@@ -33,4 +33,15 @@ refused above 200,000 effects. That bound is a guess, and was not measured.
 - A gateway that cannot use a version must stop, but if it takes its process with it, a variable that two machines lack costs the cluster its majority.
   So the replica goes on. `TestAGatewayThatLacksAVariableStopsServingAndItsReplicaGoesOn` has that case.
 
-The simulator does not change the configuration. `TestChangesUnderLoadFailNoWorkflowAndRepeatNoEffect` does, six times under eight workers, but with no faults.
+## What an audit of it found
+
+Each was reproduced, and only the chosen fix was built.
+
+- The request named the version that it replaced, but the command read that version just before sending, so it guarded milliseconds. One operator's edit silently
+  removed another's `approval`. A copy now names its version in its first line. A required flag was rejected, because a script would fill it in as the command did.
+- A raised `key_lifetime` had a forgotten key resent. Making it a term was rejected, since a busy service could then never change it. The cluster keeps each earlier value instead.
+- `--strand` left a collection's remembered values to be read, and a receipt from a gateway that was behind let a workflow commit on the old table's value.
+  The first are now dropped, and a receipt names the version that it was read under.
+
+The simulator does not change the configuration. `TestChangesUnderLoadFailNoWorkflowAndRepeatNoEffect` does, six times under eight workers, and
+`TestChangesThatRaceWithCrashesUnderLoadTakeEffectOnceAndRepeatNoEffect` adds a tool three times while the leader is killed. Neither changes the terms of a tool in use.

@@ -33,6 +33,7 @@ func applyCommand() *cobra.Command {
 	cmd.Long = `Give the running cluster new tools and settings. No gateway restarts.
 
 Each gateway takes every ${NAME} from its own environment, and stops serving if it lacks one.
+A file from "sluice config" is refused if the version that it was copied from is no longer in force.
 A file that drops or changes a tool is refused while an effect or an undo is owed through that tool.`
 	cmd.Flags().BoolVar(&request.Strand, "strand", false, "apply it even so, and park those effects")
 	byFlag(cmd, &request.By)

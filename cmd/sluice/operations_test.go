@@ -325,7 +325,9 @@ func TestARollingRestartAndANewDiskFailNoWorkflowAndABackupRestores(t *testing.T
 		node.Kill()
 		d.must(os.RemoveAll(d.data(i)))
 	}
-	d.run("restore", backup, "--id", "2", "--data", d.data(1))
+	if said := d.run("restore", backup, "--id", "2", "--data", d.data(1)); !strings.Contains(said, "was taken at 2") {
+		t.Errorf("restore does not say how old the backup is: %q", said)
+	}
 	d.startAll()
 	if got := d.run("outcome", "agents:1", "--gateway", d.gateways[0]); !strings.Contains(got, "committed") {
 		t.Errorf("after the restore: %s", got)

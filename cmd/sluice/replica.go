@@ -1,12 +1,16 @@
 package main
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -98,13 +102,23 @@ func restoreCommand() *cobra.Command {
 		Long: "Make one replica of a new cluster from a backup. Start it beside two empty replicas.\n" +
 			"Commits since the backup are forgotten, though their effects were made: read docs/operations.md first.",
 		Args: cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
 			file, err := os.Open(args[0])
 			if err != nil {
 				return err
 			}
 			defer file.Close()
-			return node.Restore(config, file)
+			var head bytes.Buffer // the file may be a pipe, which cannot be read twice
+			taken, err := replica.BackupTime(bufio.NewReader(io.TeeReader(file, &head)))
+			if err != nil {
+				return err
+			}
+			if err := node.Restore(config, io.MultiReader(&head, file)); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Restored a backup that was taken at %s, %s ago. Every later commit is forgotten, "+
+				"and running its id again repeats its effects.\n", taken.UTC().Format(time.RFC3339), time.Since(taken).Round(time.Second))
+			return nil
 		},
 	}
 	newDiskFlags(cmd, &config)

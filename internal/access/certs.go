@@ -118,6 +118,14 @@ func NodeTLS(dir string) (*tls.Config, error) {
 	return config, nil
 }
 
+// Expiry returns when the certificate from NodeTLS ends, in Unix seconds, or 0 if node is nil.
+func Expiry(node *tls.Config) int64 {
+	if node == nil {
+		return 0
+	}
+	return node.Certificates[0].Leaf.NotAfter.Unix()
+}
+
 // ClientTLS trusts the authorities in a PEM file. It is nil if path is empty.
 func ClientTLS(path string) (*tls.Config, error) {
 	if path == "" {

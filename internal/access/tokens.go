@@ -124,6 +124,13 @@ func (t Tokens) Find(authorization string) *Caller {
 	return t[hash(token)] // the time that this takes tells only of the hash
 }
 
+const tokenPrefix = "sluice_"
+
+// HasToken reports whether an Authorization header has a token that AddToken made, and not one for a proxy.
+func HasToken(authorization string) bool {
+	return strings.HasPrefix(Bearer(authorization), tokenPrefix)
+}
+
 // Bearer returns the token in an Authorization header, or "" if it has none.
 func Bearer(authorization string) string {
 	scheme, token, _ := strings.Cut(authorization, " ")
@@ -163,7 +170,7 @@ func LoadTokens(path string) (Tokens, error) {
 
 // AddToken returns a new token for c, and appends c to a file with only the token's hash.
 func AddToken(path string, c Caller) (token string, err error) {
-	token = "sluice_" + rand.Text()
+	token = tokenPrefix + rand.Text()
 	if c.SHA256 = hash(token); c.Role != Worker {
 		c.MaxOpen, c.MaxStreams = 0, 0
 	}

@@ -18,9 +18,10 @@ import (
 // Catalog is one parsed configuration file.
 type Catalog struct {
 	Text string // what it was parsed from
-	// Version and termsSince are a cluster's, and zero until At has set them.
-	Version    uint64
-	termsSince map[string]uint64
+	// These three are a cluster's, and zero until At has set them.
+	Version          uint64
+	termsSince       map[string]uint64
+	earlierLifetimes []*wire.EarlierLifetime
 
 	Runtime  Runtime
 	Services map[string]*Service
@@ -219,10 +220,11 @@ func (c *Catalog) Settings() *wire.Settings {
 	}
 	for _, service := range inOrder(c.Services) {
 		settings.Services = append(settings.Services, &wire.ServiceLimits{
-			Name:        service.Name,
-			Concurrency: uint32(service.Concurrency),
-			MaxBacklog:  uint64(service.MaxBacklog),
-			DrainRate:   uint32(service.DrainRate),
+			Name:          service.Name,
+			Concurrency:   uint32(service.Concurrency),
+			MaxBacklog:    uint64(service.MaxBacklog),
+			DrainRate:     uint32(service.DrainRate),
+			KeyLifetimeMs: service.KeyLifetime.Milliseconds(),
 		})
 	}
 	return settings

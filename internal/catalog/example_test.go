@@ -45,7 +45,7 @@ func TestSettingsHaveDefaultsAndAnOrder(t *testing.T) {
 		RecordMemoryUs: 30e6, OutcomeMemoryUs: 86400e6, MaxOpen: 500_000, MaxApprovals: 1000,
 	}
 	for _, name := range []string{"carrier", "email", "inventory", "ledger"} {
-		want.Services = append(want.Services, &wire.ServiceLimits{Name: name, Concurrency: 16384, MaxBacklog: 5e6})
+		want.Services = append(want.Services, &wire.ServiceLimits{Name: name, Concurrency: 16384, MaxBacklog: 5e6, KeyLifetimeMs: 86400e3})
 	}
 	want.Duties = []*wire.Duty{
 		{Name: "tools.book", Service: "carrier"},

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"sluice/internal/origin"
 )
 
 const day = 24 * time.Hour
@@ -34,8 +36,9 @@ func Parse(name string, data []byte) (*Catalog, error) {
 		}
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
+	text, _ := origin.Cut(string(data))
 	c := &Catalog{
-		Text:     string(data),
+		Text:     text,
 		Runtime:  parseRuntime(file.table("runtime")),
 		Services: map[string]*Service{},
 		Records:  map[string]*Records{},

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -71,7 +72,20 @@ func (c *Catalog) At(configuration *wire.Configuration) *Catalog {
 	for _, duty := range configuration.Duties {
 		versioned.termsSince[duty.Name] = duty.Since
 	}
+	versioned.earlierLifetimes = configuration.EarlierLifetimes
 	return &versioned
+}
+
+// KeyLifetime returns how long a service is known to remember the key of an effect that was made at a version.
+// That is the shortest lifetime since: a service that starts to keep keys for longer cannot bring back those it has dropped.
+func (c *Catalog) KeyLifetime(service *Service, version uint64) time.Duration {
+	lifetime := service.KeyLifetime
+	for _, earlier := range c.earlierLifetimes {
+		if earlier.Service == service.Name && version < earlier.RaisedIn {
+			lifetime = min(lifetime, time.Duration(earlier.Ms)*time.Millisecond)
+		}
+	}
+	return lifetime
 }
 
 // Honors reports whether a duty still has the terms that it had at an earlier version.

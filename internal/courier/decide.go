@@ -25,14 +25,15 @@ func (e *errand) decide(ctx context.Context, job *wire.Job) (*wire.Result, error
 		return unsendable(job, err), nil
 	}
 	batch := &driver.Batch{Intents: []driver.Intent{{Key: Key(e.config.Cluster, effect), Steps: steps}}}
-	forgotten := time.UnixMilli(effect.FirstWallMs).Add(service.KeyLifetime - service.ClockError)
+	lifetime := e.config.Catalog.KeyLifetime(service, effect.ConfigurationVersion)
+	forgotten := time.UnixMilli(effect.FirstWallMs).Add(lifetime - service.ClockError)
 	for {
 		if err := e.awaitTurn(ctx); err != nil {
 			return nil, err
 		}
 		if effect.FirstWallMs != 0 && e.deadline().After(forgotten) {
 			e.breaker().forgo()
-			return ended(wire.Result_IN_DOUBT, "there was no verdict within the key's lifetime of %s", service.KeyLifetime), nil
+			return ended(wire.Result_IN_DOUBT, "there was no verdict within the key's lifetime of %s", lifetime), nil
 		}
 		verdicts, answer := e.askDecider(ctx, batch)
 		switch {

@@ -44,7 +44,15 @@ func (e *errand) send(ctx context.Context, job *wire.Job) (*wire.Result, error) 
 	if effect.FirstWallMs == 0 {
 		d.firstGiven = e.now()
 	}
-	switch call.Tool.Dedupe {
+	result, err := d.deliverOnce(ctx, effect)
+	if effect.FirstWallMs == wire.BeforeAnyKey && result.GetKind() == wire.Result_IN_DOUBT {
+		result.Reason = "the cluster was restored, and its workflow may have committed, or this been sent, in the history that was lost"
+	}
+	return result, err
+}
+
+func (d *delivery) deliverOnce(ctx context.Context, effect *wire.Effect) (*wire.Result, error) {
+	switch d.call.Tool.Dedupe {
 	case catalog.DedupeKey:
 		return d.underKey(ctx, effect.Grants > 1)
 	case catalog.DedupeLookup:
@@ -103,7 +111,7 @@ func (d *delivery) underKey(ctx context.Context, copyAbroad bool) (*wire.Result,
 		deadline := d.deadline()
 		if d.forgottenBy(deadline) {
 			d.breaker().forgo()
-			return ended(wire.Result_IN_DOUBT, "there was no answer within the key's lifetime of %s", d.service.KeyLifetime), nil
+			return ended(wire.Result_IN_DOUBT, "there was no answer within the key's lifetime of %s", d.keyLifetime()), nil
 		}
 		switch answer := d.sendOnce(ctx, deadline); {
 		case answer.Kind == driver.Refused && copyAbroad && !d.remembered(answer):
@@ -126,9 +134,13 @@ func (d *delivery) remembered(refusal driver.Answer) bool {
 	return d.service.RemembersRefusals && !refusal.StatusOnly
 }
 
+func (d *delivery) keyLifetime() time.Duration {
+	return d.config.Catalog.KeyLifetime(d.service, neededVersion(d.job))
+}
+
 // forgottenBy reports whether the service may have forgotten the key by then.
 func (d *delivery) forgottenBy(then time.Time) bool {
-	return then.Add(d.service.ClockError).Sub(d.firstGiven) > d.service.KeyLifetime
+	return then.Add(d.service.ClockError).Sub(d.firstGiven) > d.keyLifetime()
 }
 
 // withLookup logs an attempt only when every earlier one is known to be dead. It asks the
@@ -188,7 +200,7 @@ func (d *delivery) resolve(ctx context.Context) (*wire.Result, error) {
 			return ended(wire.Result_IN_DOUBT, "it was not answered, and the lookup was refused: %s", answer.Reason), nil
 		case answer.Kind != driver.NotSeen:
 		case d.forgottenBy(d.now()):
-			return ended(wire.Result_IN_DOUBT, "it was not answered, and a lookup only reaches back %s", d.service.KeyLifetime), nil
+			return ended(wire.Result_IN_DOUBT, "it was not answered, and a lookup only reaches back %s", d.keyLifetime()), nil
 		default:
 			early := d.tooEarlyBy(answer, asked)
 			if early == 0 {

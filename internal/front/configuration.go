@@ -24,7 +24,10 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 	if err != nil {
 		return nil, api.Errorf(api.Error_INVALID, "%s", validText(err.Error()))
 	}
-	r.By = signed(ctx, r.By)
+	if len(tools.Tools) == 0 {
+		return nil, api.Errorf(api.Error_INVALID, "the configuration has no tools: is the file empty or cut short?")
+	}
+	r.Text, r.By = tools.Text, signed(ctx, r.By)
 	configure := &wire.Configure{Request: r, Settings: tools.Settings()}
 	reply, err := a.gateway.Uplink.Do(ctx, &wire.Command{Body: &wire.Command_Configure{Configure: configure}})
 	if reply.GetError() != nil {

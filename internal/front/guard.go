@@ -51,6 +51,9 @@ func (s *server) admit(ctx context.Context, method, authorization string) (conte
 		token = s.Tokens.Find(authorization)
 	}
 	switch {
+	case s.Tokens == nil && access.HasToken(authorization):
+		// Its workflow ids start with its token's name on other gateways, so each could commit once more here.
+		return nil, status.Error(codes.Unauthenticated, "this gateway was started without --tokens, so it cannot tell whose token that is")
 	case token == nil:
 		return nil, status.Error(codes.Unauthenticated, "this gateway needs a bearer token that it knows")
 	case !token.May(method):

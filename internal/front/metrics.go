@@ -19,6 +19,8 @@ func (s *server) metrics() http.Handler {
 			func() float64 { return float64(s.open.Load()) }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "sluice_gateway_admission_limit", Help: "The open tries that it aims for while overloaded, or 0."},
 			func() float64 { return float64(s.door.limit()) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "sluice_gateway_certificate_expiry_seconds", Help: "When its certificate ends, in Unix time, or 0."},
+			func() float64 { return float64(s.CertificateExpiry) }),
 		clusterMetrics{admin{gateway: s.gateway, Watch: s.Watch}})
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }

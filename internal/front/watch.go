@@ -23,6 +23,8 @@ const (
 type Watch struct {
 	Recorder *activity.Recorder
 	Replicas func(context.Context) []*api.Replica
+	// CertificateExpiry is when this node's certificate ends, in Unix seconds, or 0 if it has none.
+	CertificateExpiry int64
 }
 
 // statusWithMembers answers without a leader too, which is when the replicas' own words matter most.

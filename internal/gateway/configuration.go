@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -111,18 +113,24 @@ func (t *Try) rebind() (version uint64) {
 			t.bind(&rebound, tools)
 			rebound.named = false
 			t.calls[i] = &rebound
-			if c.invalid == nil && c.Op != nil && !sameRecords(c.Tool.Records, tools) {
-				delete(t.bases, c.Resources[0])
-			}
 			t.forgetNamesAfter(i)
 		}
 	}
+	t.dropOutdatedBases(tools)
 	return tools.Version
 }
 
-func sameRecords(old *catalog.Records, tools *catalog.Catalog) bool {
-	now := tools.Records[old.Name]
-	return now != nil && now.Terms == old.Terms
+// dropOutdatedBases forgets the records of each collection that has changed since they may have been loaded. Their
+// positions do not show that: a gateway that is behind loads from the old table after the log has made the change.
+func (t *Try) dropOutdatedBases(tools *catalog.Catalog) {
+	if t.basesSince >= tools.Version {
+		return
+	}
+	maps.DeleteFunc(t.bases, func(resource string, _ *base) bool {
+		collection, _, _ := strings.Cut(resource, "/")
+		return !tools.Honors(wire.RecordsDuty(collection), t.basesSince)
+	})
+	t.basesSince = tools.Version
 }
 
 func (t *Try) awaitConfiguration(ctx context.Context, version uint64) (err error) {

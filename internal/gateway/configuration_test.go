@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,5 +100,65 @@ func TestAGatewayThatIsBehindCommitsInTheNewOrderWithNoRepair(t *testing.T) {
 func TestAGatewayThatIsBehindCommitsNoCallOfARetiredTool(t *testing.T) {
 	if _, response := sealBehind(t, "retired = true"); response.GetRepair() == nil {
 		t.Errorf("got %v", response)
+	}
+}
+
+// movedTable has 1 in every record of its collection's first version, and 2 once the collection has moved.
+type movedTable struct {
+	driver.Driver
+	first uint64 // the terms of that version
+}
+
+func (m movedTable) Load(_ context.Context, _ time.Time, records *catalog.Records, _ string) driver.Answer {
+	if records.Terms == m.first {
+		return driver.Answer{Kind: driver.Done, Value: []byte("1")}
+	}
+	return driver.Answer{Kind: driver.Done, Value: []byte("2")}
+}
+
+// The read is made after the change, so its position is as fresh as any. Only its version shows that it is of the old table.
+func TestAReceiptFromAGatewayThatWasBehindDoesNotOutliveItsCollection(t *testing.T) {
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	const text = mailShop + `
+[records]
+item = { service = "shop", load = { path = "/old/{@record}" }, store = { path = "/" } }
+[tools.get]
+records = "item"
+op = "get"
+key = "{key}"
+`
+	before, err := catalog.Parse("before", []byte(text))
+	must(err)
+	after, err := catalog.Parse("after", []byte(strings.Replace(text, "/old/", "/new/", 1)))
+	must(err)
+	w := &laggingWorld{slowWorld: &slowWorld{machine: txn.Load(table.Memory{})}}
+	w.gateway, err = Join(t.Context(), Config{
+		ID: 1, Catalog: before, Drivers: map[string]driver.Driver{"shop": movedTable{first: before.Records["item"].Terms}},
+		Uplink: w, Clock: w, Identity: &wire.Identity{Secret: []byte("s")},
+	})
+	must(err)
+	change := &wire.Configure{Request: &api.ConfigureRequest{Text: after.Text}, Settings: after.Settings()}
+	w.apply(&wire.Command{Body: &wire.Command_Configure{Configure: change}}, 0)
+	read := func(begin *api.BeginRequest) (*Try, *api.Answer) {
+		try, _, err := w.gateway.Begin(t.Context(), begin, nil)
+		must(err)
+		call, err := try.Accept(&api.CallRequest{Run: 1, Tool: "get", ArgumentsJson: `{"key":"a"}`})
+		must(err)
+		response, err := try.Answer(t.Context(), call)
+		must(err)
+		return try, response.Answer
+	}
+	_, old := read(&api.BeginRequest{Workflow: "w", Try: 1})
+
+	must(w.Sleep(t.Context(), 0)) // the gateway catches up, and stands for the one that the worker moves to
+	try, answer := read(&api.BeginRequest{Workflow: "w", Try: 1, Hop: 1, Receipts: [][]byte{old.Receipt}})
+	response, err := try.Commit(t.Context(), &api.CommitRequest{Run: 1, Calls: 1})
+	must(err)
+	if response.GetRepair() == nil && answer.ValueJson != "2" {
+		t.Errorf("it read %s from the old table, and got %v", answer.ValueJson, response)
 	}
 }

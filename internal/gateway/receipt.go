@@ -20,7 +20,7 @@ func (t *Try) receipt(c *Call) []byte {
 		if b == nil || b.signed {
 			return nil
 		}
-		b.signed, r.Base = true, b.Base
+		b.signed, r.Base, r.ConfigurationVersion = true, b.Base, t.basesSince
 	case c.Tool.Tier == catalog.Read:
 		name := t.name(c)
 		l := t.looks[name]
@@ -45,6 +45,7 @@ func (t *Try) redeem(receipt []byte) error {
 	}
 	if r.Base != nil {
 		t.bases[r.Base.Resource] = &base{Base: r.Base, signed: true}
+		t.basesSince = min(t.basesSince, r.ConfigurationVersion)
 	} else {
 		t.keepLook(callName(r.Name), &look{Look: r.Look, result: r.Result, signed: true})
 	}

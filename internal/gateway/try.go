@@ -51,6 +51,8 @@ type Try struct {
 	resumed  bool   // it may have made calls elsewhere
 	absent   bool   // its caller is
 	prefix   string // of its placeholders, once that has been needed
+
+	basesSince uint64 // the oldest version of the configuration under which one of bases may have been loaded
 }
 
 // errDecided unwinds a call or a commit once Try.outcome is set.
@@ -105,6 +107,7 @@ func (g *Gateway) newTry(r *api.BeginRequest) (t *Try, scope []string, err error
 		Workflow: r.Workflow, Try: r.Try, Hop: r.Hop, Lease: r.Lease,
 		DeadlineUs: g.clockUs.Load() + timeout.Microseconds(), Digest: g.inputDigest(r.Workflow, r.InputJson),
 	}}
+	t.basesSince = g.Catalog().Version
 	for _, receipt := range r.Receipts {
 		if err := t.redeem(receipt); err != nil {
 			return nil, nil, err

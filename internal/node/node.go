@@ -101,7 +101,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 		return fmt.Errorf("joining the cluster: %w", cmp.Or(context.Cause(ctx), err))
 	}
 	slow.Stop()
-	watch := front.Watch{Recorder: activity.New(g.Catalog()), Replicas: link.Replicas}
+	watch := front.Watch{Recorder: activity.New(g.Catalog()), Replicas: link.Replicas, CertificateExpiry: access.Expiry(config.TLS)}
 	stopExport, err := watch.Recorder.Export(ctx)
 	if err != nil {
 		return fmt.Errorf("the OTEL_ environment variables: %w", err)

@@ -60,6 +60,15 @@ func BeginBackup(to io.Writer) error {
 	return err
 }
 
+// BackupTime reads the first line of a backup, and returns when that was taken.
+func BackupTime(from *bufio.Reader) (time.Time, error) {
+	var version, takenAt int64
+	if _, err := fmt.Fscanf(from, backupText, &version, &takenAt); err != nil || version != diskVersion {
+		return time.Time{}, fmt.Errorf("this is not a backup in format %d", diskVersion)
+	}
+	return time.Unix(takenAt, 0), nil
+}
+
 func (s *server) sendBackup(conn *link.Conn) error {
 	if !s.check(func() bool { s.tellStatus(conn); return true }) {
 		return nil
@@ -125,9 +134,9 @@ func restoreAside(cfg Config, from io.Reader, amend func(Store, time.Time) Machi
 }
 
 func (d disk) restore(from *bufio.Reader, amend func(Store, time.Time) Machine) error {
-	var version, takenAt int64
-	if _, err := fmt.Fscanf(from, backupText, &version, &takenAt); err != nil || version != diskVersion {
-		return fmt.Errorf("this is not a backup in format %d", diskVersion)
+	taken, err := BackupTime(from)
+	if err != nil {
+		return err
 	}
 	start := core.Position{Term: 1, Index: 1}
 	incoming, err := d.store.Import()
@@ -140,7 +149,7 @@ func (d disk) restore(from *bufio.Reader, amend func(Store, time.Time) Machine) 
 	if _, err := d.store.Install(); err != nil {
 		return err
 	}
-	machine := amend(d.store, time.Unix(takenAt, 0).Add(-maxCheckpointAge))
+	machine := amend(d.store, taken.Add(-maxCheckpointAge))
 	changes := &core.Checkpoint{At: start}
 	for machine.StartCheckpoint(changes.Rows.Put); !machine.StepCheckpoint(1 << 20); {
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"time"
 
 	"sluice/internal/replica/core"
@@ -20,7 +21,7 @@ type Survivor struct {
 }
 
 // OpenSurvivor locks the data of replica cfg.ID. It fails while another replica of its
-// cluster answers, since that may have more of the log, or even a majority.
+// cluster may be running, since that may have more of the log, or even a majority.
 func OpenSurvivor(ctx context.Context, cfg Config) (*Survivor, error) {
 	s := &Survivor{cfg: cfg.withDefaults()}
 	if _, err := s.cfg.FS.Stat(s.cfg.path("data")); err != nil {
@@ -47,12 +48,23 @@ func (s *Survivor) checkAlone(ctx context.Context) error {
 		return fmt.Errorf("%s is empty or was never filled, so it is not the survivor", s.cfg.Dir)
 	}
 	for id := range s.cfg.Peers {
-		if status, err := Ask(ctx, s.cfg.Locate(id), s.cfg.TLS); err == nil && status.Cluster == cluster {
+		status, err := Ask(ctx, s.cfg.Locate(id), s.cfg.TLS)
+		switch {
+		case err == nil && status.Cluster == cluster:
 			return fmt.Errorf("replica %d is running with this cluster's data. If a majority have theirs, start them and do not recover. "+
 				"Otherwise stop it, and recover the one whose log ends latest", id)
+		case err != nil && !nobodyListens(err):
+			return fmt.Errorf("replica %d may be running, since its address takes connections: check --certs, "+
+				"or stop what listens there: %w", id, err)
 		}
 	}
 	return ctx.Err()
+}
+
+// nobodyListens tells a failure to connect from a failure to understand whoever is there.
+func nobodyListens(err error) bool {
+	failure, ok := errors.AsType[*net.OpError](err)
+	return ok && failure.Op == "dial"
 }
 
 // Close releases the data.
@@ -92,6 +104,9 @@ func (s *Survivor) Replay(machine Machine) (end core.Position, written time.Time
 // Recover replaces the data with that of a new cluster, as Restore makes it, and keeps the old as unrecovered/.
 // amend is given a copy of the checkpoint, and returns a machine whose changes are saved with it.
 func (s *Survivor) Recover(amend func(rows Store) (Machine, error)) error {
+	if _, err := s.cfg.FS.Stat(s.cfg.path("unrecovered")); err == nil {
+		return fmt.Errorf("%s is the data from before an earlier recovery: move it away first", s.cfg.path("unrecovered"))
+	}
 	rows, export := io.Pipe()
 	exported := make(chan struct{})
 	go func() {
@@ -109,9 +124,6 @@ func (s *Survivor) Recover(amend func(rows Store) (Machine, error)) error {
 	closing := s.disk.close()
 	s.disk = disk{}
 	if err := errors.Join(err, failure, closing); err != nil {
-		return err
-	}
-	if err := s.cfg.FS.RemoveAll(s.cfg.path("unrecovered")); err != nil {
 		return err
 	}
 	if err := rename(s.cfg, "data", "unrecovered"); err != nil {

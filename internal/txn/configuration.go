@@ -48,10 +48,12 @@ func (m *Machine) configure(command uint64, c *wire.Configure) *wire.Reply {
 		row.Refused = command
 		return &wire.Reply{Error: err}
 	}
-	if len(collections(changed)) > 0 {
+	if names := collections(changed); len(names) > 0 {
+		m.forgetCollections(names)
 		m.cluster.Horizon = m.next() // whatever open workflows have loaded from services must be loaded again
 	}
 	row.Version++
+	m.noteRaisedLifetimes(row, c.Settings)
 	m.install(row, r.Text, c.Settings, r.By)
 	return &wire.Reply{Configuration: row}
 }
@@ -69,6 +71,17 @@ func (m *Machine) install(row *wire.Configuration, text string, settings *wire.S
 	row.History = keepLast(row.History, revision, keptRevisions)
 	m.cluster.Settings = settings
 	m.outbox.Stir()
+}
+
+// noteRaisedLifetimes keeps each key_lifetime that the next settings raise, for the effects that were made under it.
+func (m *Machine) noteRaisedLifetimes(row *wire.Configuration, next *wire.Settings) {
+	for _, old := range m.settings().Services {
+		raises := func(s *wire.ServiceLimits) bool { return s.Name == old.Name && s.KeyLifetimeMs > old.KeyLifetimeMs }
+		if slices.ContainsFunc(next.Services, raises) {
+			earlier := &wire.EarlierLifetime{Service: old.Name, RaisedIn: row.Version, Ms: old.KeyLifetimeMs}
+			row.EarlierLifetimes = append(row.EarlierLifetimes, earlier)
+		}
+	}
 }
 
 // duties returns the present ones, by name.
@@ -116,27 +129,49 @@ func (m *Machine) checkUnused(changed map[string]*wire.Duty, strand bool) *api.E
 // They came from where it was, and would be read in place of what its new table holds.
 // It knows none of a service that decides.
 func (m *Machine) checkNothingRemembered(changed map[string]bool) *api.Error {
-	if len(changed) == 0 {
+	remembered := m.rememberedRecords(changed)
+	if len(remembered) == 0 {
 		return nil
 	}
-	remembered := map[string]bool{}
+	return api.Errorf(api.Error_INVALID, "this configuration drops or changes records.%s, which was written within "+
+		"record_memory; set retired = true on the tools that write it, and wait that long", root(remembered[0]))
+}
+
+// rememberedRecords returns, in order, the records of some collections whose values the log knows.
+func (m *Machine) rememberedRecords(collections map[string]bool) (names []string) {
+	if len(collections) == 0 {
+		return nil
+	}
 	for r := range m.resources.All() {
-		remembered[root(r.Name)] = remembered[root(r.Name)] || r.Known
+		if r.Known && collections[root(r.Name)] {
+			names = append(names, r.Name)
+		}
 	}
 	for _, page := range m.shelf.pages {
 		for rest := page.Records; len(rest) > 0; {
 			name, r, after := unshelve(rest)
-			collection := root(string(name))
-			remembered[collection], rest = remembered[collection] || r.known, after
+			rest = after
+			if r.known && collections[root(string(name))] && m.shelf.get(string(name)).known {
+				names = append(names, string(name))
+			}
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(changed)) {
-		if remembered[name] {
-			return api.Errorf(api.Error_INVALID, "this configuration drops or changes records.%s, which was written within "+
-				"record_memory; set retired = true on the tools that write it, and wait that long", name)
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// forgetCollections drops the values that a forced change would leave behind. A record
+// that is in use is refused instead, and is forgotten once what it is owed has been settled.
+func (m *Machine) forgetCollections(collections map[string]bool) {
+	for _, name := range m.rememberedRecords(collections) {
+		r := m.resource(name)
+		if r.idle() {
+			r.QuietUs = m.now()
+			m.forget(r)
+		} else {
+			r.Foreign = true
 		}
 	}
-	return nil
 }
 
 // checkNothingOwed refuses to change duties that an effect or an undo may still need.
@@ -154,12 +189,18 @@ func (m *Machine) checkNothingOwed(changed map[string]*wire.Duty) *api.Error {
 			owedByAll, strings.Join(slices.Sorted(maps.Keys(changed)), ", "))
 	}
 	needed := map[string]bool{}
+	need := func(duty string, version uint64) {
+		// What an earlier change has stranded does not need the present terms, so that change can be taken back.
+		if version >= changed[duty].GetSince() {
+			needed[duty] = true
+		}
+	}
 	if owedByThem > 0 {
-		m.outbox.Each(func(e *wire.Effect) { needed[e.Duty()] = true })
+		m.outbox.Each(func(e *wire.Effect) { need(e.Duty(), e.ConfigurationVersion) })
 	}
 	for t := range m.tries.All() {
 		for _, p := range t.Postings {
-			needed[wire.PayloadDuty(p.Payload)] = true
+			need(wire.PayloadDuty(p.Payload), p.ConfigurationVersion)
 		}
 		for _, duty := range t.dutiesAfterVerdict() {
 			needed[duty] = true

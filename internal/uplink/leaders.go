@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -16,6 +17,7 @@ const redialAfter = 25 * time.Millisecond
 type leaders struct {
 	mu      sync.Mutex
 	cluster uint64 // of the first leader; replicas of any other are ignored
+	ignored uint64 // the last other cluster that was reported
 	current reign
 	changed chan struct{}
 }
@@ -34,6 +36,10 @@ func (l *leaders) hear(s core.Status) {
 	next := l.current
 	switch {
 	case l.cluster != 0 && s.Cluster != l.cluster:
+		if s.Leading && l.ignored != s.Cluster {
+			l.ignored = s.Cluster
+			slog.Error("a replica leads another founding, restore or recovery of this cluster; restart this gateway to join that", "replica", s.ID)
+		}
 	case s.Leading && s.Term >= next.term:
 		l.cluster, next = s.Cluster, reign{leader: s.ID, term: s.Term}
 	case s.ID == next.leader:

@@ -284,7 +284,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{51, 0}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{52, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -3360,14 +3360,15 @@ func (x *Configure) GetSettings() *Settings {
 
 // Configuration is the present version of the cluster's sluice.toml. It is also a row of the state.
 type Configuration struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Text          string                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`         // with every ${NAME} as it was written, so without secrets
-	Duties        []*Duty                `protobuf:"bytes,3,rep,name=duties,proto3" json:"duties,omitempty"`     // those of the settings, each with its since
-	History       []*api.Revision        `protobuf:"bytes,4,rep,name=history,proto3" json:"history,omitempty"`   // the latest, oldest first
-	Refused       uint64                 `protobuf:"fixed64,5,opt,name=refused,proto3" json:"refused,omitempty"` // the gateway plus the id of the last Configure that was refused
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Version          uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Text             string                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`         // with every ${NAME} as it was written, so without secrets
+	Duties           []*Duty                `protobuf:"bytes,3,rep,name=duties,proto3" json:"duties,omitempty"`     // those of the settings, each with its since
+	History          []*api.Revision        `protobuf:"bytes,4,rep,name=history,proto3" json:"history,omitempty"`   // the latest, oldest first
+	Refused          uint64                 `protobuf:"fixed64,5,opt,name=refused,proto3" json:"refused,omitempty"` // the gateway plus the id of the last Configure that was refused
+	EarlierLifetimes []*EarlierLifetime     `protobuf:"bytes,205,rep,name=earlier_lifetimes,json=earlierLifetimes,proto3" json:"earlier_lifetimes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -3435,6 +3436,74 @@ func (x *Configuration) GetRefused() uint64 {
 	return 0
 }
 
+func (x *Configuration) GetEarlierLifetimes() []*EarlierLifetime {
+	if x != nil {
+		return x.EarlierLifetimes
+	}
+	return nil
+}
+
+// EarlierLifetime is a service's key_lifetime before a version raised it.
+type EarlierLifetime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,205,opt,name=service,proto3" json:"service,omitempty"`
+	RaisedIn      uint64                 `protobuf:"varint,206,opt,name=raised_in,json=raisedIn,proto3" json:"raised_in,omitempty"` // that version
+	Ms            int64                  `protobuf:"varint,207,opt,name=ms,proto3" json:"ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierLifetime) Reset() {
+	*x = EarlierLifetime{}
+	mi := &file_internal_wire_log_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierLifetime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierLifetime) ProtoMessage() {}
+
+func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
+func (*EarlierLifetime) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *EarlierLifetime) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *EarlierLifetime) GetRaisedIn() uint64 {
+	if x != nil {
+		return x.RaisedIn
+	}
+	return 0
+}
+
+func (x *EarlierLifetime) GetMs() int64 {
+	if x != nil {
+		return x.Ms
+	}
+	return 0
+}
+
 // Leave asks that its gateway be pushed no more jobs, and replies with how many it has left.
 type Leave struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3444,7 +3513,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_wire_log_proto_msgTypes[33]
+	mi := &file_internal_wire_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3456,7 +3525,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[33]
+	mi := &file_internal_wire_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3469,7 +3538,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{34}
 }
 
 type Identity struct {
@@ -3482,7 +3551,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_wire_log_proto_msgTypes[34]
+	mi := &file_internal_wire_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3494,7 +3563,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[34]
+	mi := &file_internal_wire_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3507,7 +3576,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Identity) GetCluster() string {
@@ -3544,7 +3613,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_wire_log_proto_msgTypes[35]
+	mi := &file_internal_wire_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3625,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[35]
+	mi := &file_internal_wire_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3638,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -3669,7 +3738,7 @@ type Duty struct {
 
 func (x *Duty) Reset() {
 	*x = Duty{}
-	mi := &file_internal_wire_log_proto_msgTypes[36]
+	mi := &file_internal_wire_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3681,7 +3750,7 @@ func (x *Duty) String() string {
 func (*Duty) ProtoMessage() {}
 
 func (x *Duty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[36]
+	mi := &file_internal_wire_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3694,7 +3763,7 @@ func (x *Duty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duty.ProtoReflect.Descriptor instead.
 func (*Duty) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Duty) GetName() string {
@@ -3731,13 +3800,14 @@ type ServiceLimits struct {
 	Concurrency   uint32                 `protobuf:"varint,2,opt,name=concurrency,proto3" json:"concurrency,omitempty"`
 	MaxBacklog    uint64                 `protobuf:"varint,3,opt,name=max_backlog,json=maxBacklog,proto3" json:"max_backlog,omitempty"`
 	DrainRate     uint32                 `protobuf:"varint,4,opt,name=drain_rate,json=drainRate,proto3" json:"drain_rate,omitempty"` // 0 to go by how its queue filled
+	KeyLifetimeMs int64                  `protobuf:"varint,205,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3" json:"key_lifetime_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_wire_log_proto_msgTypes[37]
+	mi := &file_internal_wire_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3749,7 +3819,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[37]
+	mi := &file_internal_wire_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3762,7 +3832,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -3793,6 +3863,13 @@ func (x *ServiceLimits) GetDrainRate() uint32 {
 	return 0
 }
 
+func (x *ServiceLimits) GetKeyLifetimeMs() int64 {
+	if x != nil {
+		return x.KeyLifetimeMs
+	}
+	return 0
+}
+
 // Pulse renews the sender's courier lease and its workers' leases. The reply has
 // the leases that are lost, and the status.
 type Pulse struct {
@@ -3806,7 +3883,7 @@ type Pulse struct {
 
 func (x *Pulse) Reset() {
 	*x = Pulse{}
-	mi := &file_internal_wire_log_proto_msgTypes[38]
+	mi := &file_internal_wire_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3818,7 +3895,7 @@ func (x *Pulse) String() string {
 func (*Pulse) ProtoMessage() {}
 
 func (x *Pulse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[38]
+	mi := &file_internal_wire_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3831,7 +3908,7 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
 func (*Pulse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Pulse) GetLeases() []uint64 {
@@ -3866,7 +3943,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_wire_log_proto_msgTypes[39]
+	mi := &file_internal_wire_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3878,7 +3955,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[39]
+	mi := &file_internal_wire_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3891,7 +3968,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{39}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Grant) GetWorker() string {
@@ -3920,7 +3997,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_wire_log_proto_msgTypes[40]
+	mi := &file_internal_wire_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3932,7 +4009,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[40]
+	mi := &file_internal_wire_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3945,7 +4022,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{40}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Payload) GetTool() string {
@@ -3997,7 +4074,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_wire_log_proto_msgTypes[41]
+	mi := &file_internal_wire_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4009,7 +4086,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[41]
+	mi := &file_internal_wire_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4022,7 +4099,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{41}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -4191,7 +4268,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_wire_log_proto_msgTypes[42]
+	mi := &file_internal_wire_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4203,7 +4280,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[42]
+	mi := &file_internal_wire_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4216,7 +4293,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{42}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Links) GetLanes() []string {
@@ -4399,7 +4476,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_wire_log_proto_msgTypes[43]
+	mi := &file_internal_wire_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4411,7 +4488,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[43]
+	mi := &file_internal_wire_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4424,7 +4501,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{43}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Write) GetResource() string {
@@ -4460,7 +4537,7 @@ type Quote struct {
 
 func (x *Quote) Reset() {
 	*x = Quote{}
-	mi := &file_internal_wire_log_proto_msgTypes[44]
+	mi := &file_internal_wire_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4472,7 +4549,7 @@ func (x *Quote) String() string {
 func (*Quote) ProtoMessage() {}
 
 func (x *Quote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[44]
+	mi := &file_internal_wire_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4485,7 +4562,7 @@ func (x *Quote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quote.ProtoReflect.Descriptor instead.
 func (*Quote) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{44}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Quote) GetIndex() uint32 {
@@ -4529,7 +4606,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_wire_log_proto_msgTypes[45]
+	mi := &file_internal_wire_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4541,7 +4618,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[45]
+	mi := &file_internal_wire_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4554,7 +4631,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{45}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -4589,7 +4666,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_wire_log_proto_msgTypes[46]
+	mi := &file_internal_wire_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4601,7 +4678,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[46]
+	mi := &file_internal_wire_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4614,7 +4691,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{46}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -4646,7 +4723,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_wire_log_proto_msgTypes[47]
+	mi := &file_internal_wire_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4658,7 +4735,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[47]
+	mi := &file_internal_wire_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4671,7 +4748,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{47}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Attempt) GetEffect() uint64 {
@@ -4723,7 +4800,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_wire_log_proto_msgTypes[48]
+	mi := &file_internal_wire_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4735,7 +4812,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[48]
+	mi := &file_internal_wire_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4748,7 +4825,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{48}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -4799,7 +4876,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_wire_log_proto_msgTypes[49]
+	mi := &file_internal_wire_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4811,7 +4888,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[49]
+	mi := &file_internal_wire_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4824,7 +4901,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{49}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -4868,7 +4945,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_wire_log_proto_msgTypes[50]
+	mi := &file_internal_wire_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4880,7 +4957,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[50]
+	mi := &file_internal_wire_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4893,7 +4970,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{50}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -4938,7 +5015,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_wire_log_proto_msgTypes[51]
+	mi := &file_internal_wire_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4950,7 +5027,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[51]
+	mi := &file_internal_wire_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4963,7 +5040,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{51}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -5010,18 +5087,19 @@ func (x *Result) GetVerdict() *Verdict {
 
 // Receipt is a fact that one gateway learned, signed, and left with the worker for the next.
 type Receipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Base          *Base                  `protobuf:"bytes,1,opt,name=base,proto3" json:"base,omitempty"` // or an opaque read's
-	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Look          *Look                  `protobuf:"bytes,3,opt,name=look,proto3" json:"look,omitempty"`
-	Result        *Result                `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Base                 *Base                  `protobuf:"bytes,1,opt,name=base,proto3" json:"base,omitempty"` // or an opaque read's
+	Name                 []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Look                 *Look                  `protobuf:"bytes,3,opt,name=look,proto3" json:"look,omitempty"`
+	Result               *Result                `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
+	ConfigurationVersion uint64                 `protobuf:"varint,205,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // the base was loaded under this one, or a later one
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_wire_log_proto_msgTypes[52]
+	mi := &file_internal_wire_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5033,7 +5111,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[52]
+	mi := &file_internal_wire_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5046,7 +5124,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{52}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -5075,6 +5153,13 @@ func (x *Receipt) GetResult() *Result {
 		return x.Result
 	}
 	return nil
+}
+
+func (x *Receipt) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
+	}
+	return 0
 }
 
 var File_internal_wire_log_proto protoreflect.FileDescriptor
@@ -5354,13 +5439,18 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x04text\x18d \x01(\tR\x04text\"u\n" +
 	"\tConfigure\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.sluice.v1.ConfigureRequestR\arequest\x121\n" +
-	"\bsettings\x18\x02 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\"\xb1\x01\n" +
+	"\bsettings\x18\x02 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\"\xfd\x01\n" +
 	"\rConfiguration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12)\n" +
 	"\x06duties\x18\x03 \x03(\v2\x11.sluice.wire.DutyR\x06duties\x12-\n" +
 	"\ahistory\x18\x04 \x03(\v2\x13.sluice.v1.RevisionR\ahistory\x12\x18\n" +
-	"\arefused\x18\x05 \x01(\x06R\arefused\"\a\n" +
+	"\arefused\x18\x05 \x01(\x06R\arefused\x12J\n" +
+	"\x11earlier_lifetimes\x18\xcd\x01 \x03(\v2\x1c.sluice.wire.EarlierLifetimeR\x10earlierLifetimes\"[\n" +
+	"\x0fEarlierLifetime\x12\x19\n" +
+	"\aservice\x18\xcd\x01 \x01(\tR\aservice\x12\x1c\n" +
+	"\traised_in\x18\xce\x01 \x01(\x04R\braisedIn\x12\x0f\n" +
+	"\x02ms\x18\xcf\x01 \x01(\x03R\x02ms\"\a\n" +
 	"\x05Leave\"<\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
@@ -5384,14 +5474,15 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aservice\x18d \x01(\tR\aservice\x12\x14\n" +
 	"\x05terms\x18e \x01(\x06R\x05terms\x12\x14\n" +
-	"\x05since\x18f \x01(\x04R\x05since\"\x85\x01\n" +
+	"\x05since\x18f \x01(\x04R\x05since\"\xae\x01\n" +
 	"\rServiceLimits\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\x12\x1f\n" +
 	"\vmax_backlog\x18\x03 \x01(\x04R\n" +
 	"maxBacklog\x12\x1d\n" +
 	"\n" +
-	"drain_rate\x18\x04 \x01(\rR\tdrainRate\"T\n" +
+	"drain_rate\x18\x04 \x01(\rR\tdrainRate\x12'\n" +
+	"\x0fkey_lifetime_ms\x18\xcd\x01 \x01(\x03R\rkeyLifetimeMs\"T\n" +
 	"\x05Pulse\x12\x16\n" +
 	"\x06leases\x18\x01 \x03(\x04R\x06leases\x12\x1b\n" +
 	"\tclocks_us\x18\x02 \x03(\x03R\bclocksUs\x12\x16\n" +
@@ -5508,12 +5599,13 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\bIN_DOUBT\x10\x02\x12\x11\n" +
 	"\rFOREIGN_WRITE\x10\x03B\n" +
 	"\n" +
-	"\b_balance\"\x98\x01\n" +
+	"\b_balance\"\xce\x01\n" +
 	"\aReceipt\x12%\n" +
 	"\x04base\x18\x01 \x01(\v2\x11.sluice.wire.BaseR\x04base\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12%\n" +
 	"\x04look\x18\x03 \x01(\v2\x11.sluice.wire.LookR\x04look\x12+\n" +
-	"\x06result\x18\x04 \x01(\v2\x13.sluice.wire.ResultR\x06resultB\x16Z\x14sluice/internal/wireb\x06proto3"
+	"\x06result\x18\x04 \x01(\v2\x13.sluice.wire.ResultR\x06result\x124\n" +
+	"\x15configuration_version\x18\xcd\x01 \x01(\x04R\x14configurationVersionB\x16Z\x14sluice/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_log_proto_rawDescOnce sync.Once
@@ -5528,7 +5620,7 @@ func file_internal_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_internal_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
@@ -5568,48 +5660,49 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*Join)(nil),                        // 35: sluice.wire.Join
 	(*Configure)(nil),                   // 36: sluice.wire.Configure
 	(*Configuration)(nil),               // 37: sluice.wire.Configuration
-	(*Leave)(nil),                       // 38: sluice.wire.Leave
-	(*Identity)(nil),                    // 39: sluice.wire.Identity
-	(*Settings)(nil),                    // 40: sluice.wire.Settings
-	(*Duty)(nil),                        // 41: sluice.wire.Duty
-	(*ServiceLimits)(nil),               // 42: sluice.wire.ServiceLimits
-	(*Pulse)(nil),                       // 43: sluice.wire.Pulse
-	(*Grant)(nil),                       // 44: sluice.wire.Grant
-	(*Payload)(nil),                     // 45: sluice.wire.Payload
-	(*Effect)(nil),                      // 46: sluice.wire.Effect
-	(*Links)(nil),                       // 47: sluice.wire.Links
-	(*Write)(nil),                       // 48: sluice.wire.Write
-	(*Quote)(nil),                       // 49: sluice.wire.Quote
-	(*Job)(nil),                         // 50: sluice.wire.Job
-	(*Assigned)(nil),                    // 51: sluice.wire.Assigned
-	(*Attempt)(nil),                     // 52: sluice.wire.Attempt
-	(*Report)(nil),                      // 53: sluice.wire.Report
-	(*Postponement)(nil),                // 54: sluice.wire.Postponement
-	(*Failing)(nil),                     // 55: sluice.wire.Failing
-	(*Result)(nil),                      // 56: sluice.wire.Result
-	(*Receipt)(nil),                     // 57: sluice.wire.Receipt
-	(*api.ResolveRequest)(nil),          // 58: sluice.v1.ResolveRequest
-	(*api.Verdict)(nil),                 // 59: sluice.v1.Verdict
-	(*api.GetOutcomeRequest)(nil),       // 60: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 61: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 62: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 63: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 64: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 65: sluice.v1.ListParkedRequest
-	(*api.ListResolutionsRequest)(nil),  // 66: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 67: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 68: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 69: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 70: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 71: sluice.v1.Status
-	(*api.HotResource)(nil),             // 72: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 73: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 74: sluice.v1.ListWorkflowsResponse
-	(*api.ListResolutionsResponse)(nil), // 75: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 76: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 77: sluice.v1.Preview
-	(*api.ConfigureRequest)(nil),        // 78: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 79: sluice.v1.Revision
+	(*EarlierLifetime)(nil),             // 38: sluice.wire.EarlierLifetime
+	(*Leave)(nil),                       // 39: sluice.wire.Leave
+	(*Identity)(nil),                    // 40: sluice.wire.Identity
+	(*Settings)(nil),                    // 41: sluice.wire.Settings
+	(*Duty)(nil),                        // 42: sluice.wire.Duty
+	(*ServiceLimits)(nil),               // 43: sluice.wire.ServiceLimits
+	(*Pulse)(nil),                       // 44: sluice.wire.Pulse
+	(*Grant)(nil),                       // 45: sluice.wire.Grant
+	(*Payload)(nil),                     // 46: sluice.wire.Payload
+	(*Effect)(nil),                      // 47: sluice.wire.Effect
+	(*Links)(nil),                       // 48: sluice.wire.Links
+	(*Write)(nil),                       // 49: sluice.wire.Write
+	(*Quote)(nil),                       // 50: sluice.wire.Quote
+	(*Job)(nil),                         // 51: sluice.wire.Job
+	(*Assigned)(nil),                    // 52: sluice.wire.Assigned
+	(*Attempt)(nil),                     // 53: sluice.wire.Attempt
+	(*Report)(nil),                      // 54: sluice.wire.Report
+	(*Postponement)(nil),                // 55: sluice.wire.Postponement
+	(*Failing)(nil),                     // 56: sluice.wire.Failing
+	(*Result)(nil),                      // 57: sluice.wire.Result
+	(*Receipt)(nil),                     // 58: sluice.wire.Receipt
+	(*api.ResolveRequest)(nil),          // 59: sluice.v1.ResolveRequest
+	(*api.Verdict)(nil),                 // 60: sluice.v1.Verdict
+	(*api.GetOutcomeRequest)(nil),       // 61: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 62: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 63: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 64: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 65: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 66: sluice.v1.ListParkedRequest
+	(*api.ListResolutionsRequest)(nil),  // 67: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 68: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 69: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 70: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 71: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 72: sluice.v1.Status
+	(*api.HotResource)(nil),             // 73: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 74: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 75: sluice.v1.ListWorkflowsResponse
+	(*api.ListResolutionsResponse)(nil), // 76: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 77: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 78: sluice.v1.Preview
+	(*api.ConfigureRequest)(nil),        // 79: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 80: sluice.v1.Revision
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	6,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
@@ -5625,100 +5718,101 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	26,  // 10: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
 	35,  // 11: sluice.wire.Command.join:type_name -> sluice.wire.Join
 	36,  // 12: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	43,  // 13: sluice.wire.Command.pulse:type_name -> sluice.wire.Pulse
-	44,  // 14: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	52,  // 15: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
-	53,  // 16: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	58,  // 17: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	44,  // 13: sluice.wire.Command.pulse:type_name -> sluice.wire.Pulse
+	45,  // 14: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	53,  // 15: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
+	54,  // 16: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	59,  // 17: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
 	8,   // 18: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	38,  // 19: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	59,  // 20: sluice.wire.Command.verdict:type_name -> sluice.v1.Verdict
+	39,  // 19: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	60,  // 20: sluice.wire.Command.verdict:type_name -> sluice.v1.Verdict
 	30,  // 21: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
 	10,  // 22: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Try
 	10,  // 23: sluice.wire.Query.peek:type_name -> sluice.wire.Try
 	13,  // 24: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
 	15,  // 25: sluice.wire.Query.quiet:type_name -> sluice.wire.Look
-	51,  // 26: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	60,  // 27: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	61,  // 28: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	62,  // 29: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	63,  // 30: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	64,  // 31: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	65,  // 32: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	66,  // 33: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	67,  // 34: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	68,  // 35: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	69,  // 36: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	70,  // 37: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	52,  // 26: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	61,  // 27: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	62,  // 28: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	63,  // 29: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	64,  // 30: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	65,  // 31: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	66,  // 32: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	67,  // 33: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	68,  // 34: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	69,  // 35: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	70,  // 36: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	71,  // 37: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
 	12,  // 38: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
 	17,  // 39: sluice.wire.Reply.postings:type_name -> sluice.wire.Posting
-	50,  // 40: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	51,  // 40: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
 	24,  // 41: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	39,  // 42: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	40,  // 42: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
 	37,  // 43: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	71,  // 44: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	72,  // 45: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	73,  // 46: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	74,  // 47: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	46,  // 48: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	75,  // 49: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	76,  // 50: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	72,  // 44: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	73,  // 45: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	74,  // 46: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	75,  // 47: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	47,  // 48: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	76,  // 49: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	77,  // 50: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
 	0,   // 51: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
 	12,  // 52: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
 	12,  // 53: sluice.wire.Read.base:type_name -> sluice.wire.Base
 	12,  // 54: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
 	10,  // 55: sluice.wire.Look.try:type_name -> sluice.wire.Try
 	17,  // 56: sluice.wire.Post.posting:type_name -> sluice.wire.Posting
-	56,  // 57: sluice.wire.Posting.result:type_name -> sluice.wire.Result
+	57,  // 57: sluice.wire.Posting.result:type_name -> sluice.wire.Result
 	21,  // 58: sluice.wire.Seal.records:type_name -> sluice.wire.Access
 	15,  // 59: sluice.wire.Seal.looks:type_name -> sluice.wire.Look
 	23,  // 60: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	69,  // 61: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	70,  // 61: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
 	20,  // 62: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
 	27,  // 63: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	77,  // 64: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	78,  // 64: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
 	12,  // 65: sluice.wire.Access.base:type_name -> sluice.wire.Base
 	22,  // 66: sluice.wire.Access.ops:type_name -> sluice.wire.Op
 	1,   // 67: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
 	33,  // 68: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	69,  // 69: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	70,  // 69: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
 	2,   // 70: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
 	29,  // 71: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
 	33,  // 72: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
 	32,  // 73: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
 	22,  // 74: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	56,  // 75: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	57,  // 75: sluice.wire.Step.result:type_name -> sluice.wire.Result
 	3,   // 76: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
 	34,  // 77: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	40,  // 78: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	39,  // 79: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	78,  // 80: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	40,  // 81: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	41,  // 82: sluice.wire.Configuration.duties:type_name -> sluice.wire.Duty
-	79,  // 83: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	42,  // 84: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	41,  // 85: sluice.wire.Settings.duties:type_name -> sluice.wire.Duty
-	48,  // 86: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	49,  // 87: sluice.wire.Effect.quotes:type_name -> sluice.wire.Quote
-	56,  // 88: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	55,  // 89: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	47,  // 90: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	17,  // 91: sluice.wire.Links.hold:type_name -> sluice.wire.Posting
-	46,  // 92: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	28,  // 93: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	56,  // 94: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	54,  // 95: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	55,  // 96: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	4,   // 97: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	33,  // 98: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	12,  // 99: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	15,  // 100: sluice.wire.Receipt.look:type_name -> sluice.wire.Look
-	56,  // 101: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	102, // [102:102] is the sub-list for method output_type
-	102, // [102:102] is the sub-list for method input_type
-	102, // [102:102] is the sub-list for extension type_name
-	102, // [102:102] is the sub-list for extension extendee
-	0,   // [0:102] is the sub-list for field type_name
+	41,  // 78: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	40,  // 79: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	79,  // 80: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	41,  // 81: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	42,  // 82: sluice.wire.Configuration.duties:type_name -> sluice.wire.Duty
+	80,  // 83: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	38,  // 84: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	43,  // 85: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	42,  // 86: sluice.wire.Settings.duties:type_name -> sluice.wire.Duty
+	49,  // 87: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	50,  // 88: sluice.wire.Effect.quotes:type_name -> sluice.wire.Quote
+	57,  // 89: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	56,  // 90: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	48,  // 91: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	17,  // 92: sluice.wire.Links.hold:type_name -> sluice.wire.Posting
+	47,  // 93: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	28,  // 94: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	57,  // 95: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	55,  // 96: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	56,  // 97: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	4,   // 98: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	33,  // 99: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	12,  // 100: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	15,  // 101: sluice.wire.Receipt.look:type_name -> sluice.wire.Look
+	57,  // 102: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	103, // [103:103] is the sub-list for method output_type
+	103, // [103:103] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -5765,14 +5859,14 @@ func file_internal_wire_log_proto_init() {
 	}
 	file_internal_wire_log_proto_msgTypes[12].OneofWrappers = []any{}
 	file_internal_wire_log_proto_msgTypes[17].OneofWrappers = []any{}
-	file_internal_wire_log_proto_msgTypes[51].OneofWrappers = []any{}
+	file_internal_wire_log_proto_msgTypes[52].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_log_proto_rawDesc), len(file_internal_wire_log_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

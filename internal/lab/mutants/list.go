@@ -52,6 +52,18 @@ var mutants = []mutant{
 	{name: "effect-sent-on-new-terms", file: "internal/courier/terms.go", edits: []edit{
 		{"if effect.ConfigurationVersion < tools.Version &&", "if false &&"},
 	}},
+	{name: "raised-lifetime-revives-a-key", file: "internal/catalog/terms.go", edits: []edit{
+		{"version < earlier.RaisedIn {", "false {"},
+	}},
+	{name: "forced-change-keeps-old-values", file: "internal/txn/configuration.go", edits: []edit{
+		{"m.forgetCollections(names)", ""},
+	}},
+	{name: "receipt-outlives-its-collection", file: "internal/gateway/receipt.go", edits: []edit{
+		{"t.basesSince = min(t.basesSince, r.ConfigurationVersion)", ""},
+	}},
+	{name: "restore-believes-an-old-refusal", file: "internal/outbox/doubt.go", edits: []edit{
+		{"e.Parked = doubted(e.Parked)", ""},
+	}},
 	{name: "losing-branch-stays-open", file: "internal/txn/commit.go", edits: []edit{
 		{"m.end(branch, outcome)", "if branch == t { m.end(branch, outcome) }"},
 	}},
