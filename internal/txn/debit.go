@@ -9,9 +9,9 @@ import (
 	"sluice/internal/wire"
 )
 
-// An account's service takes a debit at the call. So when an account runs dry, its last funds are held by tries that may yet
-// abort. Another debit can then be told neither yes, which the service refuses, nor no, which the committed balance
-// contradicts. It waits in the account's queue until one of two things happens:
+// An account's service takes a debit at the call. So when an account runs dry, its last funds are held by tries that
+// may yet abort. Another debit can then be told neither yes, which the service refuses, nor no, which the committed
+// balance contradicts. It waits in the account's queue until one of two things happens:
 //
 //   - The committed balance falls short of it, and it is told no.
 //   - It is first in the queue, and enough has been freed. Its posting is logged in the same step.
@@ -22,6 +22,7 @@ import (
 // Thousands may wait, and thousands may hold funds. So, as in turn.go, a change to the account wakes only the debits
 // that it lets go, and only the first in the queue need name a holder.
 
+// debitQueue is an index of the waits for one account's funds.
 type debitQueue struct {
 	byAge  *btree.BTreeG[caller]
 	byNeed *btree.BTreeG[caller] // only those that can be told no without asking the service
@@ -119,7 +120,7 @@ func (m *Machine) queueDebit(t *try, post *wire.Post, waited bool) *obstacle {
 	return o
 }
 
-// overtaken reports whether a debit waits for one that was made after it began to wait, and took its ticket.
+// overtaken reports whether the debit that another waits for was made after the waiter took its ticket.
 func (m *Machine) overtaken(debit caller) bool {
 	holder := m.tries.Get(debit.wait.Holder)
 	return holder != nil && !slices.ContainsFunc(holder.Postings, func(p *wire.Posting) bool {
@@ -173,12 +174,12 @@ func (t *try) entries(account string) (all, debits int64) {
 	return all, debits
 }
 
-// prolonged returns the first debit in an account's queue, if its try opened before a seal was first sent whose
-// credit is too small to empty the queue.
-// The credit must then wait. With a trickle of top-ups, each held for a while by the try that spends
-// it, the committed balance would never fall short. Nobody could be told no, and the queue would grow without end.
+// prolonged returns the try that a credit must wait for, if the credit is too small to empty its account's queue.
+// With a trickle of top-ups, each held for a while by the try that spends it, the committed balance would never fall
+// short. Nobody could be told no, and the queue would grow without end.
 //
-// A seal whose own debits are being waited for shortens a queue, and goes on.
+// A credit waits only for tries that opened before it was sealed, so it is not starved. And a seal whose own debits
+// are being waited for shortens a queue, so it goes on.
 func (m *Machine) prolonged(t *try, a *wire.Access) *try {
 	q := m.debits[a.Base.Resource]
 	if q == nil || q.first().try == t || q.first().try.Born > t.Ticket {
