@@ -153,8 +153,12 @@ func (r *Request) check(values *template.Values) error {
 	return nil
 }
 
-// Entry returns the account and the signed amount of a call that was bound earlier.
+// Entry returns the account and the signed amount of a call that was bound earlier, without its fee.
 func (t *Tool) Entry(arguments []byte) (key string, amount int64, err error) {
-	key, op, err := t.op.bind(&template.Values{Arguments: arguments})
-	return key, op.GetDelta(), err
+	key, err = t.op.key.Path(&template.Values{Arguments: arguments}, nil)
+	if err != nil {
+		return "", 0, err
+	}
+	amount, err = t.op.bindAmount(arguments)
+	return key, amount, err
 }

@@ -22,6 +22,7 @@ type operation struct {
 	field            string
 	value            string // the argument that a put stores
 	amount, min, max *number
+	fee              *number // what an account's service takes with an entry, on top of its amount
 	negate           bool
 }
 
@@ -51,6 +52,7 @@ func parseOperation(t *table, tool *Tool) *operation {
 		op.parseBounds(t, tool)
 		if tool.Records.Account {
 			op.checkEntry(t)
+			op.parseFee(t, tool)
 		}
 	case wire.Op_CHECK:
 		if op.parseBounds(t, tool); op.min == nil && op.max == nil {
@@ -66,6 +68,16 @@ func (o *operation) checkEntry(t *table) {
 	negative := o.amount != nil && o.amount.constant < 0
 	if o.negate != negative && o.min == nil {
 		t.failf("min", "a debit needs the balance below which the service refuses it, such as 0")
+	}
+}
+
+// parseFee has no default. An undeclared fee looks like another program's committed entry, so a
+// workflow could commit on a balance that includes the fee of an entry that is then undone.
+func (o *operation) parseFee(t *table, tool *Tool) {
+	o.fee = parseNumber(t, "fee", tool)
+	if o.fee == nil || o.fee.constant < 0 {
+		t.failf("fee", "must say what the service takes with each entry, on top of its amount: "+
+			"0, a larger integer, or an argument's name")
 	}
 }
 
@@ -116,7 +128,26 @@ func (o *operation) bind(values *template.Values) (key string, op *wire.Op, err 
 	return key, op, err
 }
 
+// bindDelta returns what an add does to its number, which for an entry includes the fee.
 func (o *operation) bindDelta(arguments []byte) (int64, error) {
+	amount, err := o.bindAmount(arguments)
+	if err != nil || !o.entry {
+		return amount, err
+	}
+	fee, err := o.fee.bind(arguments)
+	switch {
+	case err != nil:
+		return 0, err
+	case *fee < 0:
+		return 0, fmt.Errorf("argument %q must not be negative, since it is a fee", o.fee.argument)
+	case amount < *fee && o.min == nil:
+		return 0, fmt.Errorf("a credit of %d does not cover its fee of %d", amount, *fee)
+	}
+	return amount - *fee, nil
+}
+
+// bindAmount returns the signed amount that the service is asked to add.
+func (o *operation) bindAmount(arguments []byte) (int64, error) {
 	amount, err := o.amount.bind(arguments)
 	switch {
 	case err != nil:

@@ -158,6 +158,7 @@ records = "funds"
 op = "add"
 key = "{who}"
 amount = "amount"
+fee = 0
 negate = true
 min = 0
 request = { path = "/entries" }
@@ -188,6 +189,13 @@ func TestARefusalWithoutABalanceDoesNotSettleAnUnansweredEntry(t *testing.T) {
 	w.job.Effects[0].Payload = payload("charge", `{"who":"ann","amount":5}`)
 	w.fates, w.proxied = []fate{lostReply, refused}, true
 	w.expect(t, wire.Result_IN_DOUBT, "forbidden")
+}
+
+func TestADeclaredRefusalSettlesAnUnansweredEntryThoughItHasNoBalance(t *testing.T) {
+	w := worldOf(parse(t, fmt.Sprintf(configuration, "key", true)+accounts))
+	w.job.Effects[0].Payload, w.job.Effects[0].Grants = payload("charge", `{"who":"ann","amount":5}`), 2
+	w.fates, w.bare = []fate{refused}, true
+	w.expect(t, wire.Result_REFUSED, "no")
 }
 
 func TestLoadRetriesAndAccountsForItsWaits(t *testing.T) {

@@ -128,10 +128,7 @@ func (d *delivery) underKey(ctx context.Context, copyAbroad bool) (*wire.Result,
 // itself does. If a charge's reply is lost and an ingress answers the resend with 404, the charge stands.
 // The service's own refusal has an account's balance, or else a body that the configuration describes.
 func (d *delivery) remembered(refusal driver.Answer) bool {
-	if d.call.Tool.Records != nil {
-		return d.service.RemembersRefusals && refusal.Balance != nil
-	}
-	return d.service.RemembersRefusals && !refusal.StatusOnly
+	return d.service.RemembersRefusals && (refusal.Balance != nil || !refusal.StatusOnly)
 }
 
 func (d *delivery) keyLifetime() time.Duration {

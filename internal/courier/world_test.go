@@ -71,6 +71,7 @@ type world struct {
 	fates      []fate // of the next requests; the rest are served
 	skew       time.Duration
 	dated      bool
+	bare       bool // its own refusals have no balance
 	proxied    bool // refusals come from something in front of it
 	retryAfter time.Duration
 	requests   []time.Time
@@ -224,13 +225,16 @@ func (w *world) Send(_ context.Context, deadline time.Time, call *driver.Call) d
 		first, seen := w.answers[call.Key]
 		switch {
 		case refuse && w.proxied:
-			return driver.Answer{Kind: driver.Refused, Reason: "forbidden"}
+			return driver.Answer{Kind: driver.Refused, Reason: "forbidden", StatusOnly: true}
 		case call.Tool.Dedupe == catalog.DedupeKey && seen:
 			return first
 		case call.Tool.Dedupe == catalog.DedupeLookup && w.now.Add(w.skew).After(deadline):
 			return driver.Answer{}
 		case refuse:
 			answer := driver.Answer{Kind: driver.Refused, Reason: "no", Balance: new(int64(3)), Version: 4}
+			if w.bare {
+				answer.Balance = nil
+			}
 			if w.service.RemembersRefusals {
 				w.answers[call.Key] = answer
 			}

@@ -28,7 +28,8 @@ func (t *Try) loadBalance(ctx context.Context, c *Call) error {
 			return err
 		}
 	}
-	return api.Errorf(api.Error_OVERLOADED, "the answers about %s cannot be put in order: its version must rise with each entry", c.Resources[0])
+	return api.Errorf(api.Error_OVERLOADED, "the answers about %s cannot be put in order: "+
+		"its version must rise with each entry, and a load must not come from a copy that lags", c.Resources[0])
 }
 
 // reloadBalances asks the service about the accounts for which the reply to a seal demands that.

@@ -36,8 +36,8 @@ get = { records = "item", key = "{key}", op = "get" }
 put = { records = "item", key = "{key}", op = "put", value = "n" }
 balance = { records = "funds", key = "{key}", op = "get" }
 covers = { records = "funds", key = "{key}", op = "check", min = "n" }
-charge = { records = "funds", key = "{key}", op = "add", amount = "n", negate = true, min = 0, request = { path = "/" }, undo = { path = "/" } }
-credit = { records = "funds", key = "{key}", op = "add", amount = "n", request = { path = "/" }, undo = { path = "/" } }
+charge = { records = "funds", key = "{key}", op = "add", amount = "n", fee = 0, negate = true, min = 0, request = { path = "/" }, undo = { path = "/" } }
+credit = { records = "funds", key = "{key}", op = "add", amount = "n", fee = 0, request = { path = "/" }, undo = { path = "/" } }
 profile = { service = "firm", tier = "read", resources = ["customer/{key}"], request = { path = "/" } }
 open_order = { service = "firm", tier = "reversible", resources = ["customer/{key}/orders"], request = { path = "/" }, undo = { path = "/" } }
 add_line = { service = "firm", tier = "reversible", resources = ["order/{key}"], request = { path = "/" }, undo = { path = "/" } }
@@ -309,6 +309,7 @@ type firm struct {
 	requests []string // that changed something, or were refused
 
 	fee            int64 // on each debit
+	returnsFees    bool  // with an undo
 	dailyLimit     int64 // on the debits that stand, if not 0
 	spent          int64
 	bareRefusals   bool // they have no balance
@@ -409,6 +410,9 @@ func (f *firm) enter(c *driver.Call) driver.Answer {
 	if !overdraws && !overLimit && !(f.refuseRefunds && debited < 0) {
 		if debited > 0 {
 			amount -= f.fee
+		}
+		if debited < 0 && f.returnsFees {
+			amount += f.fee
 		}
 		f.spent += debited
 		f.move(c.Account, amount)

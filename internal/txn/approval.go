@@ -96,6 +96,26 @@ func (t *try) undone(seal *wire.Seal) bool {
 	return seal.Yielded || seal.Ask != nil && (slices.ContainsFunc(seal.Postings, gone) || slices.ContainsFunc(seal.Refusals, gone))
 }
 
+// refusedBeforeYes returns the refused calls that must be made again after a yes. Otherwise a frozen
+// account could be thawed while the person thinks, and the workflow would commit "payment declined" hours later.
+//
+// A call is left out if that would undo a later opaque call, whose new id could have the person asked again for ever.
+func (t *try) refusedBeforeYes(seal *wire.Seal) (effects []uint64) {
+	for _, id := range seal.Refusals {
+		p := t.posting(id)
+		if p == nil || id > t.ApprovedAt {
+			continue
+		}
+		ignored := func(other *wire.Posting) bool {
+			return other.Effect <= id || other.Account || !slices.Contains(seal.Postings, other.Effect)
+		}
+		if !slices.ContainsFunc(p.Resources, func(resource string) bool { return t.holds(resource, ignored) }) {
+			effects = append(effects, id)
+		}
+	}
+	return effects
+}
+
 // redo sends a seal back to make its reversible calls again. Its yes stands if its effects stay the same,
 // so it claims what it read, like any repair.
 func (m *Machine) redo(t *try, seal *wire.Seal) *wire.Reply {
@@ -128,7 +148,7 @@ func (m *Machine) judge(command uint64, v *api.Verdict) *wire.Reply {
 	}
 	t := m.tries.Edit(branches[i].Born)
 	m.closeQuestion(t)
-	t.Yes, t.UnansweredUs = v, 0
+	t.Yes, t.UnansweredUs, t.ApprovedAt = v, 0, m.cluster.Position
 	t.expireReadings()
 	m.wake(t)
 	return &wire.Reply{}

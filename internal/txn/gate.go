@@ -187,6 +187,10 @@ func (m *Machine) decide(t *try, gateway uint64, seal *wire.Seal, mayRepair bool
 		}
 		m.commit(t, gateway, seal, nil)
 	case mayRepair:
+		if reason := m.countUnexplainedFall(t, seal); reason != nil {
+			m.abort(t, reason)
+			return nil, nil
+		}
 		m.startRepair(t, seal, reply)
 		return reply, nil
 	}
@@ -276,7 +280,7 @@ func (m *Machine) validate(t *try, seal *wire.Seal) (repair *wire.Reply, valid b
 	// A gateway that has not heard of a new configuration would leave out an approval or an order that it adds.
 	repair, valid = m.blank(), seal.ConfigurationVersion == m.configurationVersion()
 	repair.ConfigurationVersion = m.configurationVersion()
-	repair.Stale = &wire.Stale{Undone: t.undone(seal), Aged: m.aged(t, seal)}
+	repair.Stale = &wire.Stale{Undone: t.undone(seal), Aged: append(m.aged(t, seal), t.refusedBeforeYes(seal)...)}
 	valid = valid && len(repair.Stale.Aged) == 0
 	for _, a := range seal.Records {
 		if a.Base == nil {

@@ -8,7 +8,7 @@ import (
 // A service shows every entry at once, committed or not, and other programs make entries too. So an
 // account's committed balance is the balance in one of the service's answers, less the uncommitted entries
 // and undos that Sluice had made by then, plus what has committed since. What is left of any difference
-// from the last such balance came from outside: a top-up, a payout or a fee.
+// from the last such balance came from outside: a top-up, a payout, or a fee that an undo did not return.
 //
 // Versions say which entries an answer includes. A request that was sent before the answer was logged may
 // be in it, and one that was sent later cannot be. So a reconciliation starts from the newest answer, and
@@ -28,7 +28,7 @@ func (m *Machine) sent(e *wire.Effect, r *resource) {
 
 func (r *resource) reckoning() *wire.Reckoning {
 	if r.Reckoning == nil {
-		r.Reckoning = &wire.Reckoning{}
+		r.Reckoning = &wire.Reckoning{Version: r.Version}
 	}
 	return r.Reckoning
 }
@@ -60,8 +60,10 @@ func (m *Machine) entryAnswered(e *wire.Effect, r *resource, result *wire.Result
 	}
 	switch {
 	case result.Balance != nil:
-		if amount != 0 && sentAt > k.AnsweredAt {
-			k.Version = result.Version // it is the newest, even if the service's versions have gone back
+		if amount != 0 && wentBack(k, result.Version, sentAt) {
+			// A copy that lags cannot have made an entry, so the service's versions have started again.
+			k.Version = result.Version
+			m.distrust(k)
 		}
 		m.takeBalance(k, *result.Balance, result.Version, sentAt)
 	case amount != 0:
@@ -72,6 +74,11 @@ func (m *Machine) entryAnswered(e *wire.Effect, r *resource, result *wire.Result
 
 // takeBalance takes a balance that the service gave in answer to a request that was sent after sentAt.
 func (m *Machine) takeBalance(k *wire.Reckoning, balance int64, version, sentAt uint64) {
+	if wentBack(k, version, sentAt) {
+		// It may come from a copy that lags, or the versions may have started again. If it were merely
+		// ignored, a remembered 90 would count as confirmed by an answer that says 10.
+		m.distrust(k)
+	}
 	run := k.Running
 	contradictsRun := run != nil && sentAt < run.StartedAt && version == run.Version && balance != run.Balance
 	newest := version > k.Version || version == k.Version && sentAt >= k.AnsweredAt
@@ -81,10 +88,15 @@ func (m *Machine) takeBalance(k *wire.Reckoning, balance int64, version, sentAt 
 		m.distrust(k)
 	}
 	if newest {
-		k.Balance, k.Version = balance, version
+		k.Balance, k.Version, k.VersionAt = balance, version, m.cluster.Position
 		k.Trusted, k.Unreconciled = sentAt >= k.DistrustedAt, true
 	}
 	k.AnsweredAt = m.cluster.Position
+}
+
+// wentBack reports whether an answer has a lower version than one that was logged before its request was sent.
+func wentBack(k *wire.Reckoning, version, sentAt uint64) bool {
+	return version < k.Version && sentAt >= k.VersionAt
 }
 
 // distrust sets aside the answers to all requests that have been sent so far.
@@ -95,6 +107,7 @@ func (m *Machine) distrust(k *wire.Reckoning) {
 // reconcile ends the running reconciliation if it has all its answers, and starts the next.
 func (m *Machine) reconcile(r *resource) {
 	k := r.Reckoning
+	r.Version = k.Version // which outlasts the reckoning when the account falls quiet
 	if run := k.Running; run != nil {
 		if run.Unanswered > 0 {
 			return
@@ -125,6 +138,9 @@ func (m *Machine) setBalance(r *resource, committed int64) {
 	}
 	if r.Known {
 		m.change(r) // another program has made an entry
+		if committed < r.balance() {
+			r.Reckoning.FellAt = m.cluster.Position
+		}
 	}
 	r.Known, r.Value = true, record.Integer(committed)
 }

@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"sluice/api"
@@ -99,10 +100,10 @@ func (m *Machine) reissueUndo(e *wire.Effect) bool {
 	}
 	r, refusal := m.resources.Edit(e.Links.Resources[0]), e.Parked
 	k := r.Reckoning
-	if refusal.Kind != wire.Result_REFUSED || refusal.Balance == nil || k.Floor == nil || r.Foreign {
+	if refusal.Kind != wire.Result_REFUSED || k.Floor == nil || r.Foreign {
 		return false
 	}
-	forWantOfFunds := *refusal.Balance-e.Links.Delta < *k.Floor
+	forWantOfFunds := refusal.Balance == nil || *refusal.Balance-e.Links.Delta < *k.Floor // as far as is known
 	spentOutside := r.Known && r.balance() < *k.Floor
 	mayChange := r.debits < 0 || r.OwedDebits < 0 || r.Changed > e.Links.SentAt
 	if !forWantOfFunds || spentOutside || !mayChange {
@@ -118,7 +119,11 @@ func (m *Machine) reissueUndo(e *wire.Effect) bool {
 	}
 	e.Links.Moot = true
 	m.outbox.Settle(e.Id, refusal)
-	m.refundDebits(r, *k.Floor+again.Links.Delta-k.Balance)
+	short := *k.Floor + again.Links.Delta - k.Balance
+	if short <= 0 && refusal.Balance == nil {
+		short = math.MaxInt64 // No answer shows how much is missing. With every debit refunded, another refusal is parked.
+	}
+	m.refundDebits(r, short)
 	m.outbox.Add(again, 0, k.Refunds...)
 	return true
 }

@@ -2511,7 +2511,7 @@ func (x *Held) GetHold() uint64 {
 type Stale struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Looks         []uint32               `protobuf:"varint,1,rep,packed,name=looks,proto3" json:"looks,omitempty"` // which must be repeated
-	Aged          []uint64               `protobuf:"varint,90,rep,packed,name=aged,proto3" json:"aged,omitempty"`  // the postings that are near their expiry, and must be made again
+	Aged          []uint64               `protobuf:"varint,90,rep,packed,name=aged,proto3" json:"aged,omitempty"`  // the postings that are near their expiry or were refused before a yes, and must be made again
 	Undone        bool                   `protobuf:"varint,2,opt,name=undone,proto3" json:"undone,omitempty"`      // its postings were in others' way while it waited for approval, and must be made again
 	Verdict       *Verdict               `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`   // set if it was the decider that sent the seal back
 	unknownFields protoimpl.UnknownFields

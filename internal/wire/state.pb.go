@@ -250,41 +250,43 @@ func (x *LeaseRow) GetOwner() string {
 }
 
 type TryRow struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Readings       []*Reading             `protobuf:"bytes,60,rep,name=readings,proto3" json:"readings,omitempty"`
-	SnapshotAt     uint64                 `protobuf:"varint,63,opt,name=snapshot_at,json=snapshotAt,proto3" json:"snapshot_at,omitempty"`    // the position of the values with which its last decline was sent back
-	Unchanged      []*Unchanged           `protobuf:"bytes,61,rep,name=unchanged,proto3" json:"unchanged,omitempty"`                         // for the opaque reads of the seal that put its last question
-	UnchangedUs    int64                  `protobuf:"varint,62,opt,name=unchanged_us,json=unchangedUs,proto3" json:"unchanged_us,omitempty"` // when those were last renewed
-	Id             *Try                   `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Born           uint64                 `protobuf:"varint,2,opt,name=born,proto3" json:"born,omitempty"` // the position of its first command
-	BornUs         int64                  `protobuf:"varint,3,opt,name=born_us,json=bornUs,proto3" json:"born_us,omitempty"`
-	ActiveUs       int64                  `protobuf:"varint,4,opt,name=active_us,json=activeUs,proto3" json:"active_us,omitempty"`
-	Ticket         uint64                 `protobuf:"varint,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Scope          []*Claim               `protobuf:"bytes,6,rep,name=scope,proto3" json:"scope,omitempty"`   // until the decision
-	Claims         []*Claim               `protobuf:"bytes,7,rep,name=claims,proto3" json:"claims,omitempty"` // until the decision or the end of their budget
-	ClaimedUs      int64                  `protobuf:"varint,8,opt,name=claimed_us,json=claimedUs,proto3" json:"claimed_us,omitempty"`
-	ClaimsUntilUs  int64                  `protobuf:"varint,9,opt,name=claims_until_us,json=claimsUntilUs,proto3" json:"claims_until_us,omitempty"`
-	Overruns       uint32                 `protobuf:"varint,10,opt,name=overruns,proto3" json:"overruns,omitempty"`
-	Repairs        uint32                 `protobuf:"varint,11,opt,name=repairs,proto3" json:"repairs,omitempty"`
-	NextSeal       uint32                 `protobuf:"varint,12,opt,name=next_seal,json=nextSeal,proto3" json:"next_seal,omitempty"` // a lower one has been sent for repair, and must not commit
-	Postings       []*Posting             `protobuf:"bytes,13,rep,name=postings,proto3" json:"postings,omitempty"`
-	Undoing        uint32                 `protobuf:"varint,14,opt,name=undoing,proto3" json:"undoing,omitempty"` // its compensations in the outbox
-	Waits          []*Wait                `protobuf:"bytes,15,rep,name=waits,proto3" json:"waits,omitempty"`
-	Hop            uint32                 `protobuf:"varint,16,opt,name=hop,proto3" json:"hop,omitempty"`                                              // the latest
-	LastUndo       uint64                 `protobuf:"varint,17,opt,name=last_undo,json=lastUndo,proto3" json:"last_undo,omitempty"`                    // the compensation that its next one must follow
-	RefusedGateway uint64                 `protobuf:"fixed64,18,opt,name=refused_gateway,json=refusedGateway,proto3" json:"refused_gateway,omitempty"` // the last Post that was turned down, by its gateway and
-	RefusedCommand uint64                 `protobuf:"varint,19,opt,name=refused_command,json=refusedCommand,proto3" json:"refused_command,omitempty"`  // its id
-	Question       *Question              `protobuf:"bytes,20,opt,name=question,proto3" json:"question,omitempty"`                                     // while that has no answer
-	Yes            *api.Verdict           `protobuf:"bytes,21,opt,name=yes,proto3" json:"yes,omitempty"`                                               // to its last question
-	UnansweredUs   int64                  `protobuf:"varint,22,opt,name=unanswered_us,json=unansweredUs,proto3" json:"unanswered_us,omitempty"`        // how long the questions that it has withdrawn since its last yes were open
-	Absent         bool                   `protobuf:"varint,23,opt,name=absent,proto3" json:"absent,omitempty"`                                        // as the last Touch said
-	Since          uint64                 `protobuf:"varint,24,opt,name=since,proto3" json:"since,omitempty"`                                          // the birth of an earlier try whose seniority in a deadlock it has, or 0
-	BegunOn        uint64                 `protobuf:"fixed64,25,opt,name=begun_on,json=begunOn,proto3" json:"begun_on,omitempty"`                      // the gateway of its last Begin at this hop, or 0
-	Astride        bool                   `protobuf:"varint,26,opt,name=astride,proto3" json:"astride,omitempty"`                                      // another gateway has begun it at this hop too, so it is never absent
-	Intent         *Pending               `protobuf:"bytes,130,opt,name=intent,proto3" json:"intent,omitempty"`                                        // set from its intent until the verdict
-	Contested      string                 `protobuf:"bytes,27,opt,name=contested,proto3" json:"contested,omitempty"`                                   // a resource that it needs to itself, as a deadlock or a run of its id has shown, or empty
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	ApprovedAt       uint64                 `protobuf:"varint,220,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`                   // the position of its last yes
+	UnexplainedFalls uint32                 `protobuf:"varint,221,opt,name=unexplained_falls,json=unexplainedFalls,proto3" json:"unexplained_falls,omitempty"` // its repairs that an undeclared fee would explain
+	Readings         []*Reading             `protobuf:"bytes,60,rep,name=readings,proto3" json:"readings,omitempty"`
+	SnapshotAt       uint64                 `protobuf:"varint,63,opt,name=snapshot_at,json=snapshotAt,proto3" json:"snapshot_at,omitempty"`    // the position of the values with which its last decline was sent back
+	Unchanged        []*Unchanged           `protobuf:"bytes,61,rep,name=unchanged,proto3" json:"unchanged,omitempty"`                         // for the opaque reads of the seal that put its last question
+	UnchangedUs      int64                  `protobuf:"varint,62,opt,name=unchanged_us,json=unchangedUs,proto3" json:"unchanged_us,omitempty"` // when those were last renewed
+	Id               *Try                   `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Born             uint64                 `protobuf:"varint,2,opt,name=born,proto3" json:"born,omitempty"` // the position of its first command
+	BornUs           int64                  `protobuf:"varint,3,opt,name=born_us,json=bornUs,proto3" json:"born_us,omitempty"`
+	ActiveUs         int64                  `protobuf:"varint,4,opt,name=active_us,json=activeUs,proto3" json:"active_us,omitempty"`
+	Ticket           uint64                 `protobuf:"varint,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Scope            []*Claim               `protobuf:"bytes,6,rep,name=scope,proto3" json:"scope,omitempty"`   // until the decision
+	Claims           []*Claim               `protobuf:"bytes,7,rep,name=claims,proto3" json:"claims,omitempty"` // until the decision or the end of their budget
+	ClaimedUs        int64                  `protobuf:"varint,8,opt,name=claimed_us,json=claimedUs,proto3" json:"claimed_us,omitempty"`
+	ClaimsUntilUs    int64                  `protobuf:"varint,9,opt,name=claims_until_us,json=claimsUntilUs,proto3" json:"claims_until_us,omitempty"`
+	Overruns         uint32                 `protobuf:"varint,10,opt,name=overruns,proto3" json:"overruns,omitempty"`
+	Repairs          uint32                 `protobuf:"varint,11,opt,name=repairs,proto3" json:"repairs,omitempty"`
+	NextSeal         uint32                 `protobuf:"varint,12,opt,name=next_seal,json=nextSeal,proto3" json:"next_seal,omitempty"` // a lower one has been sent for repair, and must not commit
+	Postings         []*Posting             `protobuf:"bytes,13,rep,name=postings,proto3" json:"postings,omitempty"`
+	Undoing          uint32                 `protobuf:"varint,14,opt,name=undoing,proto3" json:"undoing,omitempty"` // its compensations in the outbox
+	Waits            []*Wait                `protobuf:"bytes,15,rep,name=waits,proto3" json:"waits,omitempty"`
+	Hop              uint32                 `protobuf:"varint,16,opt,name=hop,proto3" json:"hop,omitempty"`                                              // the latest
+	LastUndo         uint64                 `protobuf:"varint,17,opt,name=last_undo,json=lastUndo,proto3" json:"last_undo,omitempty"`                    // the compensation that its next one must follow
+	RefusedGateway   uint64                 `protobuf:"fixed64,18,opt,name=refused_gateway,json=refusedGateway,proto3" json:"refused_gateway,omitempty"` // the last Post that was turned down, by its gateway and
+	RefusedCommand   uint64                 `protobuf:"varint,19,opt,name=refused_command,json=refusedCommand,proto3" json:"refused_command,omitempty"`  // its id
+	Question         *Question              `protobuf:"bytes,20,opt,name=question,proto3" json:"question,omitempty"`                                     // while that has no answer
+	Yes              *api.Verdict           `protobuf:"bytes,21,opt,name=yes,proto3" json:"yes,omitempty"`                                               // to its last question
+	UnansweredUs     int64                  `protobuf:"varint,22,opt,name=unanswered_us,json=unansweredUs,proto3" json:"unanswered_us,omitempty"`        // how long the questions that it has withdrawn since its last yes were open
+	Absent           bool                   `protobuf:"varint,23,opt,name=absent,proto3" json:"absent,omitempty"`                                        // as the last Touch said
+	Since            uint64                 `protobuf:"varint,24,opt,name=since,proto3" json:"since,omitempty"`                                          // the birth of an earlier try whose seniority in a deadlock it has, or 0
+	BegunOn          uint64                 `protobuf:"fixed64,25,opt,name=begun_on,json=begunOn,proto3" json:"begun_on,omitempty"`                      // the gateway of its last Begin at this hop, or 0
+	Astride          bool                   `protobuf:"varint,26,opt,name=astride,proto3" json:"astride,omitempty"`                                      // another gateway has begun it at this hop too, so it is never absent
+	Intent           *Pending               `protobuf:"bytes,130,opt,name=intent,proto3" json:"intent,omitempty"`                                        // set from its intent until the verdict
+	Contested        string                 `protobuf:"bytes,27,opt,name=contested,proto3" json:"contested,omitempty"`                                   // a resource that it needs to itself, as a deadlock or a run of its id has shown, or empty
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TryRow) Reset() {
@@ -315,6 +317,20 @@ func (x *TryRow) ProtoReflect() protoreflect.Message {
 // Deprecated: Use TryRow.ProtoReflect.Descriptor instead.
 func (*TryRow) Descriptor() ([]byte, []int) {
 	return file_internal_wire_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TryRow) GetApprovedAt() uint64 {
+	if x != nil {
+		return x.ApprovedAt
+	}
+	return 0
+}
+
+func (x *TryRow) GetUnexplainedFalls() uint32 {
+	if x != nil {
+		return x.UnexplainedFalls
+	}
+	return 0
 }
 
 func (x *TryRow) GetReadings() []*Reading {
@@ -1287,6 +1303,8 @@ type Reckoning struct {
 	Trusted           bool                   `protobuf:"varint,6,opt,name=trusted,proto3" json:"trusted,omitempty"`                               // that answer includes every entry and undo that has been answered
 	Unreconciled      bool                   `protobuf:"varint,7,opt,name=unreconciled,proto3" json:"unreconciled,omitempty"`                     // no reconciliation has started from it yet
 	AnsweredAt        uint64                 `protobuf:"varint,8,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`       // the last answer, whatever its version
+	VersionAt         uint64                 `protobuf:"varint,220,opt,name=version_at,json=versionAt,proto3" json:"version_at,omitempty"`        // when the newest answer was logged
+	FellAt            uint64                 `protobuf:"varint,221,opt,name=fell_at,json=fellAt,proto3" json:"fell_at,omitempty"`                 // when the committed balance was last found to be lower than Sluice's entries explain
 	DistrustedAt      uint64                 `protobuf:"varint,9,opt,name=distrusted_at,json=distrustedAt,proto3" json:"distrusted_at,omitempty"` // answers to requests that were sent before this are not trusted
 	Running           *Reconciliation        `protobuf:"bytes,10,opt,name=running,proto3" json:"running,omitempty"`
 	ReconciledAt      uint64                 `protobuf:"varint,11,opt,name=reconciled_at,json=reconciledAt,proto3" json:"reconciled_at,omitempty"`    // the committed balance allows for every answer up to here
@@ -1381,6 +1399,20 @@ func (x *Reckoning) GetUnreconciled() bool {
 func (x *Reckoning) GetAnsweredAt() uint64 {
 	if x != nil {
 		return x.AnsweredAt
+	}
+	return 0
+}
+
+func (x *Reckoning) GetVersionAt() uint64 {
+	if x != nil {
+		return x.VersionAt
+	}
+	return 0
+}
+
+func (x *Reckoning) GetFellAt() uint64 {
+	if x != nil {
+		return x.FellAt
 	}
 	return 0
 }
@@ -2140,8 +2172,11 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xcc\b\n" +
-	"\x06TryRow\x120\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\"\x9c\t\n" +
+	"\x06TryRow\x12 \n" +
+	"\vapproved_at\x18\xdc\x01 \x01(\x04R\n" +
+	"approvedAt\x12,\n" +
+	"\x11unexplained_falls\x18\xdd\x01 \x01(\rR\x10unexplainedFalls\x120\n" +
 	"\breadings\x18< \x03(\v2\x14.sluice.wire.ReadingR\breadings\x12\x1f\n" +
 	"\vsnapshot_at\x18? \x01(\x04R\n" +
 	"snapshotAt\x124\n" +
@@ -2248,7 +2283,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\alast_us\x18\x03 \x01(\x03R\x06lastUs\x12\x18\n" +
 	"\achanged\x18\x04 \x01(\x04R\achanged\x12\x14\n" +
 	"\x05count\x18\x05 \x01(\rR\x05count\x12\x18\n" +
-	"\arecords\x18\x06 \x01(\fR\arecords\"\xac\x04\n" +
+	"\arecords\x18\x06 \x01(\fR\arecords\"\xe6\x04\n" +
 	"\tReckoning\x12 \n" +
 	"\vuncommitted\x18\x01 \x01(\x12R\vuncommitted\x12\x1e\n" +
 	"\n" +
@@ -2260,7 +2295,10 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\atrusted\x18\x06 \x01(\bR\atrusted\x12\"\n" +
 	"\funreconciled\x18\a \x01(\bR\funreconciled\x12\x1f\n" +
 	"\vanswered_at\x18\b \x01(\x04R\n" +
-	"answeredAt\x12#\n" +
+	"answeredAt\x12\x1e\n" +
+	"\n" +
+	"version_at\x18\xdc\x01 \x01(\x04R\tversionAt\x12\x18\n" +
+	"\afell_at\x18\xdd\x01 \x01(\x04R\x06fellAt\x12#\n" +
 	"\rdistrusted_at\x18\t \x01(\x04R\fdistrustedAt\x125\n" +
 	"\arunning\x18\n" +
 	" \x01(\v2\x1b.sluice.wire.ReconciliationR\arunning\x12#\n" +

@@ -275,6 +275,20 @@ func (m *TryRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnexplainedFalls != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnexplainedFalls))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.ApprovedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApprovedAt))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Intent != nil {
 		size, err := m.Intent.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1261,6 +1275,20 @@ func (m *Reckoning) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FellAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FellAt))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.VersionAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionAt))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Parked) > 0 {
 		var pksize2 int
 		for _, num := range m.Parked {
@@ -2191,6 +2219,12 @@ func (m *TryRow) SizeVT() (n int) {
 		l = m.Intent.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ApprovedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ApprovedAt))
+	}
+	if m.UnexplainedFalls != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnexplainedFalls))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2533,6 +2567,12 @@ func (m *Reckoning) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.VersionAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VersionAt))
+	}
+	if m.FellAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FellAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4171,6 +4211,44 @@ func (m *TryRow) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApprovedAt", wireType)
+			}
+			m.ApprovedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ApprovedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 221:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnexplainedFalls", wireType)
+			}
+			m.UnexplainedFalls = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnexplainedFalls |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6389,6 +6467,44 @@ func (m *Reckoning) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Parked", wireType)
+			}
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionAt", wireType)
+			}
+			m.VersionAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VersionAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 221:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FellAt", wireType)
+			}
+			m.FellAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FellAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -25,6 +25,7 @@ records = "funds"
 op = "add"
 key = "{account}"
 amount = "amount"
+fee = 0
 negate = true
 min = 0
 request = { path = "/entries", body = { account = "{@record}", amount = "{@amount}" } }

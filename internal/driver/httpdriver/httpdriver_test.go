@@ -45,6 +45,7 @@ records = "funds"
 op = "add"
 key = "{who}"
 amount = "amount"
+fee = 0
 request = { path = "/entries", body = { account = "{@record}", amount = "{@amount}" } }
 undo = { method = "DELETE", path = "/entries/{@result.id}" }
 

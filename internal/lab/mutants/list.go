@@ -184,6 +184,15 @@ var mutants = []mutant{
 	{name: "later-answers-ignored", file: "internal/txn/reconcile.go", edits: []edit{
 		{"if r.Known && r.balance() == committed {", "if r.Known {"},
 	}},
+	{name: "lower-version-believed", file: "internal/txn/reconcile.go", edits: []edit{
+		{"return version < k.Version &&", "return false &&"},
+	}},
+	{name: "refusal-outlasts-a-yes", file: "internal/txn/approval.go", edits: []edit{
+		{"p == nil || id > t.ApprovedAt", "true"},
+	}},
+	{name: "repairs-pay-fees-without-end", file: "internal/txn/fee.go", edits: []edit{
+		{"t.UnexplainedFalls < maxUnexplainedFalls", "true"},
+	}},
 	{name: "balance-used-before-it-is-reconciled", file: "internal/txn/balance.go", edits: []edit{
 		{"return at != 0 && r.Reckoning.GetReconciledAt() >= at", "return at != 0 && r.Known"},
 	}},

@@ -1,0 +1,43 @@
+package txn
+
+import (
+	"slices"
+
+	"sluice/api"
+	"sluice/internal/record"
+	"sluice/internal/wire"
+)
+
+// A declared fee is part of its entry's delta. A fee beyond that looks like another program's payout, so it makes
+// the reads of its own workflow stale. If the amount follows from such a read, repairs would empty the account:
+//
+//	read 1000, debit 500     the service takes 502, so the committed balance seems to be 998
+//	undo it, and debit 499   the service keeps the first fee and takes a second, so it seems to be 996
+//
+// One answer cannot tell a fee from a payout. So a try whose repairs keep following that pattern is stopped.
+
+// maxUnexplainedFalls leaves room for real payouts, and is also the most fees that such a try pays on an account.
+const maxUnexplainedFalls = 4
+
+// countUnexplainedFall takes a stale seal, and says why its try must not be repaired again, or returns nil.
+func (m *Machine) countUnexplainedFall(t *try, seal *wire.Seal) *api.Error {
+	i := slices.IndexFunc(seal.Records, func(a *wire.Access) bool {
+		if !a.Account || !record.Exact(a.Ops) || !slices.ContainsFunc(a.Ops, record.Writes) {
+			return false
+		}
+		r := m.resources.Get(a.Base.Resource)
+		return r != nil && r.Reckoning.GetFellAt() > a.Base.Position
+	})
+	if i < 0 {
+		return nil
+	}
+	t.UnexplainedFalls++
+	if t.UnexplainedFalls < maxUnexplainedFalls {
+		return nil
+	}
+	reason := api.Errorf(api.Error_SERVICE_FAILED, "%s fell by more than the entries of workflow %q in %d of its runs: "+
+		"the service takes more than the tool's fee says, or another program keeps paying out",
+		seal.Records[i].Base.Resource, t.Id.Workflow, t.UnexplainedFalls)
+	reason.Retryable = false
+	return reason
+}
