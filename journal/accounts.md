@@ -58,6 +58,21 @@ with the account to itself, and a second refusal keeps others out until the try 
 | on a refusal, wait for those debits | they may be the same try's, or wait for it |
 | **on a refusal, abort those debits' tries and undo the credit behind their refunds** | chosen. The try's older undos go ahead, since two opposite transfers each need the other's refund |
 
+A refusal with no balance is treated in the same way. If no answer shows how much is missing, all pending debits are refunded, and only a refusal after that is parked.
+
+**Fees are declared.** At first a fee counted as another program's entry. A lone workflow that read 1,000 and debited half then made its own read stale.
+On a ledger that keeps a fee of 2 it ran 500 times, and left 2. On one that returns the fee, workflows committed having read 98 of 100.
+
+| option | |
+| --- | --- |
+| infer the fee from the entry's answer | the difference may equally be a payout, unless versions rise by exactly one |
+| trust a balance only when nothing is pending | never happens on the revenue account |
+| read the fee from a field of the answer | covers fees that the caller cannot work out, but an entry's size would change after it is logged. Not built |
+| **a required `fee`, which is part of the entry's size** | chosen. The same workflow runs once and leaves 498. With a false `fee = 0` it is stopped after four runs, at 992 |
+
+**A lower version is not an answer.** A load with a lower version was ignored, yet counted as the try's answer, so a remembered 90 was confirmed by a ledger that said 10.
+Believing it would be as wrong, since it may come from a copy that lags. It is now asked again. The version is kept on the shelf, so this holds for `record_memory` after the account's last use.
+
 **The cost.** A model may be told that a charge went through and then, in a repair, that it did not.
 
 `edges.toml` lives on these paths. Scripts: `pending_credit_spent`, `refusal_caused_by_a_pending_debit`,

@@ -129,6 +129,20 @@ func TestAnUndoThatRefundsCannotHelpIsParkedThoughTheRefusalHasNoBalance(t *test
 	})
 }
 
+func TestARefusalThatChangesTheEffectsEachTimeDoesNotKeepAPersonAsked(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		r.bareRefusals = true
+		a := r.begin("a")
+		for requestID, want := range []string{"REPAIR", "COMMITTED"} {
+			a.call("charge", "ann", 10)
+			a.call("ship", "ann", requestID)
+			commit := a.startCommit()
+			r.approve()
+			r.want("after the yes", commit.result(), want)
+		}
+	})
+}
+
 func TestARefusedCallIsMadeAgainAfterAYes(t *testing.T) {
 	for limit, answer := range map[int64]string{5: "REFUSED", 50: "null"} {
 		onRig(t, "", func(r *rig) {

@@ -99,21 +99,10 @@ func (t *try) undone(seal *wire.Seal) bool {
 // refusedBeforeYes returns the refused calls that must be made again after a yes. Otherwise a frozen
 // account could be thawed while the person thinks, and the workflow would commit "payment declined" hours later.
 //
-// A call is left out if that would undo a later opaque call, whose new id could have the person asked again for ever.
-func (t *try) refusedBeforeYes(seal *wire.Seal) (effects []uint64) {
-	for _, id := range seal.Refusals {
-		p := t.posting(id)
-		if p == nil || id > t.ApprovedAt {
-			continue
-		}
-		ignored := func(other *wire.Posting) bool {
-			return other.Effect <= id || other.Account || !slices.Contains(seal.Postings, other.Effect)
-		}
-		if !slices.ContainsFunc(p.Resources, func(resource string) bool { return t.holds(resource, ignored) }) {
-			effects = append(effects, id)
-		}
-	}
-	return effects
+// Only the first yes counts. A refusal may have a new request id each time, and a workflow that mails its
+// text would otherwise have new effects, and need another yes, for ever.
+func (t *try) refusedBeforeYes(seal *wire.Seal) []uint64 {
+	return slices.DeleteFunc(slices.Clone(seal.Refusals), func(effect uint64) bool { return effect > t.ApprovedAt })
 }
 
 // redo sends a seal back to make its reversible calls again. Its yes stands if its effects stay the same,
@@ -148,7 +137,8 @@ func (m *Machine) judge(command uint64, v *api.Verdict) *wire.Reply {
 	}
 	t := m.tries.Edit(branches[i].Born)
 	m.closeQuestion(t)
-	t.Yes, t.UnansweredUs, t.ApprovedAt = v, 0, m.cluster.Position
+	t.Yes, t.UnansweredUs = v, 0
+	t.ApprovedAt = cmp.Or(t.ApprovedAt, m.cluster.Position)
 	t.expireReadings()
 	m.wake(t)
 	return &wire.Reply{}

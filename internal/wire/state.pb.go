@@ -251,7 +251,7 @@ func (x *LeaseRow) GetOwner() string {
 
 type TryRow struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
-	ApprovedAt       uint64                 `protobuf:"varint,220,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`                   // the position of its last yes
+	ApprovedAt       uint64                 `protobuf:"varint,220,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`                   // the position of its first yes
 	UnexplainedFalls uint32                 `protobuf:"varint,221,opt,name=unexplained_falls,json=unexplainedFalls,proto3" json:"unexplained_falls,omitempty"` // its repairs that an undeclared fee would explain
 	Readings         []*Reading             `protobuf:"bytes,60,rep,name=readings,proto3" json:"readings,omitempty"`
 	SnapshotAt       uint64                 `protobuf:"varint,63,opt,name=snapshot_at,json=snapshotAt,proto3" json:"snapshot_at,omitempty"`    // the position of the values with which its last decline was sent back

@@ -82,7 +82,7 @@ var mutants = []mutant{
 		{"NoEffect: !e.uncertain", "NoEffect: true"},
 	}},
 	{name: "refusal-from-a-proxy-believed", file: "internal/courier/send.go", edits: []edit{
-		{" && !refusal.StatusOnly", ""},
+		{"|| !refusal.StatusOnly", "|| true"},
 	}},
 	{name: "commit-on-an-aged-hold", file: "internal/txn/hold.go", edits: []edit{
 		{"p.GetFreshForMs() != 0 &&", "false &&"},
@@ -188,7 +188,7 @@ var mutants = []mutant{
 		{"return version < k.Version &&", "return false &&"},
 	}},
 	{name: "refusal-outlasts-a-yes", file: "internal/txn/approval.go", edits: []edit{
-		{"p == nil || id > t.ApprovedAt", "true"},
+		{"return effect > t.ApprovedAt", "return true"},
 	}},
 	{name: "repairs-pay-fees-without-end", file: "internal/txn/fee.go", edits: []edit{
 		{"t.UnexplainedFalls < maxUnexplainedFalls", "true"},
