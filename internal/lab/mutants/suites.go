@@ -33,6 +33,7 @@ var suites = []suite{
 	{"replica", goTest("./internal/replica/...")},
 	{"courier", goTest("./internal/courier")},
 	{"stubs", goTest("./internal/lab/stub")},
+	{"gateway", goTest("./internal/gateway")},
 	{"front", goTest("./internal/front")},
 	{"node", goTest("./internal/node")},
 	{"simulator", simulate},
