@@ -24,6 +24,7 @@ import (
 const mailConfig = `
 [services.post]
 url = "%s"
+done = "2xx"
 dedupe = "key"
 
 [tools.send]

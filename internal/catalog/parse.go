@@ -152,7 +152,7 @@ func (c *Catalog) parseRecords(name string, t *table) *Records {
 		t.failf("service", "must have the driver %q or %q to hold records", DriverHTTP, DriverPostgres)
 	}
 	records.Account = t.flag("account")
-	records.Load = parseLoad(t)
+	records.Load = parseLoad(t, records.Account)
 	records.VersionPath = t.text("version_path", "version")
 	if records.Account {
 		records.ValuePath, records.SoleWriter = t.text("balance_path", "balance"), t.flag("sole_writer")
@@ -168,6 +168,7 @@ func (c *Catalog) parseRecords(name string, t *table) *Records {
 	records.KeyPath = t.text("key_path", "key")
 	records.Store = parseHTTPRequest(t, "store", "POST", map[string]any{"writes": "{@writes}"},
 		scope{runtime: []string{"@writes"}}, records.Service.Evidence)
+	records.Store.requireDone(t, "store")
 	records.Gather = t.duration("gather", 10*time.Millisecond, 0, time.Second)
 	records.Write = t.document("write",
 		map[string]any{"key": "{@record}", "version": "{@version}", "value": "{@value}"},

@@ -15,7 +15,7 @@ url = "http://service"
 done.has = ["id"]
 [records.rows]
 service = "s"
-load = { path = "/rows/{@record}" }
+load = { path = "/rows/{@record}", absent.status = [404] }
 store = { path = "/writes" }
 `
 
@@ -151,7 +151,7 @@ func TestHeldToolsAreOrderedUnlessTheyCommute(t *testing.T) {
 
 func TestWarnings(t *testing.T) {
 	const described = "schema.properties = {}\n"
-	const trusting = "[services.u]\nurl = 'http://u'\n[tools.trusting]\nservice = 'u'\nrequest.path = '/'\n" + described
+	const trusting = "[services.u]\nurl = 'http://u'\ndone = '2xx'\n[tools.trusting]\nservice = 'u'\nrequest.path = '/'\n" + described
 	c := parse(t, trusting+opaque("blind", "tier = 'read'")+opaque("careful", described+"resources = ['a']")+
 		opaque("loose", "resources = ['a']")+opaque("risky", reversible+described+"resources = ['a']")+opaque("unseen", described))
 	want := []string{"tools.blind: it has no resources", "tools.loose: its schema", "tools.risky: it is reversible",

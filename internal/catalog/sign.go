@@ -17,6 +17,8 @@ type Evidence struct {
 	Absent  Signs // of a lookup or a load: the service has no such thing
 	// ResultPath is where a lookup's answer has the call's result, or is empty for all of it.
 	ResultPath string
+
+	anySuccess bool // done = "2xx": its author has chosen to declare no sign
 }
 
 // Signs are alternatives: an answer must match one of them.
@@ -70,13 +72,28 @@ func (s Sign) allowsFailure() bool {
 
 // parseEvidence reads the signs done and refused of a service or a request. Those of inherited are the defaults.
 func parseEvidence(t *table, inherited Evidence) Evidence {
-	if done := parseDone(t, "done"); done != nil {
+	if word, isWord := t.values["done"].(string); isWord {
+		t.read["done"] = true
+		if word != "2xx" {
+			t.failf("done", `must be a sign, a list of signs, or "2xx"`)
+		}
+		inherited.Done, inherited.anySuccess = nil, true
+	} else if done := parseDone(t, "done"); done != nil {
 		inherited.Done = done
 	}
 	if refused := parseSigns(t, "refused"); refused != nil {
 		inherited.Refused = refused
 	}
 	return inherited
+}
+
+// requireDone refuses a write whose answer nobody has described. Otherwise 200 {"ok":false},
+// a 202 or a proxy's login page would count as done, and the effect would be dropped.
+func (r *Request) requireDone(parent *table, key string) {
+	if r.Done == nil && !r.anySuccess {
+		parent.failf(key+".done", `is required, here or on the service: say how an answer shows success, as in done = { has = ["id"] } `+
+			`or done = { status = [201] }, or else done = "2xx" if every 2xx does`)
+	}
 }
 
 // parseDone lets a failure mean success, as "already cancelled" does for an undo, but not by
@@ -156,13 +173,15 @@ func requireBody(t *table, key string, signs Signs) {
 	}
 }
 
-// parseLoad reads the request that loads a record. Unless it says otherwise, any 404 means that there is none.
-func parseLoad(records *table) *Request {
+// parseLoad reads the request that loads a record. An account needs no sign absent, since its load would fail anyway.
+func parseLoad(records *table, account bool) *Request {
 	t := records.table("load")
 	defer t.finish()
 	request := parseHTTPFields(t, "GET", nil, scope{runtime: []string{"@record"}})
-	if request.Absent = parseSigns(t, "absent"); request.Absent == nil {
-		request.Absent = Signs{{statuses: []int{404}}}
+	request.Absent = parseSigns(t, "absent")
+	if request.Absent == nil && !account {
+		t.failf("absent", `is required: say how an answer shows that there is no such record, as in `+
+			`absent = { status = [404], body.error = "not_found" }. A status alone will do only if no proxy can send it`)
 	}
 	return request
 }

@@ -8,6 +8,7 @@ import (
 const mailConfig = `
 [services.post]
 url = "http://post.invalid"
+done = "2xx"
 dedupe = "key"
 [tools.mail]
 service = "post"

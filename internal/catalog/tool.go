@@ -142,7 +142,11 @@ func (t *Tool) parseForDriver(parent *table, key string, in scope) *Request {
 	case DriverMCP:
 		return parseUpstream(parent.table(key), t.Name, in, inherited)
 	}
-	return parseHTTPRequest(parent, key, method, "{@arguments}", in, inherited)
+	request := parseHTTPRequest(parent, key, method, "{@arguments}", in, inherited)
+	if t.Tier != Read && t.Service.HTTP.URL != nil { // a service that is missing has been reported already
+		request.requireDone(parent, key)
+	}
+	return request
 }
 
 // parseTier reads a tier, of which the first allowed is the default.

@@ -18,6 +18,7 @@ import (
 const configuration = `
 [services.s]
 url = "http://service"
+done = "2xx"
 timeout = "2s"
 key_lifetime = "1h"
 dedupe = %q
@@ -26,7 +27,7 @@ lookup = { path = "/lookup/{@key}", found = { has = ["id"] }, not_seen = { statu
 
 [records.rows]
 service = "s"
-load = { path = "/rows/{@record}" }
+load = { path = "/rows/{@record}", absent.status = [404] }
 store = { path = "/writes" }
 
 [tools.act]

@@ -15,7 +15,8 @@ import (
 
 const preamble = `# Drafted by "sluice tools import". It is safe and slow: every write is irreversible, conflicts
 # with every read, and goes out alone and at most once. docs/services.md says how to do better.
-# Make sure that each tool with tier = "read" really changes nothing.
+# Make sure that each tool with tier = "read" really changes nothing, and that no failure looks like a success,
+# as 200 {"ok": false} does. If one can, describe the body under "done".
 `
 
 // Service says how to reach the service that a draft is for.
@@ -26,6 +27,7 @@ type Service struct {
 	Env     map[string]string `toml:"env,inline,omitempty"`
 	URL     string            `toml:"url,omitempty"`
 	Headers map[string]string `toml:"headers,inline,omitempty"`
+	Done    map[string][]int  `toml:"done,inline,omitempty"`
 }
 
 // String returns the service's table.

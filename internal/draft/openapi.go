@@ -46,6 +46,7 @@ func FromOpenAPI(service Service, document []byte) (string, error) {
 	if len(service.Headers) == 0 {
 		service.Headers = s.credentials(strings.ToUpper(strings.ReplaceAll(service.Name, "-", "_")))
 	}
+	service.Done = map[string][]int{"status": {200, 201, 204}} // 202 and 207 leave open whether it was done
 	f := newFile(service)
 	for _, path := range keys(at[object](s.root, "paths")) {
 		item := s.resolve(at[object](s.root, "paths", path))

@@ -18,6 +18,7 @@ import (
 const mailShop = `
 [services.shop]
 url = "http://shop.invalid"
+done = "2xx"
 dedupe = "key"
 [tools.mail]
 service = "shop"
@@ -125,7 +126,7 @@ func TestAReceiptFromAGatewayThatWasBehindDoesNotOutliveItsCollection(t *testing
 	}
 	const text = mailShop + `
 [records]
-item = { service = "shop", load = { path = "/old/{@record}" }, store = { path = "/" } }
+item = { service = "shop", load = { path = "/old/{@record}", absent.status = [404] }, store = { path = "/" } }
 [tools.get]
 records = "item"
 op = "get"

@@ -40,6 +40,7 @@ func TestARecoveryEndsWhileJobsKeepComing(t *testing.T) {
 const fragileShop = `
 [services.shop]
 url = "http://shop.invalid"
+done = "2xx"
 dedupe = "key"
 [tools.bump]
 service = "shop"

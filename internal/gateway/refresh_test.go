@@ -24,8 +24,9 @@ record_memory = "3s"
 timeout = "1m"
 [services.shop]
 url = "http://shop.invalid"
+done = "2xx"
 [records]
-item = { service = "shop", load = { path = "/{@record...}" }, store = { path = "/" } }
+item = { service = "shop", load = { path = "/{@record...}", absent.status = [404] }, store = { path = "/" } }
 [tools]
 get = { records = "item", key = "{key}", op = "get" }
 `

@@ -26,11 +26,12 @@ const firmConfig = `
 max_calls = 1024
 [services.firm]
 url = "http://firm.invalid"
+done = "2xx"
 dedupe = "key"
 remembers_refusals = true
 [records]
 funds = { service = "firm", account = true, load = { path = "/{@record}" } }
-item = { service = "firm", load = { path = "/{@record}" }, store = { path = "/" }, gather = "0s" }
+item = { service = "firm", load = { path = "/{@record}", absent.status = [404] }, store = { path = "/" }, gather = "0s" }
 [tools]
 get = { records = "item", key = "{key}", op = "get" }
 put = { records = "item", key = "{key}", op = "put", value = "n" }

@@ -328,7 +328,7 @@ func failsOver(s *stage) {
 
 const awkwardConfig = `
 runtime = { claims = "lazy", lease = "1m" }
-services.s = { url = "%s", dedupe = "key", max_answer = 1024 }
+services.s = { url = "%s", dedupe = "key", done = "2xx", max_answer = 1024 }
 tools.look = { service = "s", tier = "read", resources = ["it"], request = { path = "/look" } }
 tools.large = { service = "s", tier = "read", request = { path = "/large" } }
 tools.touch = { service = "s", resources = ["it"], request = { path = "/touch" } }

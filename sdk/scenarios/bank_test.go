@@ -12,6 +12,7 @@ import (
 const bankTools = `
 [services.bank]
 url = "$BANK"
+done = "2xx"
 dedupe = "key"
 remembers_refusals = true
 

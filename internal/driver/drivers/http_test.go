@@ -86,6 +86,7 @@ func TestHTTPConforms(t *testing.T) {
 		[records.rows]
 		service = "s"
 		load.path = "/rows/{@record}"
+		load.absent.status = [404]
 		store.path = "/rows"
 		[tools]
 		act = { records = "rows", op = "put", key = "{name}", value = "row" }`
@@ -103,7 +104,7 @@ func TestHTTPConforms(t *testing.T) {
 				t.Cleanup(server.Close)
 				return subject{
 					server: server.Listener.Addr().String(), mark: "POST ", count: service.count, once: name != "none",
-					config: "[services.s]\nurl = 'http://ADDRESS'\nheaders.Authorization = '${SLUICE_TEST_SECRET}'\n" + settings,
+					config: "[services.s]\nurl = 'http://ADDRESS'\ndone = '2xx'\nheaders.Authorization = '${SLUICE_TEST_SECRET}'\n" + settings,
 				}
 			})
 		})

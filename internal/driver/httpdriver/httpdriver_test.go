@@ -22,6 +22,7 @@ const (
 	configuration = `
 [services.s]
 url = "%s/base?v=2"
+done = "2xx"
 http2 = %t
 max_answer = 2000
 dedupe = "key"
@@ -32,7 +33,7 @@ lookup = { path = "/lookup/{@key}", found = { contains = "made" }, not_seen = { 
 
 [records.rows]
 service = "s"
-load = { path = "/rows/{@record...}" }
+load = { path = "/rows/{@record...}", absent.status = [404] }
 store = { path = "/writes" }
 
 [records.funds]

@@ -65,7 +65,7 @@ func startCluster(t *testing.T, services, changes string) *cluster {
 	return c
 }
 
-const anyAnswerIsDone = "services.carrier.done = 'REMOVE'\n"
+const anyAnswerIsDone = "services.carrier.done = '2xx'\n"
 
 // merge takes the value "REMOVE" to remove a key.
 func merge(into, from map[string]any) {

@@ -24,6 +24,7 @@ func TestALinkToAServiceIsNotTakenForASecret(t *testing.T) {
 	setenv(t, "STUB_TEST_PROJECT", "project-7")
 	c := startCluster(t, "", `[services.carrier]
 		url = "http://${STUB_TEST_HOST}:CARRIER_PORT"
+		done = "2xx"
 		headers.Project = "${STUB_TEST_PROJECT}"
 		public = ["STUB_TEST_PROJECT"]`)
 	link := c.urls[workload.Carrier] + "/project-7/track/77"
