@@ -33,6 +33,8 @@ func (m *Machine) readAccount(t *try, read *wire.Read) (*wire.Reply, *obstacle) 
 		return nil, nil
 	}
 	if o := m.reconciling(t, r); o != nil {
+		// When the account runs dry, thousands of refused debits wait here, and its answers must not each wake them all.
+		o.reconciliation = r.Reckoning.GetRunning().GetStartedAt()
 		return nil, o
 	}
 	return &wire.Reply{Bases: []*wire.Base{m.askService(r.Name)}}, nil

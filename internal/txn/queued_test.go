@@ -27,3 +27,21 @@ func TestAGatewayIsToldHowManyOfItsTriesWaitTheirTurn(t *testing.T) {
 	expect(2, 0, "start-gateway 2")
 	expect(1, 0, "a: abort; c: seal")
 }
+
+func TestAnAnswerDoesNotWakeTheReadsThatWaitForAReconciliation(t *testing.T) {
+	w := newWorld(t)
+	for line := range strings.SplitSeq("given bank/1=1; a: entry bank/1 -1; b: entry bank/1 -5; deliver e2; b: balance bank/1", ";") {
+		w.step(line)
+	}
+	m := w.machine
+	if len(m.lookUp(w.flow("b").id).Waits) != 1 {
+		t.Fatalf("b does not wait for the answer to a:\n%s", &w.out)
+	}
+	if woken := m.waiters[waitKey{resource: "bank/1"}]; len(woken) > 0 {
+		t.Errorf("each change to the account would wake %d reads", len(woken))
+	}
+	w.step("deliver e1")
+	if len(m.lookUp(w.flow("b").id).Waits) != 0 {
+		t.Errorf("b still waits:\n%s", &w.out)
+	}
+}

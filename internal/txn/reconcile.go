@@ -101,6 +101,7 @@ func wentBack(k *wire.Reckoning, version, sentAt uint64) bool {
 
 // distrust sets aside the answers to all requests that have been sent so far.
 func (m *Machine) distrust(k *wire.Reckoning) {
+	m.wakeReaders(k)
 	k.Running, k.Trusted, k.DistrustedAt = nil, false, m.next()
 }
 
@@ -112,6 +113,7 @@ func (m *Machine) reconcile(r *resource) {
 		if run.Unanswered > 0 {
 			return
 		}
+		m.wakeReaders(k)
 		k.Running, k.ReconciledAt = nil, run.StartedAt
 		m.setBalance(r, run.Committed)
 	}
@@ -130,6 +132,13 @@ func (m *Machine) reconcile(r *resource) {
 		m.setBalance(r, k.Balance-k.Uncommitted)
 	}
 	k.ReconciledAt = m.cluster.Position
+}
+
+// wakeReaders wakes the reads that wait for the running reconciliation.
+func (m *Machine) wakeReaders(k *wire.Reckoning) {
+	if k.Running != nil {
+		m.wakeWaiters(waitKey{reconciliation: k.Running.StartedAt})
+	}
 }
 
 func (m *Machine) setBalance(r *resource, committed int64) {

@@ -160,6 +160,7 @@ func (m *Machine) markParked(parked *wire.Effect) {
 			r := m.resources.Edit(e.Links.Resources[0])
 			over := func(id uint64) bool { return id == parked.Id || m.outbox.Parked(id) == nil }
 			r.Reckoning.Parked = append(slices.DeleteFunc(r.Reckoning.Parked, over), parked.Id)
+			m.wakeReaders(r.Reckoning)
 			m.eased(r)
 		}
 	}

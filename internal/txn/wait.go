@@ -17,19 +17,24 @@ type obstacle struct {
 	forAnswers     bool   // resource is an account, and only the answers to requests in flight are needed
 	inLine         bool   // resource is a service
 	need           *int64 // it waits in the queue of the account that resource names, for this balance
+	reconciliation uint64 // as in Wait
 	behind, urgent bool   // as in Wait
 }
 
-// waitKey is a holder or, without one, a resource.
+// waitKey is a holder, a reconciliation or, without either, a resource.
 type waitKey struct {
-	holder   uint64
-	resource string
-	follows  bool // nothing wakes these all at once
+	holder         uint64
+	reconciliation uint64
+	resource       string
+	follows        bool // nothing wakes these all at once
 }
 
 func keyOf(w *wire.Wait) waitKey {
 	if w.Holder != 0 {
 		return waitKey{holder: w.Holder}
+	}
+	if w.Reconciliation != 0 {
+		return waitKey{reconciliation: w.Reconciliation}
 	}
 	return waitKey{resource: w.Resource, follows: follows(w)}
 }
@@ -123,7 +128,7 @@ func (m *Machine) advance(t *try, w *wire.Wait, waited, mayRepair bool) (*wire.R
 
 func (m *Machine) block(t *try, w *wire.Wait, o *obstacle) {
 	w.Resource, w.AtGate, w.InLine = o.resource, o.atGate, o.inLine
-	w.Need, w.Behind, w.Urgent = o.need, o.behind, o.urgent
+	w.Need, w.Behind, w.Urgent, w.Reconciliation = o.need, o.behind, o.urgent, o.reconciliation
 	if m.mayFollow(t, w) {
 		m.indexWait(t, w)
 		return
@@ -183,7 +188,7 @@ func (m *Machine) unindexWait(t *try, w *wire.Wait) {
 		m.holdWaits--
 	}
 	w.Holder, w.Resource, w.AtGate, w.InLine = 0, "", false, false
-	w.Need, w.Behind, w.Urgent = nil, false, false
+	w.Need, w.Behind, w.Urgent, w.Reconciliation = nil, false, false, 0
 }
 
 func (m *Machine) countQueued(w *wire.Wait, n int) {

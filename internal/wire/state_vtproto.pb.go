@@ -956,6 +956,13 @@ func (m *Wait) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Reconciliation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reconciliation))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Urgent {
 		i--
 		if m.Urgent {
@@ -2415,6 +2422,9 @@ func (m *Wait) SizeVT() (n int) {
 	}
 	if m.Urgent {
 		n += 3
+	}
+	if m.Reconciliation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Reconciliation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5387,6 +5397,25 @@ func (m *Wait) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Urgent = bool(v != 0)
+		case 123:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reconciliation", wireType)
+			}
+			m.Reconciliation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Reconciliation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
