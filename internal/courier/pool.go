@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"sluice/internal/catalog"
-	"sluice/internal/stack"
 	"sluice/internal/wire"
 )
 
@@ -110,7 +109,6 @@ func (p *Pool) start(job *wire.Job) {
 }
 
 func (p *Pool) deliver(ctx context.Context, job *wire.Job, began time.Time) {
-	stack.Reserve()
 	result, _, _ := p.courier.deliver(ctx, job, pooled) // it reports for itself, or the job is another's
 	p.end(job, result, began)
 }

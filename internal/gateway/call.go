@@ -10,7 +10,6 @@ import (
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/frontier"
-	"sluice/internal/stack"
 )
 
 // Call is one tool call of a run.
@@ -212,7 +211,6 @@ func (c *Call) fragile() bool {
 
 // Answer makes an accepted call. Its only error is UNAVAILABLE.
 func (t *Try) Answer(ctx context.Context, c *Call) (*api.CallResponse, error) {
-	stack.Reserve()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	answer, err := t.make(ctx, c)

@@ -8,7 +8,6 @@ import (
 
 	"sluice/api"
 	"sluice/internal/catalog"
-	"sluice/internal/stack"
 	"sluice/internal/wire"
 )
 
@@ -20,7 +19,6 @@ const (
 
 // Commit seals a run, and returns the try's outcome or a repair.
 func (t *Try) Commit(ctx context.Context, r *api.CommitRequest) (*api.CommitResponse, error) {
-	stack.Reserve()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.outcome != nil || t.repair != nil && (r.Run == 0 || r.Run == t.run) {

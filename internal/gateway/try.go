@@ -13,7 +13,6 @@ import (
 	"unicode/utf8"
 
 	"sluice/api"
-	"sluice/internal/stack"
 	"sluice/internal/wire"
 )
 
@@ -61,7 +60,6 @@ var errDecided = errors.New("decided")
 // Begin opens or resumes a try that may call the permitted tools, or any if permits is nil. Its number must be
 // set. If there is nothing left to do, it returns the outcome instead.
 func (g *Gateway) Begin(ctx context.Context, r *api.BeginRequest, permits func(tool string) bool) (*Try, *api.Outcome, error) {
-	stack.Reserve()
 	t, scope, err := g.newTry(r)
 	if err != nil {
 		return nil, nil, err
