@@ -3,12 +3,21 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"sluice/internal/replica/core"
 )
 
 func TestFeedingAFollowerTakesAQuarterOfTheTime(t *testing.T) {
 	const turn = 100 * time.Microsecond
-	c := newPaced(t, 2, 3)
-	f, now := feeder{peer: c.peer(3)}, time.Now()
+	const commit = 10
+	f, now := feeder{peer: &peer{id: 3}}, time.Now()
+	appendAfter := func(index uint64) {
+		m := &raftpb.Message{Type: raftpb.MsgApp.Enum(), Index: new(index), Commit: new(uint64(commit))}
+		m.Entries = []*raftpb.Entry{{}}
+		f.peer.queue(core.Message{Raft: m}, true)
+	}
 	share := func(event func()) float64 {
 		start := now
 		for range 2000 {
@@ -18,10 +27,10 @@ func TestFeedingAFollowerTakesAQuarterOfTheTime(t *testing.T) {
 		}
 		return float64(2000*turn) / float64(now.Sub(start))
 	}
-	if got := share(func() { c.appendAfter(3, c.commit-1) }); got != 0.25 || !f.feeding {
+	if got := share(func() { appendAfter(commit - 1) }); got != 0.25 || !f.feeding {
 		t.Errorf("committed entries took %v of the time; feeding is %v", got, f.feeding)
 	}
-	if got := share(func() { c.appendAfter(3, c.commit) }); got != 1 || f.feeding {
+	if got := share(func() { appendAfter(commit) }); got != 1 || f.feeding {
 		t.Errorf("new entries took %v of the time; feeding is %v", got, f.feeding)
 	}
 }

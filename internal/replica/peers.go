@@ -90,7 +90,6 @@ func (s *server) hearPeer(conn *link.Conn, id uint64) error {
 	step := func() {
 		for _, m := range messages {
 			s.node.Step(m)
-			s.pacer.hear(m)
 		}
 	}
 	standIn := func() error { return s.hearPeer(conn, id) }
@@ -98,7 +97,7 @@ func (s *server) hearPeer(conn *link.Conn, id uint64) error {
 		m, ok := readMessage(conn)
 		if !ok {
 			conn.Close()
-			s.post(func() { step(); s.node.Lost(id); s.pacer.lost(id) })
+			s.post(func() { step(); s.node.Lost(id) })
 			return nil
 		}
 		if messages = append(messages, m); conn.Ready() && len(messages) < maxGathered && !feeder.feeding {
@@ -148,15 +147,14 @@ func (s *server) dialPeer(p *peer) error {
 }
 
 // queue puts messages on their connections, to be sent at the end of the turn.
-func (s *server) queue(messages []core.Message, now time.Duration) {
+func (s *server) queue(messages []core.Message) {
 	for _, m := range messages {
 		if m.IsSnapshot() {
 			s.spawn(func() error { return s.sendSnapshot(m) })
 		} else {
-			s.pacer.queue(m, s.status.Leading, now)
+			s.peer(m.To).queue(m, s.status.Leading)
 		}
 	}
-	s.pacer.pace(s.status.Leading, s.node.Committed(), s.node.Replicating(), now)
 }
 
 // sendSnapshot uses a connection of its own, so that heartbeats do not queue behind it.

@@ -46,7 +46,6 @@ type server struct {
 	broken   bool
 	node     *core.Node
 	status   Status
-	pacer    pacer
 	watchers map[*link.Conn]bool
 
 	gathered      []proposal // for the next entry
@@ -119,7 +118,6 @@ func newServer(cfg Config, d disk) (*server, error) {
 	for id := range cfg.Peers {
 		s.peers = append(s.peers, &peer{id: id})
 	}
-	s.pacer.ranked = slices.Clone(s.peers)
 	s.machine = newRunner(s)
 	return s, nil
 }

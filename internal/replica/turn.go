@@ -35,11 +35,10 @@ func (s *server) decide(event func()) chores {
 	s.broken = true // and stays so after a core.ReadFailure
 	event()
 	s.publish() // first, so that nothing is proposed for a session of an earlier term
-	now := s.now()
-	s.propose(now)
+	s.propose(s.now())
 	work := s.node.Work()
 	s.publish()
-	s.queue(work.Messages, now.Mono)
+	s.queue(work.Messages)
 	s.broken = false
 	return chores{work.Write, work.Task, s.status.Leading}
 }

@@ -422,9 +422,6 @@ func (n *Node) Room(urgent bool) bool {
 	return n.log.bytesAfter(n.applied.Index) < limit && !n.diskLags() && (urgent || !n.outrunsAll())
 }
 
-// Committed returns the index of the last entry that is known to be committed.
-func (n *Node) Committed() uint64 { return n.commit }
-
 // Replicating reports whether the log has an entry that is not committed yet.
 func (n *Node) Replicating() bool { return n.commit < n.log.last().Index }
 

@@ -107,7 +107,7 @@ func (n *Node) campaignSoon() {
 }
 
 // outrun campaigns at once when a replica with a shorter log has, and this one misses
-// the leader too. The other cannot win, and under load a spare follower's log is always shorter.
+// the leader too. The other cannot win, so waiting for it would only prolong the election.
 func (n *Node) outrun(preVote *pb.Message) {
 	shorter := Position{preVote.GetLogTerm(), preVote.GetIndex()}.Before(n.log.last())
 	if shorter && n.state == (raft.SoftState{RaftState: raft.StateFollower}) && preVote.GetTerm() > n.log.promise.Term {
