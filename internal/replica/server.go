@@ -32,15 +32,15 @@ type server struct {
 	workers sync.WaitGroup
 	started time.Time
 
-	ordered, urgent   chan proposal
-	writes            chan *core.Write
-	tasks             chan *core.Task
-	importing         chan struct{} // held from a snapshot's first row until it is installed or discarded
-	installed         chan struct{}
-	peers             []*peer
-	gateways          gateways
-	machine           *runner
-	writing, applying errand
+	ordered, urgent chan proposal
+	writes          chan *core.Write
+	tasks           chan *core.Task
+	importing       chan struct{} // held from a snapshot's first row until it is installed or discarded
+	installed       chan struct{}
+	peers           []*peer
+	gateways        gateways
+	machine         *runner
+	writing         errand
 
 	mu       sync.Mutex // held for a turn, and guards the rest
 	broken   bool
@@ -201,7 +201,6 @@ func (s *server) keepTime(stop <-chan struct{}) error {
 
 func (s *server) tick() (anotherLeads bool) {
 	s.writing.tick(s.spawn)
-	s.applying.tick(s.spawn)
 	return s.check(func() bool {
 		s.node.Tick(s.now())
 		return s.status.Leader != 0 && s.status.Leader != s.cfg.ID

@@ -75,7 +75,6 @@ func TestFollowerWithAStuckDiskStillHearsItsLeader(t *testing.T) {
 	f.Await(func(s replica.Status) bool { return s.Applied > reached+5 }, follower)
 }
 
-// A leader's entries are applied by the goroutine that reads from a follower, here the only one.
 func TestLeaderWithAStuckMachineStillHearsItsFollower(t *testing.T) {
 	f := prepare(t, 3)
 	stuck := newStall(t)

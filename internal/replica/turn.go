@@ -6,9 +6,6 @@ import (
 	"sluice/internal/replica/core"
 )
 
-// maxErrandBytes bounds a Task that is run as an errand.
-const maxErrandBytes = 8 << 10
-
 // chores is what a turn leaves to be done once the Node is free again.
 type chores struct {
 	write   *core.Write
@@ -62,36 +59,24 @@ func (s *server) handOut(c chores) {
 	}
 }
 
-// help is post, except that the caller itself does the chore that a commit is waiting
-// for: a follower's Write, or a leader's small Task. That spares waking another thread.
-// Should the chore drag on, standIn is started to carry on the caller's own job, and
-// the caller must end. It must also end if the chore fails.
+// help is post, except that on a follower the caller itself writes the log, which a commit is
+// waiting for. That spares waking another thread. Should the write drag on, standIn is started
+// to carry on the caller's own job, and the caller must end. It must also end if the write fails.
 func (s *server) help(event func(), standIn func() error) (goOn bool, err error) {
-	switch c := s.turn(event); {
-	case c.write != nil && !c.leading:
-		s.handOut(chores{task: c.task})
-		s.writing.begin(standIn)
-		if err := s.disk.log.Append(c.write); err != nil {
-			return false, err
-		}
-		goOn = s.writing.end()
-		s.post(s.node.Written)
-		return goOn, nil
-	case c.task != nil && c.leading && isSmall(c.task) && s.machine.tryHold():
-		s.handOut(chores{write: c.write})
-		s.applying.begin(standIn)
-		at := s.machine.apply(c.task)
-		goOn = s.applying.end()
-		s.machine.releaseAndSend()
-		s.post(func() { s.node.Applied(at) })
-		return goOn, nil
-	default:
+	c := s.turn(event)
+	if c.write == nil || c.leading {
 		s.handOut(c)
 		return true, nil
 	}
+	s.handOut(chores{task: c.task})
+	s.writing.begin(standIn)
+	if err := s.disk.log.Append(c.write); err != nil {
+		return false, err
+	}
+	goOn = s.writing.end()
+	s.post(s.node.Written)
+	return goOn, nil
 }
-
-func isSmall(task *core.Task) bool { return sizeOf(task) <= maxErrandBytes && !task.Install }
 
 func sizeOf(task *core.Task) (size int) {
 	for _, e := range task.Entries {
@@ -117,7 +102,7 @@ func (s *server) writeLog() error {
 }
 
 // errand is a chore in the hands of a goroutine that has another job. It is watched
-// so that a slow disk or machine never keeps a replica from hearing its peers.
+// so that a slow disk never keeps a replica from hearing its peers.
 type errand struct {
 	mu      sync.Mutex
 	standIn func() error // nil unless the job is being neglected
