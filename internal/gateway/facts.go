@@ -48,10 +48,6 @@ func (t *Try) load(ctx context.Context, c *Call) error {
 	if c.Tool.Decider() != "" {
 		return t.loadDecided(ctx, c)
 	}
-	// A sealed run is repeating a read that was too old, and needs the newest position.
-	if position := t.gateway.guesses.unknown(c.Resources[0]); position != 0 && !t.sealed {
-		return t.loadAtOnce(ctx, c, position)
-	}
 	reply, err := t.ask(ctx, t.unlessDecided(probeOf(c)))
 	if err != nil {
 		return err
@@ -64,34 +60,6 @@ func (t *Try) load(ctx context.Context, c *Call) error {
 
 func probeOf(c *Call) *wire.Query {
 	return &wire.Query{Body: &wire.Query_Probe{Probe: &wire.Probe{Bases: []*wire.Base{{Resource: c.Resources[0]}}}}}
-}
-
-// loadAtOnce asks the service without waiting for the leader, and drops that read if the
-// leader knows the record after all. The read carries a position from before it was
-// sent. The leader's is later, and may follow a delivery that the read has missed.
-func (t *Try) loadAtOnce(ctx context.Context, c *Call, position uint64) error {
-	reading, drop := context.WithCancel(ctx)
-	defer drop()
-	wait := t.gateway.Uplink.AskAside(ctx, t.unlessDecided(probeOf(c)), func(reply *wire.Reply) {
-		if len(reply.Bases) > 0 && reply.Bases[0].State == wire.Base_KNOWN {
-			drop()
-		}
-	})
-	loaded, failure := t.loadFromService(reading, c, position)
-	reply, err := t.await(wait)
-	switch {
-	case err != nil:
-		return err
-	case reply.Bases[0].State == wire.Base_UNSETTLED:
-		return t.loadFirm(ctx, c)
-	case reply.Bases[0].State == wire.Base_KNOWN:
-		t.gateway.guesses.learn(c.Resources[0])
-		loaded = reply.Bases[0]
-	case failure != nil:
-		return failure
-	}
-	t.bases[loaded.Resource] = &base{Base: loaded}
-	return nil
 }
 
 func (t *Try) loadFirm(ctx context.Context, c *Call) error {
@@ -140,7 +108,7 @@ func (t *Try) callService(ctx context.Context, c *Call, request func() ([]*api.S
 	var failure *api.Error
 	t.unlocked(func() { waits, failure = request() })
 	if ctx.Err() != nil {
-		return unavailable(ctx.Err()) // so the time of a dropped read is not put down to its service
+		return unavailable(ctx.Err())
 	}
 	if c.waits = append(c.waits, waits...); failure != nil {
 		return failure

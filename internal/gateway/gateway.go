@@ -32,9 +32,6 @@ const maxUplinkBacklog = 20_000
 type Uplink interface {
 	courier.Log
 	Ask(ctx context.Context, q *wire.Query) (*wire.Reply, error)
-	// AskAside puts a query whose answer is not needed yet, and which may be held until
-	// wait is called, as it must be. heard is told of the reply first, and must not block.
-	AskAside(ctx context.Context, q *wire.Query, heard func(*wire.Reply)) (wait func() (*wire.Reply, error))
 	// Start sends a command without blocking. done is called once, by the time that
 	// wait returns, which must be called. It gets what Do would return, and must not block.
 	Start(ctx context.Context, c *wire.Command, done func(*wire.Reply, error)) (wait func())
@@ -72,7 +69,6 @@ type Gateway struct {
 	// answered counts the fragile calls that services have answered, and logged those whose reports the log is known to have.
 	answered, logged atomic.Uint64
 	status           atomic.Pointer[api.Status]
-	guesses          guesses
 	macs             sync.Pool // of hash.Hash, keyed with the cluster's secret
 
 	mu     sync.Mutex

@@ -118,7 +118,6 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	defer pool.Close()
 	defer cancel() // first, so that no call meets a closed driver
 	jobs.start(ctx, g, pool)
-	go followWrites(ctx, g)
 	slog.Info("gateway joined", "cluster", g.Identity.Cluster, "listen", config.Listener.Addr())
 	listener := socket.Listener(front.KeepAlive(config.Listener, g.Catalog().Runtime))
 	listener = socket.Limit(listener, config.MaxConnections)
@@ -192,12 +191,6 @@ func (f *jobFeed) start(ctx context.Context, g *gateway.Gateway, pool *courier.P
 			}
 		}
 	}()
-}
-
-func followWrites(ctx context.Context, g *gateway.Gateway) {
-	for g.FollowWrites(ctx) == nil {
-		time.Sleep(gateway.FollowEvery)
-	}
 }
 
 func random(n int) []byte {

@@ -66,7 +66,6 @@ func (m *Machine) write(t *try, gateway uint64, a *wire.Access) {
 	e.Links.Lanes = []string{recordLane + r.Name}
 	m.owe(e, r)
 	m.outbox.Add(e, 0)
-	m.written.add(e.Id, r.Name)
 }
 
 // refusableWrites returns the last write that is owed to each of a run's records, where its service may refuse it.

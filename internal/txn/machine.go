@@ -43,7 +43,6 @@ type Machine struct {
 	subtrees   map[string]*subtree
 	asking     map[*try]bool  // those with a question
 	idle       []idleResource // in the order they fell quiet
-	written    written
 
 	// Empty between commands.
 	woken, stale queue

@@ -33,8 +33,6 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 			r.Bases = append(r.Bases, m.probe(had))
 		}
 		r.Bases = cut(r.Bases)
-	case *wire.Query_WrittenAfter:
-		r.Written, r.Position = m.written.after(body.WrittenAfter, m.cluster.Position)
 	case *wire.Query_Quiet:
 		look := &wire.Look{Resources: body.Quiet.Resources, Since: cmp.Or(body.Quiet.Since, m.cluster.Position)}
 		if t := m.lookUp(body.Quiet.Try); !m.disturbed(t, look) && !m.looksTooSoon(t, body.Quiet) {

@@ -73,7 +73,7 @@ func (l *lane) submit(c *call) bool {
 }
 
 // rides reports whether a call may be held, to leave with another.
-func (c *call) rides() bool { return c.reply == nil || c.heard != nil }
+func (c *call) rides() bool { return c.reply == nil }
 
 func (l *lane) enqueue(c *call) {
 	l.backlog.Add(1)
@@ -81,7 +81,7 @@ func (l *lane) enqueue(c *call) {
 		// A new one each time: after a Reset, Go goes through every timer that the thread has.
 		l.ride = time.AfterFunc(rideWait, l.depart)
 	}
-	if c.reply == nil {
+	if c.rides() {
 		l.riders = append(l.riders, c)
 		return
 	}
@@ -115,9 +115,6 @@ func (l *lane) expect(c *call) *call {
 }
 
 func (l *lane) await(c *call) (*wire.Reply, error) {
-	if c.heard != nil && len(c.reply) == 0 {
-		l.flush()
-	}
 	select {
 	case reply, ok := <-c.reply:
 		if !ok {

@@ -94,7 +94,6 @@ func (l *Link) Start(ctx context.Context, c *wire.Command, done func(*wire.Reply
 	var once sync.Once // a reply may come just as ctx ends
 	call.heard = func(reply *wire.Reply) { once.Do(func() { done(reply, nil) }) }
 	lane.expect(call)
-	lane.flush()
 	return func() {
 		if _, err := lane.await(call); err != nil {
 			once.Do(func() { done(nil, err) })
@@ -118,20 +117,12 @@ func (l *Link) Send(c *wire.Command) {
 
 // Ask puts a query to the leader without logging it. It sets the query's Id.
 func (l *Link) Ask(ctx context.Context, q *wire.Query) (*wire.Reply, error) {
-	return l.AskAside(ctx, q, nil)()
-}
-
-// AskAside is Ask for a caller that has something else to do first, and must then call wait.
-// Until then the query may be held for a few milliseconds, to leave with another
-// message. heard gets the reply as it comes, and other replies wait while it runs.
-func (l *Link) AskAside(ctx context.Context, q *wire.Query, heard func(*wire.Reply)) (wait func() (*wire.Reply, error)) {
 	q.Id = l.nextID()
 	payload, err := q.MarshalVT()
 	if err = errors.Join(err, checkSize(payload)); err != nil {
-		return func() (*wire.Reply, error) { return nil, err }
+		return nil, err
 	}
-	c := l.ordered.expect(&call{ctx: ctx, id: q.Id, kind: link.Query, payload: payload, heard: heard})
-	return func() (*wire.Reply, error) { return l.ordered.await(c) }
+	return l.ordered.await(l.ordered.expect(&call{ctx: ctx, id: q.Id, kind: link.Query, payload: payload}))
 }
 
 func (l *Link) nextID() uint64 { return l.count.Add(1) << 1 } // leaves room for link.UrgentID

@@ -55,9 +55,6 @@ func (f *front) join() {
 	f.pool = courier.NewPoolOn(f.gateway.Courier, f.deliver)
 	f.recover()
 	w.every(f.process, pulseEvery, f.pulse)
-	for f.gateway.FollowWrites(context.Background()) == nil {
-		must(w.sleep(context.Background(), gateway.FollowEvery))
-	}
 }
 
 // Now implements courier.Clock.

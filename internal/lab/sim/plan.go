@@ -41,7 +41,7 @@ type plan struct {
 	Latency, Disk            time.Duration
 	Stragglers, Loss, Flakes float64 // shares of packets and of requests
 	WildClocks               bool    // clocks differ by more than the services allow
-	Lagging                  bool    // writes to records, and queries that were put aside, are held up for longer than the record memory
+	Lagging                  bool    // writes to records are held up for longer than the record memory
 }
 
 // drawLag sets the scene for a read that overtakes a delivery (journal/reads.md). It takes few

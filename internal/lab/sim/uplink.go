@@ -35,7 +35,6 @@ type request struct {
 	query   bool
 	payload []byte
 	waiter  *task
-	heard   func(*wire.Reply) // or nil
 	reply   *wire.Reply
 }
 
@@ -113,9 +112,7 @@ func (s *session) reply(sent *wire.Reply) {
 		if reply.Id == 0 {
 			s.uplink.onJobs(reply.Jobs)
 		} else if r := s.lane.remove(reply.Id); r != nil && r.waiter != nil {
-			if r.reply = reply; r.heard != nil {
-				r.heard(reply)
-			}
+			r.reply = reply
 			s.uplink.world.wake(r.waiter)
 		}
 	})
@@ -141,10 +138,6 @@ func (l *lane) submit(r *request) {
 func (u *uplink) await(l *lane, r *request) (*wire.Reply, error) {
 	r.waiter = u.world.current
 	l.submit(r)
-	return u.awaitReply(l, r)
-}
-
-func (u *uplink) awaitReply(l *lane, r *request) (*wire.Reply, error) {
 	if err := u.world.await(r.ctx, func() bool { return r.reply != nil }); err != nil {
 		l.remove(r.id)
 		return nil, err
@@ -183,35 +176,15 @@ func (u *uplink) Send(c *wire.Command) {
 
 // Ask implements gateway.Uplink.
 func (u *uplink) Ask(ctx context.Context, q *wire.Query) (*wire.Reply, error) {
-	return u.await(&u.ordered, u.query(ctx, q))
-}
-
-func (u *uplink) query(ctx context.Context, q *wire.Query) *request {
 	q.Id = u.nextID()
 	payload, err := q.MarshalVT()
 	must(err)
-	return &request{ctx: ctx, id: q.Id, query: true, payload: payload}
+	return u.await(&u.ordered, &request{ctx: ctx, id: q.Id, query: true, payload: payload})
 }
 
 // Start implements gateway.Uplink, for a caller that waits straight away.
 func (u *uplink) Start(ctx context.Context, c *wire.Command, done func(*wire.Reply, error)) func() {
 	return func() { done(u.Do(ctx, c)) }
-}
-
-// AskAside implements gateway.Uplink. Half of these queries are held for as long as they may be,
-// and in a seed that is lagging all of them, and longer.
-func (u *uplink) AskAside(ctx context.Context, q *wire.Query, heard func(*wire.Reply)) func() (*wire.Reply, error) {
-	u.world.count("gateway: read a service before the leader had answered")
-	r := u.query(ctx, q)
-	r.waiter, r.heard = u.world.current, heard
-	if u.world.plan.Lagging || u.world.rand.IntN(2) == 0 {
-		return func() (*wire.Reply, error) {
-			u.world.lag(ctx, maxLateness)
-			return u.await(&u.ordered, r)
-		}
-	}
-	u.ordered.submit(r)
-	return func() (*wire.Reply, error) { return u.awaitReply(&u.ordered, r) }
 }
 
 // Backlog implements gateway.Uplink.

@@ -13,14 +13,12 @@ import (
 	"sluice/internal/wire"
 )
 
-// race is a gateway whose queries aside reach the leader only when the test's service lets them, or when they are awaited.
+// race is a gateway whose service answers reads as the test says.
 type race struct {
 	*slowWorld
 	t       *testing.T
 	gateway *Gateway
-
-	arrive func() // lets the last query aside reach the leader
-	load   func(ctx context.Context) driver.Answer
+	load    func(ctx context.Context) driver.Answer
 }
 
 func newRace(t *testing.T) *race {
@@ -31,27 +29,12 @@ func newRace(t *testing.T) *race {
 		ID: 1, Catalog: config, Drivers: map[string]driver.Driver{"shop": racingService{race: r}}, Uplink: r, Clock: r, Identity: &wire.Identity{Secret: []byte("s")},
 	})
 	r.must(err)
-	r.must(r.gateway.FollowWrites(t.Context()))
 	return r
 }
 
 func (r *race) must(err error) {
 	if r.t.Helper(); err != nil {
 		r.t.Fatal(err)
-	}
-}
-
-func (r *race) AskAside(ctx context.Context, q *wire.Query, heard func(*wire.Reply)) func() (*wire.Reply, error) {
-	var reply *wire.Reply
-	r.arrive = func() {
-		if reply == nil {
-			reply, _ = r.Ask(ctx, q)
-			heard(reply)
-		}
-	}
-	return func() (*wire.Reply, error) {
-		r.arrive()
-		return reply, nil
 	}
 }
 
@@ -78,7 +61,6 @@ func (r *race) get() (*Try, *api.Answer) {
 func TestAReadOfARecordThatWasWrittenLatelyLeavesItsServiceAlone(t *testing.T) {
 	r := newRace(t)
 	r.put("item/1")
-	r.must(r.gateway.FollowWrites(t.Context()))
 	r.load = func(context.Context) driver.Answer {
 		t.Error("the service was asked")
 		return driver.Answer{Kind: driver.Done}
@@ -88,33 +70,13 @@ func TestAReadOfARecordThatWasWrittenLatelyLeavesItsServiceAlone(t *testing.T) {
 	}
 }
 
-func TestAWrongGuessDropsItsRead(t *testing.T) {
-	r := newRace(t)
-	r.put("item/1")
-	r.load = func(ctx context.Context) driver.Answer {
-		if r.arrive(); ctx.Err() == nil {
-			t.Fatal("the read goes on, though the leader knows the record")
-		}
-		return driver.Answer{}
-	}
-	if _, answer := r.get(); answer.ValueJson != "1" || len(answer.Waits) > 0 {
-		t.Errorf("got %v, want the leader's value and no wait for the service", answer)
-	}
-}
-
 func TestAReadThatMissedADeliveryIsStaleThoughTheLeaderHadForgottenIt(t *testing.T) {
 	r := newRace(t)
-	deliver := r.put("item/1")
-	for range 3 { // the guesses forget the write, which is still owed
-		r.apply(&wire.Command{Body: &wire.Command_Pulse{Pulse: &wire.Pulse{}}}, 1700*time.Millisecond)
-		r.must(r.gateway.FollowWrites(t.Context()))
-	}
-	r.apply(&wire.Command{Body: &wire.Command_Pulse{Pulse: &wire.Pulse{}}}, 1700*time.Millisecond)
-	r.must(r.gateway.FollowWrites(t.Context()))
 	r.load = func(context.Context) driver.Answer {
 		r.load = func(context.Context) driver.Answer {
 			return driver.Answer{Kind: driver.Done, Value: []byte("1"), Version: 1}
 		}
+		deliver := r.put("item/1") // after the leader has said that it does not know the record
 		deliver()
 		r.apply(&wire.Command{Body: &wire.Command_Pulse{Pulse: &wire.Pulse{}}}, 4*time.Second)
 		return driver.Answer{Kind: driver.Done, Value: []byte("0")}
