@@ -48,8 +48,7 @@ func PrepareReplica() (ballast [][]byte) {
 }
 
 func prepare(bytes int) (ballast [][]byte) {
-	allocateCredit()
-	ballast = allocate(bytes - ballastBytes)
+	ballast = allocate(bytes)
 	var pages []uintptr
 	for _, block := range allocate(hugeBytes) {
 		adviseHugePages(block)
