@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -31,13 +30,9 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 
-	var ballast [][]byte
-	defer runtime.KeepAlive(&ballast)
+	heap.Prepare()
 	root := rootCommand()
-	root.PersistentPreRun = func(cmd *cobra.Command, _ []string) {
-		ballast = prepareHeap(cmd)
-		fitThreads(cmd)
-	}
+	root.PersistentPreRun = func(cmd *cobra.Command, _ []string) { fitThreads(cmd) }
 
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "sluice:", err)
@@ -67,13 +62,6 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 		cmd.GroupID = title
 	}
 	root.AddCommand(commands...)
-}
-
-func prepareHeap(cmd *cobra.Command) (ballast [][]byte) {
-	if cmd.Name() == "serve" && cmd.Flags().Changed("id") {
-		return heap.PrepareReplica()
-	}
-	return heap.Prepare()
 }
 
 // fitThreads is for a gateway, which waits only for the network. A stub keeps its

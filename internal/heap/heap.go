@@ -1,86 +1,53 @@
-// Package heap shapes Go's heap for a server whose tail latency matters. See journal/latency.md.
+// Package heap sets up the memory of a server. The sluice command calls [Prepare] as it starts.
+//
+// Sluice's live heap is small and turns over fast, so by default Go would collect several times a
+// second, and each collection delays requests. Go has no setting for a minimum heap size, so this
+// package provides one by adjusting the GC percentage. See journal/tuning.md.
 package heap
 
 import (
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
-	"unsafe"
 )
 
 const (
-	ballastBytes = 256 << 20
-	hugeBytes    = 1 << 30
-	// Go clears, and so touches, the whole of a block if any page of it was used before.
-	blockBytes = 16 << 20
-
-	pageBytes  = 2 << 20
-	aheadBytes = 32 << 20
-	lookEvery  = 100 * time.Millisecond
-
-	// Together these leave as much room for garbage as the defaults do on an ordinary day.
-	replicaBallastBytes = 1536 << 20
-	replicaGCPercent    = 25
+	// minHeadroom is how much the heap may always grow between two collections.
+	minHeadroom = 384 << 20
+	// goMinHeap is Go's own minimum heap size, which it also multiplies by the GC percentage.
+	goMinHeap = 4 << 20
 )
 
-// Prepare is called once, first thing. The caller keeps the result alive.
+// Prepare lets the heap grow by minHeadroom between collections, or by its live size if that is more.
 //
-// Sluice's heap is small and turns over fast, so by default Go would collect
-// several times a second, and each collection delays requests. The ballast counts
-// as live but is never touched, and spaces collections out at the cost of its size.
-//
-// The state is also visited at random, which in a virtual machine misses the TLB
-// at great cost. Go does not ask for huge pages, so this asks for them on blocks
-// that it then frees, and that the heap grows into.
-func Prepare() (ballast [][]byte) { return prepare(ballastBytes) }
-
-// PrepareReplica is Prepare for a process whose live heap doubles while a backlog
-// drains. Each further live byte then costs it 1.25 bytes of memory, and not 2.
-// GOGC, if it is set, has the last word. See journal/outage.md.
-func PrepareReplica() (ballast [][]byte) {
+// It leaves that to GOGC if GOGC is set. It reserves no memory, so GOMEMLIMIT works as in any Go program:
+// near that limit, Go collects sooner. It also asks for huge pages.
+func Prepare() {
+	useHugePages()
 	if os.Getenv("GOGC") != "" {
-		return Prepare()
+		return
 	}
-	debug.SetGCPercent(replicaGCPercent)
-	return prepare(replicaBallastBytes)
-}
-
-func prepare(bytes int) (ballast [][]byte) {
-	ballast = allocate(bytes)
-	var pages []uintptr
-	for _, block := range allocate(hugeBytes) {
-		adviseHugePages(block)
-		for offset := 0; offset < len(block); offset += pageBytes {
-			pages = append(pages, uintptr(unsafe.Pointer(&block[offset])))
-		}
-	}
-	runtime.GC()
-	go touchAhead(pages, bytes)
-	return ballast
-}
-
-// touchAhead has the kernel provide huge pages a little before the heap grows into them,
-// which it does from the lowest up. The first touch of one takes milliseconds in a virtual
-// machine, and would otherwise fall to whoever was serving a request.
-func touchAhead(pages []uintptr, ballast int) {
-	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}}
-	for touched := 0; touched < len(pages); time.Sleep(lookEvery) {
-		metrics.Read(samples)
-		used := int(samples[0].Value.Uint64()+samples[1].Value.Uint64()) - ballast
-		wanted := used + min(used, aheadBytes) + used/8 // and the gaps between spans
-		for ; touched < min(wanted/pageBytes, len(pages)); touched++ {
-			if !populate(pages[touched]) {
-				return
+	go func() {
+		for current := 0; ; time.Sleep(time.Second) {
+			if wanted := gcPercent(liveBytes()); wanted != current {
+				current = wanted
+				debug.SetGCPercent(wanted) // briefly stops the world, so it is called only for a change
 			}
 		}
-	}
+	}()
 }
 
-func allocate(bytes int) (blocks [][]byte) {
-	for range bytes / blockBytes {
-		blocks = append(blocks, make([]byte, blockBytes))
+func gcPercent(live uint64) int { return int(max(100, 100*minHeadroom/max(live, goMinHeap))) }
+
+// liveBytes is what Go applies the GC percentage to: the heap, stacks and globals that the last collection found.
+func liveBytes() (sum uint64) {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"},
 	}
-	return blocks
+	metrics.Read(samples)
+	for _, sample := range samples {
+		sum += sample.Value.Uint64()
+	}
+	return sum
 }

@@ -45,7 +45,7 @@ var (
 // BenchmarkSteadyState is a leader's apply goroutine: it decodes and applies entries,
 // answers queries, encodes replies and takes checkpoints. See journal/state-machine-cost.md.
 func BenchmarkSteadyState(b *testing.B) {
-	defer runtime.KeepAlive(heap.Prepare())
+	heap.Prepare()
 	for _, p := range paces {
 		b.Run(p.name, func(b *testing.B) { steadyState(b, p) })
 	}

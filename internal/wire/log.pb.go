@@ -796,7 +796,6 @@ type Query struct {
 	//
 	//	*Query_Peek
 	//	*Query_Probe
-	//	*Query_WrittenAfter
 	//	*Query_Quiet
 	//	*Query_Assigned
 	//	*Query_Outcome
@@ -880,15 +879,6 @@ func (x *Query) GetProbe() *Probe {
 		}
 	}
 	return nil
-}
-
-func (x *Query) GetWrittenAfter() uint64 {
-	if x != nil {
-		if x, ok := x.Body.(*Query_WrittenAfter); ok {
-			return x.WrittenAfter
-		}
-	}
-	return 0
 }
 
 func (x *Query) GetQuiet() *Look {
@@ -1002,10 +992,6 @@ type Query_Probe struct {
 	Probe *Probe `protobuf:"bytes,3,opt,name=probe,proto3,oneof"`
 }
 
-type Query_WrittenAfter struct {
-	WrittenAfter uint64 `protobuf:"varint,41,opt,name=written_after,json=writtenAfter,proto3,oneof"` // a position. Reply.written goes on from it, to Reply.position
-}
-
 type Query_Quiet struct {
 	Quiet *Look `protobuf:"bytes,4,opt,name=quiet,proto3,oneof"` // Reply.position is 0 if a resource is busy
 }
@@ -1054,8 +1040,6 @@ func (*Query_Peek) isQuery_Body() {}
 
 func (*Query_Probe) isQuery_Body() {}
 
-func (*Query_WrittenAfter) isQuery_Body() {}
-
 func (*Query_Quiet) isQuery_Body() {}
 
 func (*Query_Assigned) isQuery_Body() {}
@@ -1086,7 +1070,6 @@ type Reply struct {
 	Position             uint64                       `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
 	ClockUs              int64                        `protobuf:"varint,5,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
 	Bases                []*Base                      `protobuf:"bytes,6,rep,name=bases,proto3" json:"bases,omitempty"`
-	Written              []uint32                     `protobuf:"fixed32,41,rep,packed,name=written,proto3" json:"written,omitempty"` // records, by HashName; some may be left out
 	Postings             []*Posting                   `protobuf:"bytes,7,rep,name=postings,proto3" json:"postings,omitempty"`
 	Jobs                 []*Job                       `protobuf:"bytes,8,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	Stale                *Stale                       `protobuf:"bytes,9,opt,name=stale,proto3" json:"stale,omitempty"`
@@ -1179,13 +1162,6 @@ func (x *Reply) GetClockUs() int64 {
 func (x *Reply) GetBases() []*Base {
 	if x != nil {
 		return x.Bases
-	}
-	return nil
-}
-
-func (x *Reply) GetWritten() []uint32 {
-	if x != nil {
-		return x.Written
 	}
 	return nil
 }
@@ -5201,13 +5177,12 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05leave\x18\x12 \x01(\v2\x12.sluice.wire.LeaveH\x00R\x05leave\x12.\n" +
 	"\averdict\x18\x1e \x01(\v2\x12.sluice.v1.VerdictH\x00R\averdict\x124\n" +
 	"\bverdicts\x18\x82\x01 \x01(\v2\x15.sluice.wire.VerdictsH\x00R\bverdictsB\x06\n" +
-	"\x04body\"\xe9\x06\n" +
+	"\x04body\"\xc2\x06\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x0eunless_decided\x18F \x01(\v2\x10.sluice.wire.TryR\runlessDecided\x12&\n" +
 	"\x04peek\x18\x02 \x01(\v2\x10.sluice.wire.TryH\x00R\x04peek\x12*\n" +
-	"\x05probe\x18\x03 \x01(\v2\x12.sluice.wire.ProbeH\x00R\x05probe\x12%\n" +
-	"\rwritten_after\x18) \x01(\x04H\x00R\fwrittenAfter\x12)\n" +
+	"\x05probe\x18\x03 \x01(\v2\x12.sluice.wire.ProbeH\x00R\x05probe\x12)\n" +
 	"\x05quiet\x18\x04 \x01(\v2\x11.sluice.wire.LookH\x00R\x05quiet\x123\n" +
 	"\bassigned\x18\x05 \x01(\v2\x15.sluice.wire.AssignedH\x00R\bassigned\x128\n" +
 	"\aoutcome\x18\x06 \x01(\v2\x1c.sluice.v1.GetOutcomeRequestH\x00R\aoutcome\x125\n" +
@@ -5221,15 +5196,14 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\vresolutions\x18\v \x01(\v2!.sluice.v1.ListResolutionsRequestH\x00R\vresolutions\x12J\n" +
 	"\rconfiguration\x18d \x01(\v2\".sluice.v1.GetConfigurationRequestH\x00R\rconfiguration\x12?\n" +
 	"\tapprovals\x18\x1e \x01(\v2\x1f.sluice.v1.ListApprovalsRequestH\x00R\tapprovalsB\x06\n" +
-	"\x04body\"\xda\b\n" +
+	"\x04body\"\xc0\b\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.sluice.v1.ErrorR\x05error\x12,\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x19\n" +
 	"\bclock_us\x18\x05 \x01(\x03R\aclockUs\x12'\n" +
-	"\x05bases\x18\x06 \x03(\v2\x11.sluice.wire.BaseR\x05bases\x12\x18\n" +
-	"\awritten\x18) \x03(\aR\awritten\x120\n" +
+	"\x05bases\x18\x06 \x03(\v2\x11.sluice.wire.BaseR\x05bases\x120\n" +
 	"\bpostings\x18\a \x03(\v2\x14.sluice.wire.PostingR\bpostings\x12$\n" +
 	"\x04jobs\x18\b \x03(\v2\x10.sluice.wire.JobR\x04jobs\x12(\n" +
 	"\x05stale\x18\t \x01(\v2\x12.sluice.wire.StaleR\x05stale\x12\x1a\n" +
@@ -5844,7 +5818,6 @@ func file_internal_wire_log_proto_init() {
 	file_internal_wire_log_proto_msgTypes[3].OneofWrappers = []any{
 		(*Query_Peek)(nil),
 		(*Query_Probe)(nil),
-		(*Query_WrittenAfter)(nil),
 		(*Query_Quiet)(nil),
 		(*Query_Assigned)(nil),
 		(*Query_Outcome)(nil),
