@@ -1,4 +1,4 @@
-"""Probes of what saves time: early reads, shared requests and forgetting. record_memory is 100 ms and gather 300 ms."""
+"""Probes of what saves time: reads that race a write, shared requests and forgetting. record_memory is 100 ms and gather 300 ms."""
 from asyncio import create_task, sleep
 
 from cluster import REPLICAS
@@ -8,7 +8,7 @@ from record import FIRST_BALANCE
 
 class ShortcutProbes(Probes):
     async def read_cold(self):
-        """Teaches the first gateway that the leader remembers nothing."""
+        """Reads many records that the leader does not remember."""
         async with self.streamed() as a:
             for _ in range(200):
                 await a.call("get", key=f"cold{next(self.ids)}")
@@ -22,8 +22,8 @@ class ShortcutProbes(Probes):
         seen = [(await read).get("value"), await end(a.call("fax", memo="raced")), await end(a.commit())]
         return seen[2] == ("COMMITTED" if seen[0] == truth else "REPAIR"), seen
 
-    async def probe_an_early_read_is_overtaken_before_the_leader_hears_of_it(self):
-        """On a stream, since a unary call asks the leader first."""
+    async def probe_a_read_is_overtaken_before_the_leader_hears_of_it(self):
+        """The service must not be asked until the leader has answered."""
         await self.read_cold()
         writer = await self.open(gateway=1)
         await writer.call("put", key="early", value=1)
@@ -41,9 +41,9 @@ class ShortcutProbes(Probes):
             finally:
                 self.c.net.cut.clear()
             ok, seen = await self.overtaken(a, read, 1)
-        return ok and early, [seen, {"the service was asked first": early}]
+        return ok and not early, [seen, {"the service was asked first": early}]
 
-    async def probe_an_early_read_sees_a_write_that_is_still_owed(self):
+    async def probe_a_read_sees_a_write_that_is_still_owed(self):
         await self.read_cold()
         await self.c.services(delay={"owed": 1.5})
         await self.once("put", key="owed", value=1)
