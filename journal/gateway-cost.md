@@ -1,5 +1,7 @@
 # What a workflow costs in the gateways and the stubs
 
+`stack.Reserve` and guessed reads were later deleted: see [tuning.md](tuning.md).
+
 At 3,000 workflows a second, `tidewater.toml` cost about 2.0 ms of CPU per workflow in the gateways and
 1.0 ms in the stubs. The machine's load and its garbage collections make the tail of the added wait.
 

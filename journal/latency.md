@@ -1,5 +1,7 @@
 # Where the added wait goes
 
+The ballast and the credit were later deleted: see [tuning.md](tuning.md).
+
 **The problem.** The aim is a p99 of 25 ms on `tidewater.toml`. The first full run had no violation, a
 p50 of 123 ms and a p99 of 1.3 s, and used 17 cores. The ordering rules were not the cause: shapes that
 conflict with nothing waited just as long.

@@ -1,5 +1,7 @@
 # A read that does not wait for the leader
 
+This was later deleted: see [tuning.md](tuning.md#guessed-reads).
+
 ## The problem
 
 A read asked the leader, and only then the service. The leader knows a record for `record_memory` after

@@ -1,5 +1,7 @@
 # What a replica costs around its state machine
 
+The pacer, and applying entries on a reader's goroutine, were later deleted: see [tuning.md](tuning.md).
+
 ## The problem
 
 At 1,000 workflows a second three replicas used 3.1 cores, and the state machines a small part of that.
