@@ -89,7 +89,9 @@ func (c *Courier) deliver(ctx context.Context, job *wire.Job, by holder) (*wire.
 	first := job.Effects[0]
 	e := &errand{Courier: c.latest.Load(), seed: first.Id, job: job, holder: by, uncertain: first.Grants > 1}
 	if f := first.Failing; f != nil {
-		e.failing = wire.Failing{Count: f.Count, FirstWallMs: f.FirstWallMs, LastWallMs: f.LastWallMs, BlamedMs: f.BlamedMs}
+		e.failing = wire.Failing{
+			Count: f.Count, FirstWallMs: f.FirstWallMs, LastWallMs: f.LastWallMs, BlamedMs: f.BlamedMs, Sent: f.Sent,
+		}
 	}
 	if len(first.Writes) > 0 {
 		e.kind.name, _, _ = strings.Cut(first.Writes[0].Resource, "/")

@@ -132,6 +132,7 @@ func (e *errand) ask(ctx context.Context, deadline time.Time, request func(deadl
 		e.noteFailure(answer, end)
 	}
 	e.uncertain = e.uncertain || answer.Kind != driver.Retry
+	e.failing.Sent = e.failing.Sent || !answer.NotSent
 	if len(e.waits) < maxWaits {
 		e.waits = append(e.waits, &api.ServiceWait{
 			Answered:  answered(answer),

@@ -119,7 +119,7 @@ func (e *errand) park() *wire.Result {
 func (e *errand) handBack(pause time.Duration) {
 	first, f := e.job.Effects[0], &e.failing
 	postponement := &wire.Postponement{
-		PauseUs: pause.Microseconds(), NoEffect: !e.uncertain, Failing: f,
+		PauseUs: pause.Microseconds(), NoEffect: !e.uncertain, NeverSent: f.Count > 0 && !f.Sent, Failing: f,
 		Stalled: f.LastWallMs-f.FirstWallMs > e.service.ReadPatience.Milliseconds(),
 	}
 	report := &wire.Report{Effect: first.Id, Grant: e.job.Grant, Generation: first.Generation, Postponement: postponement}

@@ -73,3 +73,15 @@ func TestAnAttemptThatNeverLeftIsNotLookedUp(t *testing.T) {
 		t.Errorf("it took effect %d times", w.applied)
 	}
 }
+
+func TestAJobThatWasOnceSentIsNeverHandedBackAsUnsent(t *testing.T) {
+	w := newWorld(t, "key", false)
+	for i, refusesConnections := range []bool{true, false, true} {
+		w.fates, w.refusesConnections, w.report = slices.Repeat([]fate{unavailable}, failuresInOneSlot), refusesConnections, nil
+		_, _, _ = w.courier().deliver(t.Context(), proto.CloneOf(w.job), pooled)
+		if got := w.report.GetPostponement(); got == nil || got.NeverSent != (i == 0) {
+			t.Fatalf("courier %d reported %v", i, w.report)
+		}
+		w.job.Effects[0].Failing = w.report.Postponement.Failing
+	}
+}

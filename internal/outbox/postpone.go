@@ -26,6 +26,9 @@ func (o *Outbox) postpone(e *wire.Effect, p *wire.Postponement) {
 		// A later refusal is then final. But the key's lifetime does not start again: a proxy may have sent the
 		// request twice and passed on only the copy's failure, and the service remembers the key from that time.
 		e.Grants = 0
+		if p.NeverSent { // no service has seen the key
+			e.FirstWallMs = 0
+		}
 	}
 	row := o.postponed.Insert(e.Id)
 	*row = wire.PostponedRow{Effect: e.Id, Service: e.Service, DueUs: o.owner.ClockUs() + p.PauseUs}

@@ -104,3 +104,17 @@ func TestAPauseDoesNotRestartTheLifetimeOfAKey(t *testing.T) {
 		t.Errorf("it was first given out at %d, and is now %v", first, again)
 	}
 }
+
+// Otherwise a service that refuses connections for longer than key_lifetime would leave its whole backlog in doubt.
+func TestTheLifetimeOfAKeyStartsOnlyWhenItIsFirstSent(t *testing.T) {
+	w := newWorld(t)
+	for _, line := range []string{"tick 1s", "a: hold mail/1", "a: seal"} {
+		w.step(line)
+	}
+	first := w.sending("e1").job.Effects[0].FirstWallMs
+	w.step("postpone e1 pause=1s is=unsent")
+	w.step("tick 1500ms")
+	if again := w.sending("e1").job.Effects[0]; again.FirstWallMs <= first {
+		t.Errorf("it was first given out at %d, and is now %v", first, again)
+	}
+}

@@ -138,7 +138,7 @@ func (w *world) stepCourier(verb string, a arguments) bool {
 		e := w.sending(a.words[0])
 		postponement := &wire.Postponement{
 			PauseUs: w.duration(a.named["pause"]).Microseconds(), Stalled: a.named["is"] == "stalled", Failing: &wire.Failing{Count: 3},
-			NoEffect: a.named["is"] == "harmless",
+			NoEffect: a.named["is"] == "harmless" || a.named["is"] == "unsent", NeverSent: a.named["is"] == "unsent",
 		}
 		report := &wire.Report{Effect: e.id, Grant: e.job.Grant, Generation: e.job.Effects[0].Generation, Postponement: postponement}
 		e.job = nil

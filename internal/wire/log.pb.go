@@ -4846,6 +4846,7 @@ type Postponement struct {
 	NoEffect      bool                   `protobuf:"varint,2,opt,name=no_effect,json=noEffect,proto3" json:"no_effect,omitempty"` // none of this courier's requests took effect, or ever will
 	Stalled       bool                   `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"`                   // it has been failing for longer than a caller would wait
 	Failing       *Failing               `protobuf:"bytes,4,opt,name=failing,proto3" json:"failing,omitempty"`
+	NeverSent     bool                   `protobuf:"varint,215,opt,name=never_sent,json=neverSent,proto3" json:"never_sent,omitempty"` // no byte left this courier, nor one that handed the job back before
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4908,6 +4909,13 @@ func (x *Postponement) GetFailing() *Failing {
 	return nil
 }
 
+func (x *Postponement) GetNeverSent() bool {
+	if x != nil {
+		return x.NeverSent
+	}
+	return false
+}
+
 // Failing is the record of an effect's requests that were not answered.
 type Failing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4915,6 +4923,7 @@ type Failing struct {
 	FirstWallMs   int64                  `protobuf:"varint,2,opt,name=first_wall_ms,json=firstWallMs,proto3" json:"first_wall_ms,omitempty"`
 	LastWallMs    int64                  `protobuf:"varint,3,opt,name=last_wall_ms,json=lastWallMs,proto3" json:"last_wall_ms,omitempty"`
 	BlamedMs      int64                  `protobuf:"varint,4,opt,name=blamed_ms,json=blamedMs,proto3" json:"blamed_ms,omitempty"` // for how much of that time there was evidence that its service was up
+	Sent          bool                   `protobuf:"varint,215,opt,name=sent,proto3" json:"sent,omitempty"`                       // some request may have left a gateway
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4975,6 +4984,13 @@ func (x *Failing) GetBlamedMs() int64 {
 		return x.BlamedMs
 	}
 	return 0
+}
+
+func (x *Failing) GetSent() bool {
+	if x != nil {
+		return x.Sent
+	}
+	return false
 }
 
 type Result struct {
@@ -5548,18 +5564,21 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
 	"generation\x12=\n" +
-	"\fpostponement\x18Z \x01(\v2\x19.sluice.wire.PostponementR\fpostponement\"\x90\x01\n" +
+	"\fpostponement\x18Z \x01(\v2\x19.sluice.wire.PostponementR\fpostponement\"\xb0\x01\n" +
 	"\fPostponement\x12\x19\n" +
 	"\bpause_us\x18\x01 \x01(\x03R\apauseUs\x12\x1b\n" +
 	"\tno_effect\x18\x02 \x01(\bR\bnoEffect\x12\x18\n" +
 	"\astalled\x18\x03 \x01(\bR\astalled\x12.\n" +
-	"\afailing\x18\x04 \x01(\v2\x14.sluice.wire.FailingR\afailing\"\x82\x01\n" +
+	"\afailing\x18\x04 \x01(\v2\x14.sluice.wire.FailingR\afailing\x12\x1e\n" +
+	"\n" +
+	"never_sent\x18\xd7\x01 \x01(\bR\tneverSent\"\x97\x01\n" +
 	"\aFailing\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\"\n" +
 	"\rfirst_wall_ms\x18\x02 \x01(\x03R\vfirstWallMs\x12 \n" +
 	"\flast_wall_ms\x18\x03 \x01(\x03R\n" +
 	"lastWallMs\x12\x1b\n" +
-	"\tblamed_ms\x18\x04 \x01(\x03R\bblamedMs\"\x9a\x02\n" +
+	"\tblamed_ms\x18\x04 \x01(\x03R\bblamedMs\x12\x13\n" +
+	"\x04sent\x18\xd7\x01 \x01(\bR\x04sent\"\x9a\x02\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +

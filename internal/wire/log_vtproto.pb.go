@@ -4938,6 +4938,18 @@ func (m *Postponement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeverSent {
+		i--
+		if m.NeverSent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Failing != nil {
 		size, err := m.Failing.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5005,6 +5017,18 @@ func (m *Failing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Sent {
+		i--
+		if m.Sent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.BlamedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlamedMs))
@@ -7272,6 +7296,9 @@ func (m *Postponement) SizeVT() (n int) {
 		l = m.Failing.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.NeverSent {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7293,6 +7320,9 @@ func (m *Failing) SizeVT() (n int) {
 	}
 	if m.BlamedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlamedMs))
+	}
+	if m.Sent {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19076,6 +19106,26 @@ func (m *Postponement) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 215:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeverSent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeverSent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19203,6 +19253,26 @@ func (m *Failing) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 215:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Sent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

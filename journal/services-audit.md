@@ -1,0 +1,13 @@
+# What an audit of the drivers changed
+
+Sluice now refuses a configuration that does not say how a write's answer shows success, and believes no answer that a cache or a damaged body could have altered.
+[The audit](../docs/audit.md#outside-services) has the findings. These are the choices that were not obvious. None was measured for speed.
+
+- **`done` and `load.absent` are required.** They had been warnings of `sluice tools check`, which nobody has to run. Without `done`, a 202, a 207 and a
+  login page each counted as done. `done = "2xx"` keeps that behaviour on its author's word. MCP needs no sign, since `isError` is part of its protocol.
+- **Caches.** Behind a cache, a stale "not seen" made one effect appear three times. Every GET now says `no-cache`, and an answer with an `Age` is no answer.
+  A random query parameter would also defeat caches that ignore the header, but a strict API rejects unknown parameters, so it was not added.
+- **Unsent is not the same as "no effect".** A proxy may pass a request on and still answer 429, so such an answer neither skips a lookup nor restarts a key's lifetime.
+  A connection that was never made does both. Otherwise an outage longer than `key_lifetime` parks effects that no service has seen.
+- **A hung MCP server is pinged, and not killed at the first time-out.** A slow tool would otherwise end the other calls under way, and put them in doubt.
+- **Sluice starts MCP servers itself.** The library's transport ends the session at a line that it cannot read. One 20 MB answer to a read parked three other workflows' writes.
