@@ -1,14 +1,13 @@
-"""Two clients written from api/sluice.proto: HTTP/JSON, and the gRPC stream with leases and resuming."""
+"""Two clients written from api/sluice.proto: HTTP/JSON, and the WebSocket stream with leases and resuming."""
 import asyncio
+import contextlib
 import itertools
 import json
 import random
 import ssl
 
 import aiohttp
-import grpc
 import sluice_pb2 as pb
-import sluice_pb2_grpc
 
 from record import now
 
@@ -93,25 +92,29 @@ class Stream:
     """One Work stream to one gateway."""
 
     def __init__(self, address, ca=None, token=None):
-        options = [("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0)]
-        self.channel = (grpc.aio.secure_channel(address, grpc.ssl_channel_credentials(ca.read_bytes()), options) if ca
-                        else grpc.aio.insecure_channel(address, options))
-        self.metadata = [("authorization", f"Bearer {token}")] if token else []
+        self.session = aiohttp.ClientSession(headers={"authorization": f"Bearer {token}"} if token else {})
+        self.url = f"{'wss' if ca else 'ws'}://{address}/v1/Work"
+        self.tls = ssl.create_default_context(cafile=ca) if ca else True
         self.queue, self.pending, self.ids, self.open = asyncio.Queue(), {}, itertools.count(1), True
         self.reader = asyncio.create_task(self.receive())
 
-    async def batches(self):
-        while batch := await self.queue.get():
-            yield pb.WorkRequest(requests=[batch])
+    async def transmit(self, socket):
+        with contextlib.suppress(aiohttp.ClientError, OSError):  # receive notices too
+            while request := await self.queue.get():
+                await socket.send_bytes(pb.WorkRequest(requests=[request]).SerializeToString())
 
     async def receive(self):
         try:
-            async for batch in sluice_pb2_grpc.SluiceStub(self.channel).Work(self.batches(), metadata=self.metadata):
+            socket = await self.session.ws_connect(self.url, ssl=self.tls)
+            await socket.receive()  # the Welcome
+            self.writer = asyncio.create_task(self.transmit(socket))
+            while (message := await socket.receive()).type == aiohttp.WSMsgType.BINARY:
+                batch = pb.WorkResponse.FromString(message.data)
                 for response in batch.responses:
                     waiter = self.pending.pop(response.id, None)
                     if waiter and not waiter.done():
                         waiter.set_result(response)
-        except (grpc.aio.AioRpcError, asyncio.CancelledError):
+        except (aiohttp.ClientError, OSError, RuntimeError, asyncio.CancelledError):
             pass
         await self.close()
 
@@ -122,7 +125,7 @@ class Stream:
             waiter = self.pending.popitem()[1]
             if not waiter.done():
                 waiter.set_exception(Unanswered("the stream ended"))
-        await self.channel.close()
+        await self.session.close()
 
     async def ask(self, **body):
         if not self.open:

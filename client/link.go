@@ -8,9 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"sluice/api"
 )
 
@@ -85,13 +82,13 @@ func (c *Client) leave(address string, reason error) {
 	if c.ctx.Err() != nil {
 		return
 	}
-	code := status.Code(reason)
+	refusal, refused := errors.AsType[*HandshakeError](reason)
 	reason = fmt.Errorf("gateway %s: %w", address, reason)
 	c.config.Logger.Warn("leaving a gateway", "worker", c.config.Name, "reason", reason)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.lastError = reason
-	if c.clockUs == 0 && c.Lease() == 0 && (code == codes.Unauthenticated || code == codes.PermissionDenied) {
+	if c.clockUs == 0 && c.Lease() == 0 && refused && refusal.Denied() {
 		c.cancel(reason) // fails Dial at once
 	}
 }

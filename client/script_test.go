@@ -4,22 +4,22 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
 	"sluice/api"
 	"sluice/client"
-	"sluice/internal/codec"
+	"sluice/internal/workstream"
 )
 
-// A script lets a test play the gateways, over real frames and on a simulated clock.
+// A script lets a test play the gateways, over a real WebSocket and on a simulated clock.
 // Heartbeats are answered for it; it reads every other request and writes the reply.
 type script struct {
 	*testing.T
@@ -39,10 +39,10 @@ type script struct {
 
 type gatewayStream struct {
 	gateway string
-	conn    net.Conn
+	conn    *workstream.Conn
 	broken  chan struct{}
 	silent  bool
-	gate    chan struct{} // if set, each further frame is read only after a receive from it
+	gate    chan struct{} // if set, each further message is read only after a receive from it
 }
 
 type request struct {
@@ -62,10 +62,8 @@ func playWith(t *testing.T, welcome *api.Welcome, test func(*script)) {
 		s.config.Gateways = []string{"a:1", "b:1", "c:1"}
 		s.config.Dialer = func(_ context.Context, name string) (net.Conn, error) {
 			listener := bufconn.Listen(1 << 20)
-			go func() {
-				conn, _ := listener.Accept()
-				s.serve(&gatewayStream{gateway: name, conn: conn, broken: make(chan struct{})})
-			}()
+			defer listener.Close()
+			go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.serve(name, w, r) }))
 			return listener.Dial()
 		}
 		var err error
@@ -80,23 +78,23 @@ func playWith(t *testing.T, welcome *api.Welcome, test func(*script)) {
 
 var tools = []*api.Tool{{Name: "get"}, {Name: "charge"}, {Name: "put", Blind: true}, {Name: "book", Blind: true, Held: true}}
 
-func (s *script) serve(stream *gatewayStream) {
-	defer stream.conn.Close()
-	frames := codec.NewFrames(stream.conn)
-	hello, err := frames.ReadHello()
+func (s *script) serve(gateway string, w http.ResponseWriter, r *http.Request) {
+	if r.Header.Get("Authorization") != "Bearer "+token {
+		http.Error(w, `{"message": "wrong token"}`, http.StatusUnauthorized)
+		return
+	}
+	conn, err := workstream.Accept(w, r)
 	if err != nil {
 		return
 	}
-	if hello.Authorization != "Bearer "+token {
-		_ = frames.Write(&api.Welcome{Status: uint32(codes.Unauthenticated), Message: "wrong token"})
-		return
-	}
-	_ = frames.Write(s.welcome)
+	defer conn.Close()
+	stream := &gatewayStream{gateway: gateway, conn: conn, broken: make(chan struct{})}
+	_ = conn.Write(s.welcome)
 	s.locked(func() { s.streams = append(s.streams, stream) })
 	left := make(chan struct{})
 	go func() {
 		defer close(left)
-		for batch := new(api.WorkRequest); frames.Read(batch) == nil; batch = new(api.WorkRequest) {
+		for batch := new(api.WorkRequest); conn.Read(batch) == nil; batch = new(api.WorkRequest) {
 			var gate chan struct{}
 			for _, r := range batch.Requests {
 				s.locked(func() { s.receive(&request{r, s, stream}); gate = stream.gate })
@@ -145,7 +143,7 @@ func (s *script) receive(r *request) {
 
 func (r *request) send(resp *api.Response) {
 	resp.Id = r.Id
-	_ = codec.NewFrames(r.stream.conn).Write(&api.WorkResponse{Responses: []*api.Response{resp}}) // the client may have left
+	_ = r.stream.conn.Write(&api.WorkResponse{Responses: []*api.Response{resp}}) // the client may have left
 }
 
 func parse[M proto.Message](s *script, m M, text string) M {

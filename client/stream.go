@@ -2,49 +2,45 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"sluice/api"
-	"sluice/internal/codec"
 	"sluice/internal/flat"
-	"sluice/internal/socket"
+	"sluice/internal/workstream"
 )
+
+// HandshakeError is the HTTP answer with which a gateway, or a proxy before it, refused the connection.
+// [Dial] returns one at once if Status is 401 or 403, since the token will not get better.
+type HandshakeError = workstream.HandshakeError
 
 const (
 	// A batch is kept small so that a heartbeat never waits long behind one.
 	maxBatchBytes = 64 << 10
 	// A request that the gateway's transport rejected would break every stream that
 	// it was resent on, and the worker's other workflows with it.
-	maxRequestBytes = codec.MaxMessageBytes - 2*maxBatchBytes
+	maxRequestBytes = workstream.MaxMessageBytes - 2*maxBatchBytes
 )
 
-// A stream is one Work stream, in plain frames. It is never repaired: what is
+// A stream is one connection to a gateway. It is never repaired: what is
 // unanswered when it ends gets no answer, and its tries resume on the next.
 //
-// Whoever sends a request writes it, if that takes no waiting. Nobody who sends
-// ever blocks: a goroutine is started for what the socket cannot take at once.
+// Sending only queues a request, and a goroutine writes it. A sender holds its try's lock,
+// and if it blocked on a stalled gateway, the try could never be moved to another.
 type stream struct {
 	ctx        context.Context
 	fail       context.CancelCauseFunc
 	beats      chan beat
-	backlogged atomic.Bool // as the last heartbeat was told
+	ready      chan struct{} // wakes the writer
+	backlogged atomic.Bool   // as the last heartbeat was told
 
 	// Set before the first write or response.
 	welcome   api.Welcome
 	shortcuts map[string]*flat.Shortcut
-	socket    *socket.Spool
-	frames    *codec.Frames
-	batch     api.WorkRequest // belongs to whoever is writing
+	conn      *workstream.Conn
 
 	mu        sync.Mutex
-	writing   bool // somebody will write what is queued
 	lastID    uint64
 	heartbeat *api.Request // goes ahead of the queue
 	queue     []queued     // at most one for each caller that is waiting, and each call that was noted
@@ -58,12 +54,12 @@ type queued struct {
 
 // openStream does not wait for the connection. Requests are queued until it is made.
 func openStream(ctx context.Context, address string, config Config) *stream {
-	s := &stream{writing: true, beats: make(chan beat, maxSilentBeats), handlers: map[uint64]func(*api.Response){}}
+	s := &stream{ready: make(chan struct{}, 1), beats: make(chan beat, maxSilentBeats), handlers: map[uint64]func(*api.Response){}}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	go func() {
 		err := s.connect(address, config)
 		if err == nil {
-			go s.writeAll()
+			go s.write()
 			err = s.read()
 		}
 		s.fail(err)
@@ -74,33 +70,16 @@ func openStream(ctx context.Context, address string, config Config) *stream {
 func (s *stream) alive() bool { return s != nil && s.ctx.Err() == nil }
 
 func (s *stream) connect(address string, config Config) error {
-	conn, err := config.Dialer(s.ctx, address)
+	dialer := workstream.Dialer{TLS: config.TLS, Token: config.Token, Connect: config.Dialer}
+	conn, err := dialer.Dial(s.ctx, address)
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(s.ctx, func() { conn.Close() })
-	s.socket = socket.NewSpool(conn)
-	s.frames = codec.NewFrames(secure(s.socket, address, config.TLS))
-	if err := s.frames.WriteHello(config.Token); err != nil {
+	if err := conn.Read(&s.welcome); err != nil {
 		return err
 	}
-	if err := s.frames.Read(&s.welcome); err != nil {
-		return err
-	}
-	s.shortcuts = flat.Shortcuts(&s.welcome)
-	s.socket.StopBlocking()
-	return status.Error(codes.Code(s.welcome.Status), s.welcome.Message)
-}
-
-func secure(conn net.Conn, address string, config *tls.Config) net.Conn {
-	if config == nil {
-		return conn
-	}
-	if config.ServerName == "" {
-		config = config.Clone()
-		config.ServerName, _, _ = net.SplitHostPort(address)
-	}
-	return tls.Client(conn, config)
+	s.conn, s.shortcuts = conn, flat.Shortcuts(&s.welcome)
+	return nil
 }
 
 // send does not block. Requests are written in the order of the calls to send.
@@ -139,63 +118,59 @@ func (s *stream) sendHeartbeat(heartbeat *api.Heartbeat) {
 	})
 }
 
-// expect has a queued request written. Its caller writes one batch at most, since it has work of its own.
+// expect numbers a queued request, and wakes the writer.
 func (s *stream) expect(request *api.Request, handle func(*api.Response)) {
 	s.lastID++
 	request.Id = s.lastID
 	s.handlers[request.Id] = handle
-	if s.writing {
-		return
-	}
-	s.writing = true
-	if s.writeBatch(); s.writing {
-		go s.writeAll()
+	select {
+	case s.ready <- struct{}{}:
+	default:
 	}
 }
 
-// writeAll waits for the socket before it picks each batch, so that a heartbeat can overtake the queue.
-func (s *stream) writeAll() {
-	for more := true; more; {
-		if err := s.socket.Drain(); err != nil {
-			s.fail(err)
+// write picks each batch only when the last has gone, so that a heartbeat can overtake the queue.
+func (s *stream) write() {
+	for batch := new(api.WorkRequest); ; {
+		select {
+		case <-s.ready:
+		case <-s.ctx.Done():
 			return
 		}
-		s.mu.Lock()
-		s.writeBatch()
-		more = s.writing
-		s.mu.Unlock()
-	}
-}
-
-// writeBatch sends whatever is ready as one message, and never waits for more. It lets go of s.mu meanwhile.
-func (s *stream) writeBatch() {
-	if s.takeBatch(); len(s.batch.Requests) > 0 {
-		s.mu.Unlock()
-		if err := s.frames.Write(&s.batch); err != nil {
-			s.fail(err)
+		for more := true; more; {
+			more = s.takeBatch(batch)
+			if len(batch.Requests) == 0 {
+				break
+			}
+			if err := s.conn.Write(batch); err != nil {
+				s.fail(err)
+				return
+			}
+			batch.Requests = slices.Delete(batch.Requests, 0, len(batch.Requests))
 		}
-		s.batch.Requests = slices.Delete(s.batch.Requests, 0, len(s.batch.Requests))
-		s.mu.Lock()
 	}
-	s.writing = s.heartbeat != nil || len(s.queue) > 0 || !s.socket.Drained()
 }
 
-func (s *stream) takeBatch() {
+// takeBatch moves what is ready into an empty batch, and reports whether some did not fit.
+func (s *stream) takeBatch(batch *api.WorkRequest) (more bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if s.heartbeat != nil {
-		s.batch.Requests, s.heartbeat = append(s.batch.Requests, s.heartbeat), nil
+		batch.Requests, s.heartbeat = append(batch.Requests, s.heartbeat), nil
 	}
 	n := 0
 	for bytes := 0; n < len(s.queue) && bytes < maxBatchBytes; n++ {
-		s.batch.Requests = append(s.batch.Requests, s.queue[n].request)
+		batch.Requests = append(batch.Requests, s.queue[n].request)
 		bytes += s.queue[n].bytes
 	}
 	s.queue = slices.Delete(s.queue, 0, n)
+	return len(s.queue) > 0
 }
 
 // read hands responses over until the stream is of no more use.
 func (s *stream) read() error {
 	for batch := new(api.WorkResponse); s.ctx.Err() == nil; batch.Responses = slices.Delete(batch.Responses, 0, len(batch.Responses)) {
-		if err := s.frames.Read(batch); err != nil {
+		if err := s.conn.Read(batch); err != nil {
 			return err
 		}
 		for _, resp := range batch.Responses {

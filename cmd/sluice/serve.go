@@ -55,7 +55,7 @@ func serveCommand() *cobra.Command {
 	flags.Uint32Var(&f.copyMiB, "copy-mib", replica.DefaultCopyRate>>20, "how much a second the replica may send to a blank one, or to a backup")
 	flags.StringVar(&f.config, "config", "", "be a gateway, and give a new cluster the tools in this file; to change them, see sluice config")
 	flags.BoolVar(&f.isGateway, "gateway", false, "be a gateway of a cluster that has its tools already")
-	flags.StringVar(&f.listen, "listen", defaultGateway, "where the gateway serves gRPC, plain frames and HTTP/JSON")
+	flags.StringVar(&f.listen, "listen", defaultGateway, "where the gateway serves workers, gRPC and HTTP/JSON")
 	flags.StringVar(&f.debugListen, "debug-listen", "", "where to serve Go's profiles")
 	certsFlag(cmd, &f.certs)
 	flags.StringVar(&f.tokens, "tokens", "", "serve only the callers in this `file`, which sluice token writes")

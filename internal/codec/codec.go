@@ -1,6 +1,5 @@
-// Package codec holds what both ends of a connection to a gateway agree on: plain
-// frames, a gRPC codec that uses generated marshalling, the transport's limits, and
-// how an api.Error travels in a gRPC status.
+// Package codec holds what both ends of a gRPC connection to a gateway agree on: a codec
+// that uses generated marshalling, the limits, and how an api.Error travels in a status.
 package codec
 
 import (
@@ -8,10 +7,12 @@ import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+
+	"sluice/internal/workstream"
 )
 
 // MaxMessageBytes is the largest message that either end accepts.
-const MaxMessageBytes = 16 << 20
+const MaxMessageBytes = workstream.MaxMessageBytes
 
 // windowBytes is the flow-control window. It is static because gRPC sizes a
 // dynamic one with pings, which double the packets of a quiet stream.

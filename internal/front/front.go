@@ -1,4 +1,4 @@
-// Package front serves the public API of a gateway: gRPC, plain frames and HTTP/JSON
+// Package front serves the public API of a gateway: workers' streams, gRPC and HTTP/JSON
 // on one port. It has the goroutines and timers that package gateway does without.
 package front
 
@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -51,6 +52,7 @@ type server struct {
 	turns   *turnstile.Turnstile // for all that a workflow asks, and never for a heartbeat or a refusal
 	callers map[*access.Caller]*caller
 	open    atomic.Int64 // tries on all desks
+	serving sync.RWMutex // read-locked by each open stream
 
 	drainingSince atomic.Pointer[time.Time]
 	probingSince  atomic.Pointer[time.Time] // set while the log has not answered a probe
@@ -79,9 +81,10 @@ func Serve(stop context.Context, g *gateway.Gateway, turns *turnstile.Turnstile,
 
 	port := cmux.New(&pacedAccepts{Listener: listener, yield: turns.Yield})
 	port.SetReadTimeout(greetingTimeout)
-	frameListener := port.Match(cmux.PrefixMatcher(codec.Preface))
+	// Workers do not queue behind a flood of HTTP requests: their leases would expire meanwhile.
+	streamListener := port.Match(cmux.PrefixMatcher(streamRequest + " "))
 	rpcListener, webListener := port.Match(cmux.HTTP2()), port.Match(cmux.Any())
-	group.Go(func() error { return s.serveFrames(frameListener) })
+	group.Go(func() error { return web.Serve(streamListener) })
 	group.Go(func() error { return rpc.Serve(rpcListener) })
 	group.Go(func() error { return web.Serve(pacedRequests{webListener, turns.Yield}) })
 	group.Go(port.Serve)
@@ -93,6 +96,7 @@ func Serve(stop context.Context, g *gateway.Gateway, turns *turnstile.Turnstile,
 	rpc.Stop()
 	web.Close()
 	_ = group.Wait() // all say that they were closed
+	s.awaitStreams()
 	if errors.Is(cause, context.Canceled) {
 		return nil
 	}
@@ -109,6 +113,7 @@ func (s *server) routes() http.Handler {
 	s.register(json)
 	routes := http.NewServeMux()
 	routes.Handle("/v1/", s.checkHost(s.admitHTTP(awaitPickups(json, s.gateway.Catalog().Runtime.Budget))))
+	routes.Handle(streamRequest, s.admitHTTP(http.HandlerFunc(s.serveStream)))
 	routes.Handle("GET /metrics", s.checkHost(s.admitHTTP(s.metrics())))
 	routes.Handle("GET "+console.Path, s.checkHost(console.Handler()))
 	routes.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))

@@ -110,7 +110,7 @@ func (c *caller) countTries(n int64) int64 {
 // openStream must be followed by closeStream, even if it fails.
 func (c *caller) openStream() error {
 	if c.streams.Add(1) > int64(c.MaxStreams) && !c.Anyone() {
-		return status.Errorf(codes.ResourceExhausted, "token %s has %d streams open on this gateway already", c.Name, c.MaxStreams)
+		return api.Errorf(api.Error_OVERLOADED, "token %s has %d streams open on this gateway already", c.Name, c.MaxStreams)
 	}
 	return nil
 }

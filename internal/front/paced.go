@@ -62,13 +62,14 @@ type pacedConn struct {
 	yield    yield
 	answered atomic.Bool // ever
 	asking   atomic.Bool // a request has had its turn, and no answer has been written since
+	stream   atomic.Bool // a proxy has reused it for a worker's stream, whose heartbeats must not wait
 }
 
 // Read drops a request whose caller gave up while it waited, and has probably sent it again. One who
 // has only closed its sending half looks the same, so nothing is dropped after a short wait.
 func (c *pacedConn) Read(p []byte) (int, error) {
 	n, err := c.MuxConn.Read(p)
-	if n > 0 && !c.asking.Swap(true) && c.yield(c.line()) && socket.HungUp(c.Conn) {
+	if n > 0 && !c.stream.Load() && !c.asking.Swap(true) && c.yield(c.line()) && socket.HungUp(c.Conn) {
 		c.Close()
 		return 0, io.EOF
 	}

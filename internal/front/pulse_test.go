@@ -10,6 +10,7 @@ import (
 	"sluice/internal/gateway"
 	"sluice/internal/turnstile"
 	"sluice/internal/wire"
+	"sluice/internal/workstream"
 )
 
 // leader keeps the pulses that it is sent, for a test to answer.
@@ -29,8 +30,10 @@ type written struct {
 	responses chan *api.Response
 }
 
-func (w written) Send(batch *api.WorkResponse) error {
-	for _, r := range batch.Responses {
+func (written) SetWriteDeadline(time.Time) {}
+
+func (w written) Write(batch workstream.Message) error {
+	for _, r := range batch.(*api.WorkResponse).Responses {
 		w.responses <- r
 	}
 	return nil
@@ -48,7 +51,7 @@ func TestNoLaterRequestOvertakesAHeartbeatInAStarvedGateway(t *testing.T) {
 	s, l, out := overloadedServer(), new(leader), written{responses: make(chan *api.Response, heartbeats+1)}
 	s.gateway.Uplink, s.turns = l, turns
 	s.pulse = &pulse{life: t.Context(), gateway: s.gateway, door: s.door, turns: turns, ticked: time.Now().Add(-time.Second)}
-	st := &stream{desk: s.deskOf("", 0), transport: out, room: make(chan struct{}, heartbeats+1)}
+	st := &stream{desk: s.deskOf("", 0), conn: out, room: make(chan struct{}, heartbeats+1)}
 	st.ctx = t.Context()
 	for range cap(st.room) {
 		st.room <- struct{}{}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"sluice/api"
-	"sluice/internal/codec"
+	"sluice/internal/workstream"
 )
 
 // maxUnanswered bounds a stream's requests that are being served or whose responses are not written yet.
@@ -15,17 +15,20 @@ const maxUnanswered = 1 << 16
 // holdFor is the longest that a response waits to share a write, in an overload.
 const holdFor = 50 * time.Millisecond
 
-// transport carries a stream's messages, by gRPC or in plain frames. One goroutine at a time may call each method.
+// transport is a *workstream.Conn. One goroutine at a time may read, and one may write.
 type transport interface {
-	Recv() (*api.WorkRequest, error)
-	Send(*api.WorkResponse) error // a failure ends Recv too
+	Read(workstream.Message) error
+	Write(workstream.Message) error
+	SetWriteDeadline(time.Time)
 }
 
 // stream is one worker's connection.
 type stream struct {
 	*desk
-	transport
-	room chan struct{} // a token for each unanswered request
+	conn     transport
+	patience time.Duration // for one write
+	hangUp   context.CancelFunc
+	room     chan struct{} // a token for each unanswered request
 
 	out     sync.Mutex
 	ready   []*api.Response
@@ -33,35 +36,29 @@ type stream struct {
 	held    *time.Timer // nil unless a response waits for company
 }
 
-// Work implements api.SluiceServer.
-func (s *server) Work(rpc api.Sluice_WorkServer) error {
-	c := callerOf(rpc.Context())
-	defer c.closeStream()
-	if err := c.openStream(); err != nil {
-		return err
-	}
-	s.work(rpc.Context(), rpc)
-	return nil
-}
-
-// work serves an admitted stream until it ends.
-func (s *server) work(ctx context.Context, t transport) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	st := &stream{desk: s.newDesk(ctx, callerOf(ctx)), transport: t, room: make(chan struct{}, maxUnanswered)}
-	for {
-		batch, err := t.Recv()
-		if err != nil {
+// read serves requests until the stream ends.
+func (st *stream) read() {
+	for st.ctx.Err() == nil {
+		batch := &api.WorkRequest{}
+		if st.conn.Read(batch) != nil {
 			return
 		}
 		for _, request := range batch.Requests {
 			select {
 			case st.room <- struct{}{}:
 				st.serve(request)
-			case <-ctx.Done():
+			case <-st.ctx.Done():
 				return
 			}
 		}
+	}
+}
+
+// write hangs up on a worker that does not read, so that its responses cannot pile up.
+func (st *stream) write(message workstream.Message) {
+	st.conn.SetWriteDeadline(time.Now().Add(st.patience))
+	if st.conn.Write(message) != nil {
+		st.hangUp()
 	}
 }
 
@@ -179,7 +176,7 @@ func (st *stream) flushLocked() {
 		batch := st.takeBatch()
 		st.out.Unlock()
 		if st.ctx.Err() == nil {
-			_ = st.Send(&api.WorkResponse{Responses: batch})
+			st.write(&api.WorkResponse{Responses: batch})
 		}
 		for range batch {
 			<-st.room
@@ -192,7 +189,7 @@ func (st *stream) flushLocked() {
 func (st *stream) takeBatch() (batch []*api.Response) {
 	n := 1
 	for size := 0; n < len(st.ready); n++ {
-		if size += st.ready[n-1].SizeVT(); size+st.ready[n].SizeVT() > codec.MaxMessageBytes/2 {
+		if size += st.ready[n-1].SizeVT(); size+st.ready[n].SizeVT() > workstream.MaxMessageBytes/2 {
 			break
 		}
 	}

@@ -8,9 +8,8 @@ import (
 	"sync"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
+	"sluice/client"
 	"sluice/internal/access"
 )
 
@@ -75,11 +74,11 @@ func (p *pool) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func refuse(w http.ResponseWriter, err error) {
-	switch status.Code(err) {
-	case codes.Unauthenticated:
+	switch refusal, refused := errors.AsType[*client.HandshakeError](err); {
+	case refused && refusal.Status == http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", "Bearer")
 		http.Error(w, "the cluster does not accept this bearer token", http.StatusUnauthorized)
-	case codes.PermissionDenied:
+	case refused && refusal.Status == http.StatusForbidden:
 		http.Error(w, "this bearer token may not run workflows", http.StatusForbidden)
 	default:
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)

@@ -18,13 +18,9 @@ import (
 	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
-	"sluice/api"
 	"sluice/client"
 	"sluice/client/clienttest"
-	"sluice/internal/codec"
 	"sluice/sdk/scenarios"
 )
 
@@ -374,19 +370,12 @@ func TestAwkwardTools(t *testing.T) {
 
 func TestOnlyTheCallersTokenIsPassedOn(t *testing.T) {
 	var sent atomic.Value
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	defer listener.Close()
-	go func() {
-		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			frames := codec.NewFrames(conn)
-			hello, _ := frames.ReadHello()
-			sent.Store(hello.GetAuthorization())
-			_ = frames.Write(&api.Welcome{Status: uint32(codes.Unauthenticated), Message: "who?"})
-			conn.Close()
-		}
-	}()
-	config := client.Config{Gateways: []string{listener.Addr().String()}, Token: "operator"}
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		sent.Store(r.Header.Get("Authorization"))
+		w.WriteHeader(http.StatusUnauthorized)
+	}))
+	defer gateway.Close()
+	config := client.Config{Gateways: []string{gateway.Listener.Addr().String()}, Token: "operator"}
 	url := serveHTTP(t, config)
 
 	for want, transport := range map[string]http.RoundTripper{"Bearer caller": bearer("caller"), "": http.DefaultTransport} {
@@ -396,6 +385,7 @@ func TestOnlyTheCallersTokenIsPassedOn(t *testing.T) {
 		equal(t, "the status and the token", []any{response.StatusCode, sent.Load()}, []any{http.StatusUnauthorized, want})
 	}
 	transport, _ := mcp.NewInMemoryTransports()
-	equal(t, "over stdio", status.Code(Serve(context.Background(), Config{Client: config}, transport)), codes.Unauthenticated)
+	refusal, _ := errors.AsType[*client.HandshakeError](Serve(context.Background(), Config{Client: config}, transport))
+	equal(t, "over stdio", refusal, &client.HandshakeError{Status: http.StatusUnauthorized})
 	equal(t, "the token over stdio", sent.Load(), "Bearer operator")
 }

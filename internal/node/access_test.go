@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -20,6 +21,7 @@ import (
 	"sluice/client"
 	"sluice/internal/access"
 	"sluice/internal/replica"
+	"sluice/internal/workstream"
 )
 
 func certify(t *testing.T) *tls.Config {
@@ -61,19 +63,37 @@ func guarded(t *testing.T) map[string]*cluster {
 // line is a Work stream that is driven by hand.
 type line struct {
 	t testing.TB
-	api.Sluice_WorkClient
+	*workstream.Conn
+	refusal error // why there is no Conn
+	welcome *api.Welcome
 }
 
-func (c *cluster) line() line {
-	work, err := api.NewSluiceClient(c.connect(c.gateways[0])).Work(c.t.Context())
-	must(c.t, err)
-	return line{c.t, work}
+func (c *cluster) line() line { return c.lineTo(c.t.Context(), c.gateways[0]) }
+
+func (c *cluster) lineTo(ctx context.Context, gateway string) line {
+	l := line{t: c.t, welcome: &api.Welcome{}}
+	l.Conn, l.refusal = workstream.Dialer{TLS: c.clientTLS(), Token: c.token}.Dial(ctx, gateway)
+	if l.refusal == nil {
+		must(c.t, l.Read(l.welcome))
+	}
+	return l
+}
+
+// httpStatus returns the status with which a stream was refused, or 0.
+func httpStatus(err error) int {
+	if refusal, ok := errors.AsType[*client.HandshakeError](err); ok {
+		return refusal.Status
+	}
+	return 0
 }
 
 func (l line) try(request *api.Request) (*api.Response, error) {
-	_ = l.Send(&api.WorkRequest{Requests: []*api.Request{request}}) // Recv says why not
-	batch, err := l.Recv()
-	if err != nil {
+	if l.refusal != nil {
+		return nil, l.refusal
+	}
+	_ = l.Write(&api.WorkRequest{Requests: []*api.Request{request}}) // Read says why not
+	batch := &api.WorkResponse{}
+	if err := l.Read(batch); err != nil {
 		return nil, err
 	}
 	return batch.Responses[0], nil
@@ -101,7 +121,7 @@ func TestEachRoleMayCallItsOwnMethodsAndNoOthers(t *testing.T) {
 		if allowed == nil {
 			wantCode, wantStatus = codes.Unauthenticated, http.StatusUnauthorized
 		}
-		if _, err := c.line().try(heartbeat(0)); (status.Code(err) == wantCode) == slices.Contains(allowed, "Work") {
+		if _, err := c.line().try(heartbeat(0)); (httpStatus(err) == wantStatus) == slices.Contains(allowed, "Work") {
 			t.Errorf("%s on a stream: %v", holder, err)
 		}
 		conn := c.connect(c.gateways[0])
@@ -131,7 +151,7 @@ func TestTheSDKWorksUnderATokenAndFailsAtOnceWithout(t *testing.T) {
 	as["viewer"].delivered("ann-1")
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	if _, err := client.Dial(ctx, client.Config{Gateways: ann.gateways, TLS: ann.clientTLS()}); status.Code(err) != codes.Unauthenticated {
+	if _, err := client.Dial(ctx, client.Config{Gateways: ann.gateways, TLS: ann.clientTLS()}); httpStatus(err) != http.StatusUnauthorized {
 		t.Errorf("without a token: %v", err)
 	}
 }
@@ -233,10 +253,10 @@ func TestATokenIsBoundedAndOthersGoOn(t *testing.T) {
 
 	only := eve.line()
 	only.ask(heartbeat(0))
-	if _, err := eve.line().try(heartbeat(0)); status.Code(err) != codes.ResourceExhausted {
+	if _, err := eve.line().try(heartbeat(0)); httpStatus(err) != http.StatusTooManyRequests {
 		t.Errorf("a second stream: %v", err)
 	}
-	must(t, only.CloseSend())
+	only.Close()
 	eve.await("its stream is given back", func() bool { _, err := eve.line().try(heartbeat(0)); return err == nil })
 }
 

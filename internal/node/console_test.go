@@ -197,17 +197,17 @@ func TestTheConsoleStaysSmallWith20000OpenWorkflows(t *testing.T) {
 	c := start(t, "idle = '5m'", "timeout = '30m'", "max_timeout = '30m'")
 	for first := 0; first < workflows; first += atOnce {
 		ctx, hangUp := context.WithCancel(t.Context()) // which leaves the tries open in the log
-		work, err := api.NewSluiceClient(c.connect(c.gateways[1])).Work(ctx)
-		must(t, err)
+		work := c.lineTo(ctx, c.gateways[1])
+		must(t, work.refusal)
 		batch := &api.WorkRequest{}
 		for i := first; i < first+atOnce; i++ {
 			begin := &api.BeginRequest{Workflow: fmt.Sprint("w-", i), Scope: []string{fmt.Sprint("stock/", i)}}
 			batch.Requests = append(batch.Requests, &api.Request{Id: uint64(i), Body: &api.Request_Begin{Begin: begin}})
 		}
-		must(t, work.Send(batch))
+		must(t, work.Write(batch))
 		for answered := 0; answered < atOnce; {
-			responses, err := work.Recv()
-			must(t, err)
+			responses := &api.WorkResponse{}
+			must(t, work.Read(responses))
 			answered += len(responses.Responses)
 		}
 		hangUp()

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"sluice/api"
-	"sluice/internal/codec"
 )
 
 // FuzzStream sends a cluster whatever a client could, in no sensible order. Each
@@ -22,16 +21,13 @@ func FuzzStream(f *testing.F) {
 		f.Add(data)
 	}
 	c := start(f, "max_calls = 16", "repair_budget = '5ms'", "record_memory = '1s'")
-	conn, err := codec.Dial(c.gateways[0], nil, "")
-	must(f, err)
-	f.Cleanup(func() { conn.Close() })
 	rounds := 0
 	f.Fuzz(func(t *testing.T, data []byte) {
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()
-		stream, err := api.NewSluiceClient(conn).Work(ctx)
-		must(t, err)
 		c.t = t
+		stream := c.lineTo(ctx, c.gateways[0])
+		must(t, stream.refusal)
 		rounds++
 		z := &fuzzer{t: t, stream: stream, data: data, round: rounds, responses: make(chan *api.Response, len(data)+8), pending: map[uint64]bool{}}
 		go z.receive()
@@ -56,7 +52,7 @@ func FuzzStream(f *testing.F) {
 
 type fuzzer struct {
 	t         *testing.T
-	stream    api.Sluice_WorkClient
+	stream    line
 	data      []byte
 	round     int
 	sent      uint64
@@ -72,11 +68,11 @@ func (z *fuzzer) send(r *api.Request) {
 	if r.Id = z.sent; r.GetNote() == nil {
 		z.pending[r.Id] = true
 	}
-	must(z.t, z.stream.Send(&api.WorkRequest{Requests: []*api.Request{r}}))
+	must(z.t, z.stream.Write(&api.WorkRequest{Requests: []*api.Request{r}}))
 }
 
 func (z *fuzzer) receive() {
-	for batch, err := z.stream.Recv(); err == nil; batch, err = z.stream.Recv() {
+	for batch := new(api.WorkResponse); z.stream.Read(batch) == nil; batch = new(api.WorkResponse) {
 		for _, r := range batch.Responses {
 			z.responses <- r
 		}

@@ -3,6 +3,7 @@
 package scenarios
 
 import (
+	"crypto/tls"
 	"encoding/pem"
 	"net/http"
 	"net/http/httptest"
@@ -40,10 +41,7 @@ func TestPythonSuite(t *testing.T) {
 
 // secureProxy stands before a gateway, and wants TLS and a bearer token.
 func secureProxy(t *testing.T, gateway, token string) *httptest.Server {
-	transport := &http.Transport{Protocols: new(http.Protocols)}
-	transport.Protocols.SetUnencryptedHTTP2(true)
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: gateway})
-	proxy.Transport, proxy.FlushInterval = transport, -1
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("Authorization") != "Bearer "+token {
 			w.WriteHeader(http.StatusUnauthorized)
@@ -51,7 +49,7 @@ func secureProxy(t *testing.T, gateway, token string) *httptest.Server {
 		}
 		proxy.ServeHTTP(w, r)
 	}))
-	server.EnableHTTP2 = true
+	server.TLS = &tls.Config{NextProtos: []string{"h2", "http/1.1"}} // as an ingress offers
 	server.StartTLS()
 	t.Cleanup(server.Close)
 	return server

@@ -3,6 +3,7 @@
 package scenarios
 
 import (
+	"crypto/tls"
 	"encoding/pem"
 	"net/http"
 	"net/http/httptest"
@@ -83,19 +84,15 @@ func compiled(t *testing.T, program string) string {
 
 // guardWithTLS puts a proxy before a gateway, which lets in only those who have the token.
 func guardWithTLS(t *testing.T, gateway, token string) *httptest.Server {
-	transport := &http.Transport{Protocols: new(http.Protocols)}
-	transport.Protocols.SetUnencryptedHTTP2(true)
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: gateway})
-	proxy.Transport = transport
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("Authorization") != "Bearer "+token {
-			w.Header().Set("Content-Type", "application/grpc")
-			w.Header().Set("Grpc-Status", "16") // Unauthenticated
+			w.WriteHeader(http.StatusUnauthorized)
 			return
 		}
 		proxy.ServeHTTP(w, r)
 	}))
-	server.EnableHTTP2 = true
+	server.TLS = &tls.Config{NextProtos: []string{"h2", "http/1.1"}} // as an ingress offers
 	server.StartTLS()
 	t.Cleanup(server.Close)
 	return server

@@ -1,5 +1,5 @@
 import { ClosedError } from "./errors.js";
-import * as pb from "./gen/sluice_pb.js";
+import type * as pb from "./gen/sluice_pb.js";
 import { copy, encode } from "./json.js";
 import { type Config, Link } from "./link.js";
 import type { Tx } from "./tx.js";
@@ -22,8 +22,7 @@ export interface Tool {
 export async function connect(config: Config): Promise<Client> {
   const link = new Link(config);
   try {
-    const { tools } = await link.ask(config.signal ?? AbortSignal.timeout(defaultConnectMs), pb.Sluice.method.listTools, {});
-    return new Client(link, tools);
+    return new Client(link, await link.tools(config.signal ?? AbortSignal.timeout(defaultConnectMs)));
   } catch (error) {
     link.close(error);
     throw error;
@@ -78,7 +77,7 @@ export class Client {
 
   /** Says what became of an id, whoever ran it. The answer is never stale, so it waits while there is no leader. */
   async outcome(id: string, signal?: AbortSignal): Promise<Outcome> {
-    return outcomeOf(await this.#link.ask(signal, pb.Sluice.method.getOutcome, { workflow: id }));
+    return outcomeOf(await this.#link.outcome(id, signal));
   }
 
   /** Ends the client at once, which lets Node exit. The cluster aborts its open workflows when the lease expires. */

@@ -1,10 +1,8 @@
 import { hostname } from "node:os";
-import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
-import { type ServiceError, status } from "@grpc/grpc-js";
 import { Context, jitter } from "./context.js";
-import { describe, SluiceError } from "./errors.js";
+import { describe, fromWire } from "./errors.js";
 import * as pb from "./gen/sluice_pb.js";
-import { type Security, Stream } from "./stream.js";
+import { HandshakeError, type Security, Stream } from "./stream.js";
 
 export const heartbeatMs = 250;
 // Silence is counted in heartbeats and not by the clock. A paused worker, or a blocked
@@ -63,21 +61,43 @@ export class Link {
     return this.stream || !this.#lastError ? "" : ` (${this.#lastError})`;
   }
 
-  /** Makes a unary request that is safe to repeat, until some gateway answers it. */
-  async ask<I extends DescMessage, O extends DescMessage>(
+  /** Resolves with the tools, once there is a stream and a lease. */
+  tools(signal: AbortSignal): Promise<pb.Tool[]> {
+    return this.#insist("connect", signal, async (stream) => stream.welcome?.tools);
+  }
+
+  /** Asks what became of a workflow id, until some gateway answers. */
+  outcome(workflow: string, signal?: AbortSignal): Promise<pb.Outcome> {
+    return this.#insist("GetOutcome", signal, async (stream, context) => {
+      const asking = stream.life.child();
+      let answer = undefined as pb.Response["body"] | undefined;
+      const refusal = stream.send({ case: "outcome", value: { workflow } }, (body) => {
+        answer = body;
+        asking.cancel(null);
+      });
+      if (!refusal) await Promise.race([asking.done, context.done]);
+      asking.cancel(null);
+      if (refusal) throw refusal;
+      if (answer?.case === "error") throw fromWire(answer.value);
+      return answer?.case === "outcome" ? answer.value : undefined;
+    });
+  }
+
+  /** Calls ask with one stream after another, until it gives an answer. */
+  async #insist<T>(
+    what: string,
     signal: AbortSignal | undefined,
-    method: { name: string; input: I; output: O },
-    request: MessageInitShape<I>,
-  ): Promise<MessageShape<O>> {
+    ask: (stream: Stream, context: Context) => Promise<T | undefined>,
+  ): Promise<T> {
     const context = Context.following(signal);
     try {
       while (!this.life.over && !context.over) {
-        const response = await this.stream?.ask(context, method, request).catch(unlessPassing);
+        const response = this.stream && (await ask(this.stream, context));
         if (response) return response;
         await this.#change(context);
       }
       if (this.life.over) throw this.life.cause;
-      throw new Error(`${method.name} got no answer: ${describe(context.cause)}${this.excuse()}`, { cause: context.cause });
+      throw new Error(`${what} got no answer: ${describe(context.cause)}${this.excuse()}`, { cause: context.cause });
     } finally {
       context.cancel(null);
     }
@@ -174,8 +194,7 @@ export class Link {
     if (this.life.over) return;
     this.#lastError = `gateway ${address}: ${describe(reason)}`;
     this.config.logger?.warn(`sluice: leaving ${this.#lastError}`);
-    const { code } = reason as ServiceError;
-    if (this.#clockUs === 0n && this.lease === 0n && (code === status.UNAUTHENTICATED || code === status.PERMISSION_DENIED)) {
+    if (this.#clockUs === 0n && this.lease === 0n && reason instanceof HandshakeError && reason.denied) {
       this.close(new Error(this.#lastError, { cause: reason })); // fails connect at once
     }
   }
@@ -205,11 +224,6 @@ export class Link {
     this.#relink(stream, 0n);
     this.#heartbeat(stream);
   }
-}
-
-function unlessPassing(error: ServiceError): undefined {
-  if (error.code === status.UNAVAILABLE || error.code === status.CANCELLED) return undefined;
-  throw error.code === status.INVALID_ARGUMENT ? new SluiceError("INVALID", error.details) : error;
 }
 
 function shuffled<T>(items: T[]): T[] {

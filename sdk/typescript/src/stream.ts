@@ -1,6 +1,8 @@
-import { create, type DescMessage, fromBinary, type MessageInitShape, type MessageShape, toBinary } from "@bufbuild/protobuf";
+import type { IncomingMessage } from "node:http";
+import { json } from "node:stream/consumers";
+import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
-import * as grpc from "@grpc/grpc-js";
+import WebSocket from "ws";
 import { Context } from "./context.js";
 import { fromWire, SluiceError } from "./errors.js";
 import * as pb from "./gen/sluice_pb.js";
@@ -31,34 +33,44 @@ export interface TlsOptions {
 export type Body = NonNullable<MessageInitShape<typeof pb.RequestSchema>["body"]>;
 export type Handler = (response: pb.Response["body"]) => void;
 
+/** The HTTP answer of a gateway, or of a proxy before it, that did not open the stream. */
+export class HandshakeError extends Error {
+  /** The token was the reason, so trying again cannot help. */
+  readonly denied: boolean;
+
+  constructor({ statusCode, statusMessage }: IncomingMessage, reason?: string) {
+    super(`the stream was refused with HTTP ${statusCode} ${statusMessage}${reason ? `: ${reason}` : ""}`);
+    this.denied = statusCode === 401 || statusCode === 403;
+  }
+}
+
 /**
- * One Work stream on a connection of its own. It is never repaired: what is
+ * One connection to a gateway, as api/sluice.proto specifies it. It is never repaired: what is
  * unanswered when it ends gets no answer, and its tries resume on the next.
  */
 export class Stream {
   readonly life: Context;
-  readonly #channel: grpc.Client;
-  readonly #metadata = new grpc.Metadata();
-  readonly #work: grpc.ClientDuplexStream<Buffer, pb.WorkResponse>;
+  /** Set before any response is handled. */
+  welcome?: pb.Welcome;
+  readonly #socket: WebSocket;
   readonly #handlers = new Map<bigint, Handler>();
   readonly #queue: Uint8Array[] = []; // at most one for each caller that is waiting
   #heartbeat?: { id: bigint; bytes: Uint8Array }; // goes ahead of the queue
   #lastId = 0n;
-  #writing = false;
+  #writing = true; // requests are queued until the connection is open
 
   constructor(parent: Context, address: string, security: Security) {
-    if (security.token) this.#metadata.set("authorization", `Bearer ${security.token}`);
-    this.#channel = openChannel(address, security.tls);
-    const decode = (bytes: Buffer) => fromBinary(pb.WorkResponseSchema, bytes);
-    this.#work = this.#channel.makeBidiStreamRequest(path("Work"), (bytes: Buffer) => bytes, decode, this.#metadata.clone());
+    this.#socket = openSocket(address, security);
     this.life = parent.child();
-    this.#work.on("data", (batch: pb.WorkResponse) => batch.responses.forEach((response) => this.#receive(response)));
-    this.#work.on("error", (error) => this.life.cancel(error));
-    this.#work.on("status", () => this.life.cancel(new Error("the gateway ended the stream")));
-    void this.life.done.then(() => {
-      this.#work.cancel();
-      this.#channel.close();
+    this.#socket.on("open", () => this.#write());
+    this.#socket.on("message", (bytes: Buffer, binary) => this.#read(bytes, binary));
+    this.#socket.on("unexpected-response", async (_, response) => {
+      const body = await json(response).catch(() => null); // a proxy's answer may be anything
+      this.life.cancel(new HandshakeError(response, (body as { message?: string } | null)?.message));
     });
+    this.#socket.on("error", (error) => this.life.cancel(error));
+    this.#socket.on("close", () => this.life.cancel(new Error("the gateway ended the stream")));
+    void this.life.done.then(() => this.#socket.terminate());
   }
 
   /** Queues a request, or says why it cannot. Requests are written in the order of the calls to send. */
@@ -77,30 +89,6 @@ export class Stream {
     if (this.#heartbeat) this.#handlers.delete(this.#heartbeat.id);
     this.#heartbeat = { bytes: this.#encode({ case: "heartbeat", value }), id: this.#lastId };
     this.#expect(handle);
-  }
-
-  /** Makes a unary request. It is cancelled if the stream or the context ends. */
-  ask<I extends DescMessage, O extends DescMessage>(
-    context: Context,
-    method: { name: string; input: I; output: O },
-    request: MessageInitShape<I>,
-  ): Promise<MessageShape<O>> {
-    return new Promise((resolve, reject) => {
-      const asking = this.life.child();
-      const call = this.#channel.makeUnaryRequest(
-        path(method.name),
-        (message: MessageShape<I>) => Buffer.from(toBinary(method.input, message)),
-        (bytes) => fromBinary(method.output, bytes),
-        create(method.input, request),
-        this.#metadata.clone(),
-        (error, response) => {
-          asking.cancel(null);
-          if (error) reject(error);
-          else resolve(response!);
-        },
-      );
-      void Promise.race([asking.done, context.done]).then(() => call.cancel());
-    });
   }
 
   #encode(body: Body): Uint8Array {
@@ -125,7 +113,19 @@ export class Stream {
     if (!this.#writing) return;
     const writer = new BinaryWriter();
     for (const request of batch) writer.tag(pb.WorkRequestSchema.field.requests.number, WireType.LengthDelimited).bytes(request);
-    this.#work.write(Buffer.from(writer.finish()), () => this.#write());
+    this.#socket.send(writer.finish(), (error) => (error ? this.life.cancel(error) : this.#write()));
+  }
+
+  #read(bytes: Buffer, binary: boolean): void {
+    let responses: pb.Response[] = [];
+    try {
+      if (!binary) throw new Error("the stream carries only binary messages");
+      if (this.welcome) responses = fromBinary(pb.WorkResponseSchema, bytes).responses;
+      else this.welcome = fromBinary(pb.WelcomeSchema, bytes);
+    } catch (error) {
+      this.life.cancel(error);
+    }
+    for (const response of responses) this.#receive(response);
   }
 
   #receive({ id, body }: pb.Response): void {
@@ -137,19 +137,12 @@ export class Stream {
   }
 }
 
-function path(method: string): string {
-  return `/${pb.Sluice.typeName}/${method}`;
-}
-
-function openChannel(address: string, tls: Security["tls"]): grpc.Client {
+function openSocket(address: string, { tls, token }: Security): WebSocket {
   const { ca, key, cert, servername } = typeof tls === "object" ? tls : ({} as TlsOptions);
-  const pem = (text?: string | Buffer) => (text ? Buffer.from(text) : null);
-  const credentials = tls ? grpc.credentials.createSsl(pem(ca), pem(key), pem(cert)) : grpc.credentials.createInsecure();
-  return new grpc.Client(address, credentials, {
-    "grpc.use_local_subchannel_pool": 1, // or a new stream could get the connection that just fell silent
-    "grpc.enable_retries": 0,
-    "grpc.service_config_disable_resolution": 1,
-    "grpc.max_receive_message_length": maxMessageBytes,
-    ...(servername && { "grpc.ssl_target_name_override": servername }),
+  return new WebSocket(`${tls ? "wss" : "ws"}://${address}/v1/Work`, {
+    ...{ ca, key, cert, servername }, // ws passes these on to node:tls
+    headers: token ? { authorization: `Bearer ${token}` } : {},
+    maxPayload: maxMessageBytes,
+    perMessageDeflate: false,
   });
 }

@@ -24,7 +24,7 @@ test("TLS and a bearer token", async () => {
   const guarded = { gateways: [TLS_GATEWAY], tls: { ca: TLS_CA, servername: "example.com" }, token: "open sesame" };
   const secure = await dial(guarded);
   assert.equal((await secure.run({ id: "tls" }, (tx) => tx.call("get", { key: "tls" })).finally(() => secure.close())).value, 10);
-  await assert.rejects(dial({ ...guarded, token: "wrong" }), /UNAUTHENTICATED/);
+  await assert.rejects(dial({ ...guarded, token: "wrong" }), /HTTP 401/);
 
   const giveUp = new AbortController();
   const logger = { warn: (message: string) => /certificate/.test(message) && giveUp.abort() };

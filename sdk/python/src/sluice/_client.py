@@ -11,13 +11,12 @@ from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import Future
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar, Unpack
 
-import grpc
-
 from . import sluice_pb2 as pb
-from ._errors import Code, SluiceError
+from ._errors import Code, SluiceError, from_wire
 from ._json import decode
 from ._link import Link
 from ._run import fire
+from ._stream import Stream
 from ._style import Awaiting, Blocking, Job, Style, finish
 from ._tx import AsyncTx, BaseTx, Tx
 from ._types import TLS, Options, Outcome, Result, Tool, outcome_from_wire
@@ -28,7 +27,6 @@ T = TypeVar("T")
 X = TypeVar("X", bound=BaseTx)
 
 POLL_SECONDS = 0.02
-_ASK_AGAIN = (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.CANCELLED, grpc.StatusCode.DEADLINE_EXCEEDED)
 
 
 class BaseClient:
@@ -52,11 +50,11 @@ class BaseClient:
             raise ValueError(f"gateways must be one or more host:port addresses, not {gateways!r}")
         self._link = Link(addresses, name or f"{socket.gethostname()}/{os.getpid()}", tls, token)
         try:
-            listed = finish(self._ask(Blocking(), "ListTools", pb.ListToolsRequest(), connect_timeout))
+            stream = finish(self._await_stream(Blocking(), time.monotonic() + connect_timeout, connect_timeout))
         except BaseException:
             self.close()
             raise
-        self._tools = {tool.name: tool for tool in pb.ListToolsResponse.FromString(listed).tools}
+        self._tools = {tool.name: tool for tool in stream.welcome.tools}
 
     @property
     def tools(self) -> list[Tool]:
@@ -87,36 +85,42 @@ class BaseClient:
         return await workflow.run()
 
     async def _outcome(self, style: Style, id: str, timeout: float | None) -> Outcome:
-        answer = await self._ask(style, "GetOutcome", pb.GetOutcomeRequest(workflow=id), timeout)
-        return outcome_from_wire(pb.Outcome.FromString(answer))
-
-    async def _ask(self, style: Style, method: str, request: Any, timeout: float | None) -> bytes:
-        """Makes a unary request that is safe to repeat, until some gateway answers it."""
+        """Asks until some gateway answers."""
         self._link.check_process()
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
-        while (left := deadline - time.monotonic()) > 0:
+        while True:
+            stream = await self._await_stream(style, deadline, timeout)
+            response = await self._ask(style, stream, pb.Request(outcome=pb.GetOutcomeRequest(workflow=id)), deadline)
+            if response is None:
+                continue
+            if not response.HasField("outcome"):
+                raise from_wire(response.error)
+            return outcome_from_wire(response.outcome)
+
+    async def _await_stream(self, style: Style, deadline: float, timeout: float | None) -> Stream:
+        while time.monotonic() < deadline:
             with self._link.lock:
                 if self._link.closed:
                     raise self._link.closed
-                stream = self._link.stream
-                call = stream.ask(method, request, None if timeout is None else left) if stream else None
-            if call is not None and (answer := await _answer(style, call)) is not None:
-                return answer
+                if self._link.stream and not self._link.stream.failed.is_set():
+                    return self._link.stream
             await style.wait(Future(), POLL_SECONDS)
         raise SluiceError(f"no answer in {timeout} s ({self._link.last_error})", Code.UNAVAILABLE, retryable=True)
 
+    async def _ask(self, style: Style, stream: Stream, request: pb.Request, deadline: float) -> pb.Response | None:
+        """Returns None if the stream fails or the deadline passes first."""
+        responses: list[pb.Response] = []
+        answered: Future[None] = Future()
 
-async def _answer(style: Style, call: "grpc.Future[bytes]") -> bytes | None:
-    answered: Future[None] = Future()
-    call.add_done_callback(lambda _: fire(answered))
-    await style.wait(answered)
-    try:
-        return call.result()
-    except grpc.RpcError as error:
-        if error.code() in _ASK_AGAIN:
-            return None
-        code = Code.OVERLOADED if error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED else Code.INVALID
-        raise SluiceError(str(error.details()), code, retryable=code == Code.OVERLOADED) from error
+        def handle(response: pb.Response) -> None:
+            responses.append(response)
+            fire(answered)
+
+        with self._link.lock:
+            stream.send(request, handle)
+        while not responses and not stream.failed.is_set() and time.monotonic() < deadline:
+            await style.wait(answered, POLL_SECONDS)
+        return responses[0] if responses else None
 
 
 def _decorate(run: Callable[..., Any], id: str, options: Options, function: Callable[..., Any]) -> Callable[..., Any]:

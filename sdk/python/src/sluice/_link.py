@@ -13,12 +13,11 @@ import time
 from collections.abc import Sequence
 from typing import Protocol
 
-import grpc
-
 from . import sluice_pb2 as pb
 from ._errors import ClosedError, Code, SluiceError
 from ._stream import Stream
 from ._types import TLS
+from ._websocket import HandshakeError, tls_context
 
 HEARTBEAT_SECONDS = 0.25
 # Silence is counted in heartbeats and not by the clock. A paused worker misses its ticks,
@@ -56,7 +55,7 @@ class Link:
         self.tries: set[Follower] = set()
         self.closed: SluiceError | None = None
         self.last_error = "no gateway has answered yet"
-        self._name, self._tls, self._token = name, tls, token
+        self._name, self._tls, self._token = name, tls_context(tls) if tls else None, token
         self._visiting: Stream | None = None
         self._retiring: threading.Thread | None = None  # tends the last stream that was left open for its tries
         self._process = os.getpid()
@@ -67,7 +66,7 @@ class Link:
         order = random.sample(gateways, len(gateways))
         self._thread = threading.Thread(target=self._stay_connected, args=[order], name="sluice-link", daemon=True)
         self._thread.start()
-        atexit.register(self.close)  # so that no thread is inside gRPC while the interpreter shuts down
+        atexit.register(self.close)  # so that no thread is inside OpenSSL while the interpreter shuts down
 
     def check_process(self) -> None:
         """Refuses a forked child, which has none of the link's threads. Call it before taking the lock."""
@@ -174,10 +173,9 @@ class Link:
         self._relink(None, self.lease)
         if self.closed:
             return
-        status = reason if isinstance(reason, grpc.RpcError) else None
-        self.last_error = f"gateway {address}: {status.details() if status else reason}"
+        self.last_error = f"gateway {address}: {reason}"
         log.warning("worker %s is leaving %s", self._name, self.last_error)
-        denied = status and status.code() in (grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.PERMISSION_DENIED)
+        denied = isinstance(reason, HandshakeError) and reason.denied
         if denied and not self._clock_us and not self.lease:
             self._end(SluiceError(self.last_error, Code.INVALID))  # fails the connection at once
         self._tick()

@@ -1,24 +1,19 @@
-"""One Work stream on a connection of its own."""
+"""One connection to a gateway. api/sluice.proto has the protocol."""
 
+import contextlib
+import ssl
 import threading
 from collections import deque
 from collections.abc import Callable, Iterator
-from typing import Any
-
-import grpc
 
 from . import sluice_pb2 as pb
 from ._errors import Code, SluiceError, from_wire
-from ._types import TLS
+from ._websocket import MAX_MESSAGE_BYTES, WebSocket
 
-MAX_MESSAGE_BYTES = 16 << 20
 # A batch is kept small so that a heartbeat never waits long behind one.
 MAX_BATCH_BYTES = 64 << 10
 # A request that the gateway's transport rejected would break every stream that it was resent on.
 MAX_REQUEST_BYTES = MAX_MESSAGE_BYTES - 2 * MAX_BATCH_BYTES
-
-# With a shared pool, a new channel would inherit the last one's reconnection backoff.
-_CHANNEL_OPTIONS = [("grpc.use_local_subchannel_pool", 1), ("grpc.max_receive_message_length", MAX_MESSAGE_BYTES)]
 
 Handler = Callable[[pb.Response], None]
 
@@ -26,16 +21,13 @@ Handler = Callable[[pb.Response], None]
 class Stream:
     """It is never repaired: what is unanswered when it fails gets no answer, and its tries resume on the next.
 
-    Its methods are called, and it calls its handlers, with `lock` held.
+    Its methods are called, and it calls its handlers, with `lock` held. Its own two threads do all the reading
+    and writing, without the lock, so a stalled gateway blocks nobody else.
     """
 
-    def __init__(self, address: str, tls: TLS | None, token: str | None, lock: threading.RLock):
-        if tls is None:
-            self._channel = grpc.insecure_channel(address, _CHANNEL_OPTIONS)
-        else:
-            credentials = grpc.ssl_channel_credentials(tls.ca, tls.key, tls.certificate)
-            self._channel = grpc.secure_channel(address, credentials, _CHANNEL_OPTIONS)
-        self._metadata = (("authorization", f"Bearer {token}"),) if token else ()
+    def __init__(self, address: str, tls: ssl.SSLContext | None, token: str | None, lock: threading.RLock):
+        self.welcome = pb.Welcome()  # filled in before any response is handled
+        self._socket: WebSocket | None = None
         self._ready = threading.Condition(lock)
         self._last_id = 0
         self._heartbeat: pb.Request | None = None  # goes ahead of the queue
@@ -43,7 +35,7 @@ class Stream:
         self._handlers: dict[int, Handler] = {}
         self.failed = threading.Event()
         self.reason: Exception | None = None
-        self._reader = threading.Thread(target=self._read, name="sluice-reader", daemon=True)
+        self._reader = threading.Thread(target=self._run, args=[address, tls, token], name="sluice-reader", daemon=True)
         self._reader.start()
 
     def fail(self, reason: Exception) -> None:
@@ -53,8 +45,10 @@ class Stream:
 
     def close(self) -> None:
         """Frees the connection of a failed stream. Unlike the rest, it is called without the lock."""
-        self._channel.close()
-        self._reader.join()
+        if self._socket:  # otherwise the reader is still connecting, and will find that the stream has failed
+            self._socket.interrupt()
+            self._reader.join()
+            self._socket.close()
 
     def send(self, request: pb.Request, handle: Handler) -> None:
         """Queues a request, to be written in this order."""
@@ -68,11 +62,6 @@ class Stream:
             del self._handlers[self._heartbeat.id]
         self._heartbeat = self._expect(pb.Request(heartbeat=heartbeat), handle)
 
-    def ask(self, method: str, request: Any, timeout: float | None) -> "grpc.Future[bytes]":
-        call: Any = self._channel.unary_unary(f"/sluice.v1.Sluice/{method}")
-        future: grpc.Future[bytes] = call.future(request.SerializeToString(), timeout, self._metadata)
-        return future
-
     def _expect(self, request: pb.Request, handle: Handler) -> pb.Request:
         self._last_id += 1
         request.id = self._last_id
@@ -80,17 +69,37 @@ class Stream:
         self._ready.notify()
         return request
 
-    def _read(self) -> None:
-        reason: Exception = SluiceError("the gateway ended the stream", Code.UNAVAILABLE)
-        try:
-            work: Any = self._channel.stream_stream("/sluice.v1.Sluice/Work")
-            for message in work(self._batches(), metadata=self._metadata):
+    def _run(self, address: str, tls: ssl.SSLContext | None, token: str | None) -> None:
+        writer = None
+        with self._failing():
+            socket = WebSocket(address, tls)
+            with self._ready:
+                if self.failed.is_set():
+                    return socket.close()
+                self._socket = socket
+            socket.handshake(token)
+            self.welcome.ParseFromString(socket.receive())
+            writer = threading.Thread(target=self._write, args=[socket], name="sluice-writer", daemon=True)
+            writer.start()
+            while True:
+                batch = pb.WorkResponse.FromString(socket.receive())
                 with self._ready:
-                    self._dispatch(pb.WorkResponse.FromString(message))
+                    self._dispatch(batch)
+        if writer and writer.is_alive():
+            writer.join()
+
+    def _write(self, socket: WebSocket) -> None:
+        with self._failing():
+            while batch := self._take_batch():
+                socket.send(pb.WorkRequest(requests=batch).SerializeToString())
+
+    @contextlib.contextmanager
+    def _failing(self) -> Iterator[None]:
+        try:
+            yield
         except Exception as error:
-            reason = error
-        with self._ready:
-            self.fail(reason)
+            with self._ready:
+                self.fail(error)
 
     def _dispatch(self, batch: pb.WorkResponse) -> None:
         for response in batch.responses:
@@ -98,10 +107,6 @@ class Stream:
                 raise from_wire(response.error)
             if not self.failed.is_set() and (handle := self._handlers.pop(response.id, None)):
                 handle(response)
-
-    def _batches(self) -> Iterator[bytes]:
-        while batch := self._take_batch():
-            yield pb.WorkRequest(requests=batch).SerializeToString()
 
     def _take_batch(self) -> list[pb.Request]:
         with self._ready:

@@ -6,14 +6,8 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
-class Hello(_message.Message):
-    __slots__ = ("authorization",)
-    AUTHORIZATION_FIELD_NUMBER: _ClassVar[int]
-    authorization: str
-    def __init__(self, authorization: _Optional[str] = ...) -> None: ...
-
 class Welcome(_message.Message):
-    __slots__ = ("status", "message", "tools", "shortcuts", "max_calls", "claims_at_begin")
+    __slots__ = ("tools", "shortcuts", "max_calls", "claims_at_begin")
     class ShortcutsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -21,19 +15,15 @@ class Welcome(_message.Message):
         key: str
         value: Shortcut
         def __init__(self, key: _Optional[str] = ..., value: _Optional[_Union[Shortcut, _Mapping]] = ...) -> None: ...
-    STATUS_FIELD_NUMBER: _ClassVar[int]
-    MESSAGE_FIELD_NUMBER: _ClassVar[int]
     TOOLS_FIELD_NUMBER: _ClassVar[int]
     SHORTCUTS_FIELD_NUMBER: _ClassVar[int]
     MAX_CALLS_FIELD_NUMBER: _ClassVar[int]
     CLAIMS_AT_BEGIN_FIELD_NUMBER: _ClassVar[int]
-    status: int
-    message: str
     tools: _containers.RepeatedCompositeFieldContainer[Tool]
     shortcuts: _containers.MessageMap[str, Shortcut]
     max_calls: int
     claims_at_begin: bool
-    def __init__(self, status: _Optional[int] = ..., message: _Optional[str] = ..., tools: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ..., shortcuts: _Optional[_Mapping[str, Shortcut]] = ..., max_calls: _Optional[int] = ..., claims_at_begin: bool = ...) -> None: ...
+    def __init__(self, tools: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ..., shortcuts: _Optional[_Mapping[str, Shortcut]] = ..., max_calls: _Optional[int] = ..., claims_at_begin: bool = ...) -> None: ...
 
 class Shortcut(_message.Message):
     __slots__ = ("max_bytes", "required", "paths", "segments", "record_prefix", "record_key")
