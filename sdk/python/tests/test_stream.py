@@ -1,0 +1,105 @@
+"""The connection to a gateway, with and without TLS."""
+
+import asyncio
+import os
+import socket
+import threading
+import time
+
+import pytest
+from conftest import PATIENCE_SECONDS, until
+from websockets.sync.server import serve
+
+import sluice
+from sluice import sluice_pb2 as pb
+from sluice._stream import Stream
+
+
+class Gateway:
+    """It counts heartbeats, and answers each in fragments and after a ping, as a proxy may."""
+
+    def __init__(self):
+        self.heartbeats, self.pongs = 0, []
+
+    def __call__(self, connection):
+        connection.send(pb.Welcome().SerializeToString())
+        for message in connection:
+            for request in pb.WorkRequest.FromString(message).requests:
+                self.heartbeats += 1
+                self.pongs.append(connection.ping())
+                answer = pb.WorkResponse(responses=[pb.Response(id=request.id, lease=pb.Lease(id=7, clock_us=1))])
+                connection.send([bytes([byte]) for byte in answer.SerializeToString()])
+
+
+@pytest.fixture
+def gateway():
+    gateway = Gateway()
+    with serve(gateway, "127.0.0.1", 0) as server:
+        threading.Thread(target=server.serve_forever).start()
+        gateway.address = f"127.0.0.1:{server.socket.getsockname()[1]}"
+        yield gateway
+
+
+def test_fragments_are_joined_and_pings_answered(gateway):
+    with sluice.Client(gateway.address, connect_timeout=PATIENCE_SECONDS) as client:
+        assert client.lease == 7
+        until(lambda: any(pong.is_set() for pong in gateway.pongs))
+
+
+def test_heartbeats_go_on_while_the_event_loop_computes(gateway):
+    async def compute():
+        with sluice.AsyncClient(gateway.address, connect_timeout=PATIENCE_SECONDS):
+            enough, deadline = gateway.heartbeats + 4, time.monotonic() + PATIENCE_SECONDS
+            while gateway.heartbeats < enough:  # it never awaits or sleeps
+                assert time.monotonic() < deadline
+
+    asyncio.run(compute())
+
+
+def test_a_gateway_that_reads_nothing_blocks_neither_a_sender_nor_close():
+    released = threading.Event()
+
+    def stall(connection):
+        connection.send(pb.Welcome(max_calls=1).SerializeToString())
+        released.wait(PATIENCE_SECONDS)
+
+    with serve(stall, "127.0.0.1", 0, max_size=None, max_queue=1) as server:
+        threading.Thread(target=server.serve_forever).start()
+        lock = threading.RLock()
+        stream = Stream(f"127.0.0.1:{server.socket.getsockname()[1]}", None, None, lock)
+        until(lambda: stream.welcome.max_calls)
+        with lock:
+            for _ in range(16):
+                stream.send(pb.Request(call=pb.CallRequest(arguments_json="x" * (4 << 20))), print)
+        until(lambda: len(stream._queue) < 15)
+        with lock:
+            assert stream._queue and not stream.failed.is_set()
+            stream.fail(sluice.SluiceError("stalled"))
+        stream.close()
+        released.set()
+
+
+def test_a_gateway_that_never_answers_the_handshake_is_left():
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        gateways = [f"127.0.0.1:{silent.getsockname()[1]}"]
+        with pytest.raises(sluice.SluiceError, match="no answer"):
+            sluice.Client(gateways, connect_timeout=0.5)
+
+
+def test_messages_of_many_records_cross_tls_both_ways_at_once(order):
+    gateway, tls = os.environ["SECURE_GATEWAY"], sluice.TLS(ca=os.environ["SECURE_CA"].encode())
+
+    async def echo(client, n):
+        id, text = f"{order.id}/{n}", str(n) * 50_000
+
+        async def function(tx):
+            return text
+
+        await client.run(function, id=id)
+        assert (await client.outcome(id)).value == text
+
+    async def together():
+        with sluice.AsyncClient(gateway, tls=tls, token="sesame", connect_timeout=PATIENCE_SECONDS) as client:
+            await asyncio.gather(*(echo(client, n) for n in range(10)))
+
+    asyncio.run(together())
