@@ -56,10 +56,37 @@ A load is one round trip, and took 74 µs. The first design met the target of 6,
 - We broke the driver by hand in 26 ways, and the tests caught 24. The test of `jsonb` had an `hstore` column, whose spaces sent every comparison down the stepwise path. The test of
   successors could not tell which of two sessions was waiting. Both were mended, and now catch their breaks.
 
+## Keeping workflows apart
+
+[An audit](../docs/audit.md#postgresql-and-a-hostile-worker) found three ways in which one workflow harmed another, or another program.
+
+**A SQL read locks nothing.** A workflow read a counter with `SELECT` and stored one more with `UPDATE`, while another program added to it. The read was repeated before the
+`UPDATE`, but that then waited for the other program's lock and overwrote its value: 15 of 38 updates were lost. Now the read is made again after the writes, in another session, and none of 57 was.
+The other options were reasoned about and not run:
+
+| option | why not |
+| --- | --- |
+| `REPEATABLE READ` | a bounded add would fail whenever another program wrote its row, and the checks for an altered table or a racing insert need a fresh snapshot |
+| wrap the read in `FOR SHARE` | it is not allowed with aggregates, and needs the privilege to update |
+| the second read in the middle of a batch | it cannot see the earlier intents, and two changes may matter only together |
+
+**A session has state.** `set_config('app.tenant', ..., true)` lasts until the `COMMIT`, so the next workflow's rows got the wrong tenant. The driver now resets the session after an intent
+that can run the user's code. Intents that only use plain rows pay nothing, so a default, a check or a policy that changes a setting would still reach the next one.
+
+**Time in the lane is everybody's.** Each statement had a quarter of `timeout`, and two tries. These are the longest waits of a bystander with the default `timeout`, in single runs:
+
+| the slow workflows | before | with the limits in `budget.go` |
+| --- | --- | --- |
+| one, with an endless statement | 5.0 s | 2.5 s |
+| one, with 20 statements of 2 s | 24 s | 2.5 s |
+| eight, with endless statements | 15 s, and 463 commits were refused in 45 s | 3.8 s, and none was refused |
+| 60, with endless reads, which use the pool (`shares.go`) | 10 s | 0.12 s |
+
 ## What remains
 
 - Intents that have a SQL read, a statement with `min_rows`, a nested field, a write to a table with rules, or a `json` value with spaces go stepwise, at one or two round trips a step.
-- A slow statement holds the lane for up to half of the service's `timeout`, and one that always meets a full disk holds it until its intent is revoked.
+- A slow workflow holds the lane for 250 ms, and then once for up to a quarter of the service's `timeout`. A steady stream of workflows that each take 250 ms still fills the lane.
+  A statement that always meets a full disk holds it until its intent is revoked.
 - A trigger that discards only some of an update's columns cannot be told from one that normalises them, so the write is accepted. One that normalises every changed column back to its old value is taken for a skip.
 - Exception blocks are estimated at one for each write to a table with triggers. A trigger with more can still take a transaction past 64 subtransactions, which slows readers and changes no answer.
 - Each cluster leaves its row in `sluice_progress`. The first driver's `sluice_lanes` and `sluice_versions` are no longer used, and may be dropped.

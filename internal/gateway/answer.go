@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 
 	"sluice/api"
@@ -58,7 +59,7 @@ func (t *Try) evaluate(c *Call) (*api.Answer, need) {
 	if c.invalid != nil {
 		return failed(c.invalid), needNothing
 	}
-	if err := t.checkDecider(c); err != nil {
+	if err := cmp.Or(t.checkDecider(c), t.checkRechecks(c)); err != nil {
 		return failed(err), needNothing
 	}
 	switch {

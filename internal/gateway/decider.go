@@ -118,20 +118,30 @@ func (t *Try) vet(ctx context.Context, c *Call) error {
 	return nil
 }
 
-// rechecked reports whether the decider can make a read again. It cannot after a
-// reversible call of the same run has changed the answer, as that call is in the database already.
-func (t *Try) rechecked(c *Call) bool {
-	return c.Tool.Rechecked && !slices.ContainsFunc(t.calls[c.index+1:], func(later *Call) bool {
-		if !later.stands() || later.reversible == nil || later.reversible.Tool.Service != c.Tool.Service {
-			return false
+// checkRechecks fails a reversible call that could change the answer of an earlier SQL read. The call is in
+// the database before the commit, so the read could not be checked there, and the call might overwrite
+// what another program has written since the read.
+func (t *Try) checkRechecks(c *Call) *api.Error {
+	if c.reversible == nil {
+		return nil
+	}
+	for _, read := range t.calls[:c.index] {
+		if !read.counts() || !read.Tool.Rechecked || read.Tool.Service.Name != c.reversible.Tool.Service.Name {
+			continue
 		}
-		return c.overlaps(later) || len(c.Resources) == 0 || len(later.reversible.Resources) == 0
-	})
+		if read.overlaps(c) || len(read.Resources) == 0 || len(c.reversible.Resources) == 0 {
+			return api.Errorf(api.Error_INVALID, "%s takes effect at once and could change what call %d, %s, read, which the commit "+
+				"could then not check against other programs' writes; make the read afterwards, or have the tools changed: a "+
+				"bufferable statement, resources that do not overlap, or recheck = false on the read",
+				c.Tool.Name, read.index, read.Tool.Name)
+		}
+	}
+	return nil
 }
 
 func (t *Try) sealedLook(c *Call) *wire.Look {
 	l := t.looks[t.name(c)].Look
-	if !t.rechecked(c) {
+	if !c.Tool.Rechecked {
 		return l
 	}
 	return &wire.Look{Resources: l.Resources, Since: l.Since, Rechecked: true}
@@ -151,7 +161,7 @@ func (t *Try) addDecider(seal *wire.Seal) (calls []*Call) {
 			seal.Decider = &wire.Decider{Kind: wire.Decider_CALL, Service: c.Tool.Service.Name}
 		case c.Op != nil, c.Tool.Held() && c.stands():
 			calls = append(calls, c)
-		case t.rechecked(c):
+		case c.Tool.Rechecked:
 			reads = append(reads, c)
 		}
 	}

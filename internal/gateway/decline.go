@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"sluice/api"
-	"sluice/internal/catalog"
 	"sluice/internal/record"
 	"sluice/internal/wire"
 )
@@ -64,7 +63,7 @@ func less(bound *int64, n int64) *int64 {
 func (t *Try) addDeclineDecider(seal *wire.Seal) (calls []*Call) {
 	var steps wire.Steps
 	for _, c := range t.calls {
-		if c.counts() && c.Op == nil && c.Tool.Tier == catalog.Read && t.rechecked(c) {
+		if c.counts() && c.Tool.Rechecked {
 			steps.Steps, calls = append(steps.Steps, t.step(seal, c)), append(calls, c)
 		}
 	}

@@ -17,7 +17,11 @@ const (
 	uniqueViolation   = "23505"
 	lockNotAvailable  = "55P03"
 	deadlockDetected  = "40P01"
+	queryCanceled     = "57014"
 )
+
+// raiseRoutine is the source of every error that PL/pgSQL's RAISE makes.
+const raiseRoutine = "exec_stmt_raise"
 
 var errProtocol = errors.New("the server's answers do not match the requests")
 
@@ -47,6 +51,9 @@ func causeOf(err error) cause {
 	if errors.Is(err, errMisfit) {
 		return causeIntent
 	}
+	if errors.Is(err, errTooSlow) {
+		return causeTransient
+	}
 	failure, ok := errors.AsType[*pgconn.PgError](err)
 	if !ok || failure.SeverityUnlocalized != "ERROR" {
 		return causeSession
@@ -60,7 +67,7 @@ func causeOf(err error) cause {
 		return false
 	}
 	// A trigger can raise any code, and that says nothing about the server.
-	raised := failure.Routine == "exec_stmt_raise"
+	raised := failure.Routine == raiseRoutine
 	switch {
 	case is(lockNotAvailable, deadlockDetected):
 		return causeLock

@@ -269,7 +269,8 @@ func (s *laneSession) recall(ctx context.Context, batch *driver.Batch, at *progr
 
 // commit stores the verdicts with the changes that they describe.
 func (s *laneSession) commit(ctx context.Context, t *transaction, batch *driver.Batch, at *progress, suspicion suspicion) error {
-	queries := []query{{sql: "RELEASE intent"}, {sql: "SET LOCAL lock_timeout = " + milliseconds(laneLockTimeout)}}
+	queries := []query{{sql: "RELEASE intent"}, {sql: "SET LOCAL lock_timeout = " + milliseconds(laneLockTimeout)},
+		limitStatements(t.driver.longLimit())}
 	// The statements were made from descriptions, and so was any refusal. A table that an intent
 	// has used stays locked against ALTER TABLE, so a description that holds now held then.
 	for _, table := range t.tables {
@@ -332,8 +333,7 @@ func (d *Driver) takeSession(ctx context.Context, batch *driver.Batch) (*laneSes
 	s := &laneSession{conn: conn, lane: batch.Lane, grant: batch.Grant}
 	err = createTables(ctx, conn)
 	if err == nil {
-		// A statement that times out is tried twice, and the verdict must be committed within the request's time-out.
-		err = d.configure(ctx, conn, laneLockTimeout, d.service.Timeout/4)
+		err = d.configure(ctx, conn, laneLockTimeout, d.longLimit())
 	}
 	if err != nil {
 		s.close()

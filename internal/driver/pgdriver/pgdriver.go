@@ -4,7 +4,8 @@
 // The database decides each commit that uses it (driver.Decider). Decide, in lane.go, locks the lane's row, applies
 // a batch of intents in one SQL transaction (transaction.go), and stores the verdicts in that same transaction.
 // stepwise.go defines what an intent's steps mean, and pipelined.go does the usual cases without waiting for each
-// result. locks.go keeps other programs' locks from stalling the lane, and suspects.go a poisonous intent.
+// result. locks.go keeps other programs' locks from stalling the lane, budget.go a slow intent, and suspects.go a
+// poisonous one.
 //
 // The driver alters none of the user's tables, and keeps three of its own beside them (schema.sql).
 package pgdriver
@@ -42,6 +43,7 @@ type Driver struct {
 	redactor *driver.Redactor
 	timeZone string
 	prepared atomic.Bool // its own tables exist
+	shares   *shares
 
 	tables     sync.Map // *catalog.Records to *table
 	parameters sync.Map // a statement's SQL to parameterTypes
@@ -49,6 +51,7 @@ type Driver struct {
 	idleSession atomic.Pointer[laneSession]
 	suspects    suspects
 	locks       locks
+	long        longAttempts
 	explanation atomic.Pointer[explanation]
 
 	background context.Context // ends at Close
@@ -69,7 +72,7 @@ func New(service *catalog.Service) (*Driver, error) {
 	config.ConnConfig.RuntimeParams["application_name"] = "sluice"
 	config.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"
 	secrets := append([]string{config.ConnConfig.Password}, service.Secrets...)
-	d := &Driver{service: service, redactor: driver.NewRedactor(secrets), timeZone: "UTC"}
+	d := &Driver{service: service, redactor: driver.NewRedactor(secrets), timeZone: "UTC", shares: newShares(service.Postgres.Connections)}
 	for name, value := range config.ConnConfig.RuntimeParams {
 		if strings.EqualFold(name, "timezone") {
 			d.timeZone = value
@@ -104,7 +107,12 @@ func (d *Driver) transact(ctx context.Context, deadline time.Time, mode pgx.TxAc
 	if err := d.prepare(ctx); err != nil {
 		return d.failed(driver.Retry, err)
 	}
-	tx, err := d.pool.BeginTx(ctx, pgx.TxOptions{IsoLevel: pgx.ReadCommitted, AccessMode: mode})
+	conn, err := d.pool.Acquire(ctx)
+	if err != nil {
+		return d.failed(driver.Retry, err)
+	}
+	defer d.resetAndRelease(ctx, conn)
+	tx, err := conn.BeginTx(ctx, pgx.TxOptions{IsoLevel: pgx.ReadCommitted, AccessMode: mode})
 	if err != nil {
 		return d.failed(driver.Retry, err)
 	}
@@ -123,6 +131,14 @@ func (d *Driver) transact(ctx context.Context, deadline time.Time, mode pgx.TxAc
 		return d.failed(driver.NoAnswer, err)
 	}
 	return answer
+}
+
+// resetAndRelease returns a connection that has run the user's code to the pool, or closes it if it cannot be reset.
+func (d *Driver) resetAndRelease(ctx context.Context, conn *pgxpool.Conn) {
+	defer conn.Release()
+	if _, err := exchange(ctx, conn.Conn().PgConn(), d.resetSession(poolLockTimeout, d.service.Timeout)...); err != nil {
+		_ = conn.Conn().Close(ctx) // the socket is closed in any case
+	}
 }
 
 // attempt runs the user's part of a transaction. If the database turns that down
@@ -198,6 +214,10 @@ func (d *Driver) refusal(err error, mode pgx.TxAccessMode) (answer driver.Answer
 }
 
 func (d *Driver) failed(kind driver.Kind, err error) driver.Answer {
+	if errors.Is(err, errTooSlow) {
+		return driver.Answer{Kind: kind, Reason: fmt.Sprintf("%v: together they may take %v, a quarter of the timeout of service %s",
+			err, d.longLimit(), d.service.Name)}
+	}
 	if errors.Is(err, errMisfit) {
 		return driver.Answer{Kind: kind, Reason: err.Error()}
 	}

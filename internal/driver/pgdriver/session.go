@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// settingsSQL is run once on every connection.
+// settingsSQL is run on every new connection, and after a reset.
 //
 // Rows are compared as text, so whatever shapes that text is fixed. The time-outs keep a gateway
 // that freezes or vanishes from holding locks for long.
@@ -23,9 +23,23 @@ const settingsSQL = `SELECT set_config('TimeZone', $1, false), set_config('DateS
 const durableSQL = `SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off'`
 
 func (d *Driver) configure(ctx context.Context, conn *pgconn.PgConn, lockTimeout, statementTimeout time.Duration) error {
-	params := texts(d.timeZone, milliseconds(lockTimeout), milliseconds(statementTimeout), milliseconds(d.service.Timeout))
-	_, err := conn.ExecParams(ctx, settingsSQL, params, nil, nil, nil).Close()
+	_, err := exchange(ctx, conn, d.settings(lockTimeout, statementTimeout))
 	return err
+}
+
+func (d *Driver) settings(lockTimeout, statementTimeout time.Duration) query {
+	params := texts(d.timeZone, milliseconds(lockTimeout), milliseconds(statementTimeout), milliseconds(d.service.Timeout))
+	return query{sql: settingsSQL, params: params}
+}
+
+// resetSession returns the statements that remove what the user's code may have left in a session. Workflows share
+// sessions and transactions, so one that sets app.tenant or its role would otherwise set them for the next one too.
+// DISCARD ALL does the same, but not within a transaction, and it drops the prepared statements.
+func (d *Driver) resetSession(lockTimeout, statementTimeout time.Duration) []query {
+	return []query{
+		{sql: "RESET ALL"}, {sql: "RESET SESSION AUTHORIZATION"}, {sql: "RESET ROLE"}, d.settings(lockTimeout, statementTimeout),
+		{sql: "DISCARD TEMP"}, {sql: "DISCARD SEQUENCES"}, {sql: "SELECT pg_advisory_unlock_all()"},
+	}
 }
 
 func milliseconds(d time.Duration) string { return strconv.FormatInt(max(1, d.Milliseconds()), 10) }

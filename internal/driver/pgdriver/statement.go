@@ -30,6 +30,13 @@ const (
 // Send implements driver.Driver. A read runs in a read-only transaction. Anything
 // else runs once under its key, in a transaction of its own.
 func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	release, err := d.shares.acquire(ctx, call.Tool.Name)
+	if err != nil {
+		return driver.Answer{Kind: driver.Retry, Reason: "other statements are using all the connections that " + call.Tool.Name + " may have"}
+	}
+	defer release()
 	run := func(ctx context.Context, tx pgx.Tx) (driver.Answer, error) { return d.run(ctx, tx, call) }
 	if call.Tool.Tier == catalog.Read {
 		return d.transact(ctx, deadline, pgx.ReadOnly, run)

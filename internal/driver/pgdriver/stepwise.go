@@ -7,6 +7,7 @@ import (
 	"errors"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -24,6 +25,7 @@ type stepper struct {
 	*attempt
 	step    int // that is being applied, or -1
 	records map[*usage]*followed
+	spent   time.Duration // on steps that run the user's code
 }
 
 // followed is a record as the stepper last read it.
@@ -62,16 +64,82 @@ func (t *transaction) stepwise(ctx context.Context, a *attempt) (verdict *wire.V
 func (s *stepper) applyAll(ctx context.Context) error {
 	for i := range s.Steps {
 		s.step = i
-		if err := s.apply(ctx, &s.Steps[i], s.uses[i]); err != nil {
+		apply := func() error { return s.apply(ctx, &s.Steps[i], s.uses[i]) }
+		if err := s.timed(runsUserCode(&s.Steps[i], s.uses[i]), apply); err != nil {
 			return err
 		}
 	}
 	s.step = -1
 	s.outdate()
-	if _, err := s.send(ctx, query{sql: checkConstraintsSQL}); err != nil {
+	err := s.timed(false, func() error {
+		_, err := s.send(ctx, query{sql: checkConstraintsSQL})
+		return err
+	})
+	if err == nil && s.readsTwice {
+		err = s.readCommitted(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	return s.read(ctx, slices.DeleteFunc(slices.Clone(s.distinct), func(u *usage) bool { return !u.writes })...)
+}
+
+// timed runs part of an attempt within the time that the attempt has left. A part that is
+// not counted must fit in that time too, but takes none of it from the parts that follow.
+func (s *stepper) timed(counted bool, part func() error) error {
+	if s.spent > s.driver.limitFor(s.long) {
+		return errTooSlow
+	}
+	if s.long {
+		s.pending = append(s.pending, limitStatements(s.timeLeft()))
+	}
+	began := time.Now()
+	err := part()
+	if counted {
+		s.spent += time.Since(began)
+	}
+	return err
+}
+
+// timeLeft is never so short that one of the driver's own statements would run out of it.
+func (s *stepper) timeLeft() time.Duration {
+	return max(s.driver.limitFor(s.long)-s.spent, s.driver.limitFor(false))
+}
+
+// readCommitted makes the intent's SQL reads once more, in another session, now that its writes hold their locks.
+//
+// A SQL read locks nothing. Suppose that it finds n = 1, another program then commits n = 2, and the intent's
+// statement then stores the 1 + 1 that its run worked out: the other program's update would be lost. Any
+// update that the intent has overwritten was committed before now, so the other session sees it, while it sees
+// none of the intent's own. Nor would it see those of earlier intents, so this one is the first of its transaction.
+func (s *stepper) readCommitted(ctx context.Context) error {
+	for i := range s.Steps {
+		if s.Steps[i].Result == nil {
+			continue
+		}
+		s.step = i
+		err := s.timed(true, func() error {
+			return s.driver.readApart(ctx, s.timeLeft(), func(other *transaction) error { return other.repeatRead(ctx, &s.Steps[i]) })
+		})
+		if err != nil {
+			return err
+		}
+	}
+	s.step = -1
+	return nil
+}
+
+// readApart gives read a transaction on one of the pool's connections, and rolls that back.
+func (d *Driver) readApart(ctx context.Context, limit time.Duration, read func(*transaction) error) error {
+	conn, err := d.pool.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	defer d.resetAndRelease(ctx, conn)
+	other := &transaction{driver: d, conn: conn.Conn().PgConn(), pending: []query{{sql: "BEGIN"}, limitStatements(limit)}}
+	err = read(other)
+	_, _ = exchange(ctx, other.conn, query{sql: "ROLLBACK"}) // or else the pool drops the connection
+	return err
 }
 
 func (s *stepper) verdict(accepted bool) *wire.Verdict {
@@ -294,24 +362,24 @@ func (s *stepper) call(ctx context.Context, call *driver.Call) error {
 }
 
 // repeatRead runs a SQL read as Send does, in a read-only subtransaction.
-func (s *stepper) repeatRead(ctx context.Context, step *driver.Step) error {
-	result := s.driver.newResult()
+func (t *transaction) repeatRead(ctx context.Context, step *driver.Step) error {
+	result := t.driver.newResult()
 	q, err := callQuery(step.Call)
 	if err == nil {
 		q.onRow, q.count = result.add, &result.count
-		_, err = s.send(ctx, query{sql: "SAVEPOINT reading"}, query{sql: "SET LOCAL transaction_read_only = on"}, q)
+		_, err = t.send(ctx, query{sql: "SAVEPOINT reading"}, query{sql: "SET LOCAL transaction_read_only = on"}, q)
 		if err != nil && causeOf(err) != causeIntent {
 			return err
 		}
-		s.pending = append(s.pending, query{sql: "ROLLBACK TO reading"}, query{sql: "RELEASE reading"})
+		t.pending = append(t.pending, query{sql: "ROLLBACK TO reading"}, query{sql: "RELEASE reading"})
 	}
 	if err == nil {
 		err = checkCount(step.Call, result.count)
 	} else if hasCode(err, protocolViolation) {
-		err = s.miscounted(ctx, step.Call, err)
+		err = t.miscounted(ctx, step.Call, err)
 	}
 	if err != nil {
-		refusal, refused := s.driver.refusal(err, pgx.ReadOnly)
+		refusal, refused := t.driver.refusal(err, pgx.ReadOnly)
 		if !refused {
 			return err
 		}
@@ -328,12 +396,12 @@ func (s *stepper) repeatRead(ctx context.Context, step *driver.Step) error {
 }
 
 // miscounted returns the error that Send gives for a statement with the wrong number of parameters, or else violation.
-func (s *stepper) miscounted(ctx context.Context, call *driver.Call, violation error) error {
-	if _, err := s.send(ctx); err != nil {
+func (t *transaction) miscounted(ctx context.Context, call *driver.Call, violation error) error {
+	if _, err := t.send(ctx); err != nil {
 		return err
 	}
 	statement := call.Request().Statement
-	described, err := s.conn.Prepare(ctx, "", statement.SQL, nil)
+	described, err := t.conn.Prepare(ctx, "", statement.SQL, nil)
 	if err != nil {
 		return violation
 	}

@@ -45,6 +45,23 @@ type attempt struct {
 	plan           *plan         // nil if it must be applied stepwise
 	foregone       *wire.Verdict // if it is decided without being applied
 	failedBefore   bool          // with a transient error
+	long           bool          // it has been given a long attempt (budget.go)
+	userSteps      int           // how many of its steps run the user's code
+	readsTwice     bool          // see stepper.readCommitted
+}
+
+// classify notes what the attempt's steps may do besides using their own rows.
+func (a *attempt) classify() {
+	reads := 0
+	for i, u := range a.uses {
+		if runsUserCode(&a.Steps[i], u) {
+			a.userSteps++
+		}
+		if a.Steps[i].Result != nil {
+			reads++
+		}
+	}
+	a.readsTwice = reads > 0 && a.userSteps > reads
 }
 
 // controlError is the failure of one of the driver's own statements, which is no intent's fault.
@@ -64,19 +81,30 @@ func (t *transaction) send(ctx context.Context, queries ...query) (int, error) {
 }
 
 // keep returns the statements that follow an accepted intent.
-func (t *transaction) keep() []query {
-	return append(append([]query{{sql: "RELEASE intent"}}, t.restoreModes...), query{sql: "SAVEPOINT intent"})
-}
-
-func (t *transaction) rollBack() {
-	t.pending = append(t.pending, query{sql: "ROLLBACK TO intent"})
-	t.limitLockWaits()
-}
-
-func (t *transaction) limitLockWaits() {
-	if t.driver.locks.stalledLately() {
-		t.pending = append(t.pending, query{sql: "SET LOCAL lock_timeout = 1"})
+func (t *transaction) keep(a *attempt) []query {
+	queries := []query{{sql: "RELEASE intent"}}
+	if a.userSteps > 0 || a.long {
+		queries = append(queries, t.reset()...)
 	}
+	return append(append(queries, t.restoreModes...), query{sql: "SAVEPOINT intent"})
+}
+
+// rollBack resets the session too, since advisory locks and a sequence's last value outlast a rollback.
+func (t *transaction) rollBack() {
+	t.pending = append(append(t.pending, query{sql: "ROLLBACK TO intent"}), t.reset()...)
+}
+
+func (t *transaction) reset() []query {
+	return append(t.driver.resetSession(laneLockTimeout, t.driver.longLimit()), t.limits()...)
+}
+
+// limits returns the statements that limit the waits of an intent's first attempt.
+func (t *transaction) limits() []query {
+	queries := []query{limitStatements(t.driver.limitFor(false))}
+	if t.driver.locks.stalledLately() {
+		queries = append(queries, query{sql: "SET LOCAL lock_timeout = 1"})
+	}
+	return queries
 }
 
 // admit returns attempts for as many of the intents as fit in the transaction, and at least one.
@@ -106,13 +134,28 @@ func (t *transaction) admit(ctx context.Context, intents []driver.Intent) (attem
 		} else if err != nil {
 			a.foregone = t.driver.verdictFor(wire.Verdict_REFUSED, step, err)
 		}
+		a.classify()
+		if a.foregone == nil {
+			a.foregone = t.admitSlow(a)
+		}
 		subtransactions += a.subtransactions()
-		if subtransactions > maxSubtransactions && len(attempts) > 0 {
+		if (subtransactions > maxSubtransactions || a.readsTwice) && len(attempts) > 0 {
 			break
 		}
 		attempts = append(attempts, a)
 	}
 	return attempts, nil
+}
+
+// admitSlow spares the lane a first attempt of an intent that has run out of time before.
+// It returns a verdict if that intent must go on waiting.
+func (t *transaction) admitSlow(a *attempt) *wire.Verdict {
+	waiting, due := t.driver.long.isWaiting(a.Steps)
+	if waiting && !due {
+		return busyWithSlowIntents()
+	}
+	a.long = waiting
+	return nil
 }
 
 // subtransactions allows for the intent's savepoint, and for an exception block in each trigger or statement.
@@ -129,13 +172,12 @@ func (a *attempt) subtransactions() int {
 // decide appends verdicts for the attempts, in order. It stops early, without an error,
 // if the server cannot apply an intent but those before it may still commit.
 func (t *transaction) decide(ctx context.Context, attempts []*attempt) error {
-	t.pending = append(t.pending, query{sql: "SAVEPOINT intent"})
-	t.limitLockWaits()
+	t.pending = append(append(t.pending, query{sql: "SAVEPOINT intent"}), t.limits()...)
 	if err := t.guess(ctx, attempts); err != nil {
 		return err
 	}
 	for _, a := range attempts {
-		if a.foregone == nil {
+		if a.foregone == nil && !a.long && a.userSteps <= maxPipelinedCalls {
 			a.plan = planOf(a.Steps, a.uses, t.guesses)
 		}
 	}
@@ -183,7 +225,7 @@ func (t *transaction) guess(ctx context.Context, attempts []*attempt) error {
 // advance decides the first of the attempts or prepares its next try, and pipelines as many of the others as it can.
 func (t *transaction) advance(ctx context.Context, attempts []*attempt) error {
 	var queries []query
-	var starts []int // of each attempt's queries
+	var starts, ends []int // of each attempt's queries
 	for _, a := range attempts {
 		if a.foregone == nil {
 			a.foregone = t.driver.locks.verdict(a.Steps)
@@ -194,8 +236,9 @@ func (t *transaction) advance(ctx context.Context, attempts []*attempt) error {
 		starts = append(starts, len(queries))
 		if a.foregone == nil {
 			queries = append(append(queries, a.plan.queries...), query{sql: checkConstraintsSQL})
-			queries = append(queries, t.keep()...)
+			queries = append(queries, t.keep(a)...)
 		}
+		ends = append(ends, len(queries))
 	}
 	if len(starts) == 0 {
 		return t.advanceStepwise(ctx, attempts[0])
@@ -211,7 +254,7 @@ func (t *transaction) advance(ctx context.Context, attempts []*attempt) error {
 		switch done := succeeded - starts[i]; {
 		case a.foregone != nil:
 			t.conclude(a, a.foregone)
-		case done >= len(a.plan.queries)+1+len(t.keep()):
+		case succeeded >= ends[i]:
 			t.conclude(a, t.accepted(a))
 		case done > len(a.plan.queries):
 			return controlError{err}
@@ -227,12 +270,20 @@ func (t *transaction) advance(ctx context.Context, attempts []*attempt) error {
 }
 
 func (t *transaction) advanceStepwise(ctx context.Context, a *attempt) error {
+	if a.long && !t.driver.long.request(a.Steps) {
+		t.conclude(a, busyWithSlowIntents())
+		return nil
+	}
+	began := time.Now()
 	verdict, step, err := t.stepwise(ctx, a)
+	if a.long {
+		t.driver.long.spent(a.Steps, time.Since(began))
+	}
 	if err != nil {
 		return t.fail(a, step, err)
 	}
 	if verdict.Kind == wire.Verdict_ACCEPTED {
-		t.pending = append(t.pending, t.keep()...)
+		t.pending = append(t.pending, t.keep(a)...)
 	} else {
 		t.rollBack()
 	}
@@ -251,7 +302,9 @@ func (t *transaction) fail(a *attempt, step int, err error) error {
 	case cause == causeLock:
 		t.driver.noteBlocked(a.Steps, step)
 		t.conclude(a, t.driver.verdictFor(wire.Verdict_BUSY, step, err))
-	case cause == causeTransient && !a.failedBefore:
+	case ranOutOfTime(err) && !a.long:
+		a.long, a.plan = true, nil
+	case cause == causeTransient && !a.failedBefore && !ranOutOfTime(err):
 		a.failedBefore = true
 	default:
 		t.conclude(a, t.driver.verdictFor(wire.Verdict_REFUSED, step, err))

@@ -134,6 +134,12 @@ func (u *usage) changes(from, to value) (columns []int) {
 	return columns
 }
 
+// runsUserCode reports whether a step may do more than read or write its own row. u is nil for a call.
+// A delete may cascade to other tables, and to their triggers.
+func runsUserCode(step *driver.Step, u *usage) bool {
+	return u == nil || record.Writes(step.Op) && (u.Triggers || u.Rules || step.Op.Kind == wire.Op_DELETE)
+}
+
 // fieldColumn returns the position of the column that holds a check's or an add's number, or -1.
 func (t *table) fieldColumn(op *wire.Op) int {
 	name, _, _ := strings.Cut(op.Field, ".")

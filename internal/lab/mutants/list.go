@@ -238,6 +238,38 @@ var mutants = []mutant{
 		{"m.undo(t, func(*wire.Posting) bool { return true })", ""},
 	}},
 
+	// PostgreSQL applies each workflow once, whole, and apart from the others.
+	{name: "pg-read-not-checked-after-writes", file: "internal/driver/pgdriver/stepwise.go", edits: []edit{
+		{"if err == nil && s.readsTwice {", "if false {"},
+	}},
+	{name: "pg-second-read-after-other-intents", file: "internal/driver/pgdriver/transaction.go", edits: []edit{
+		{"maxSubtransactions || a.readsTwice)", "maxSubtransactions)"},
+	}},
+	{name: "pg-settings-carry-over", file: "internal/driver/pgdriver/transaction.go", edits: []edit{
+		{"if a.userSteps > 0 || a.long {", "if a.long {"},
+	}},
+	{name: "pg-pool-not-reset", file: "internal/driver/pgdriver/pgdriver.go", edits: []edit{
+		{"defer d.resetAndRelease(ctx, conn)", "defer conn.Release()"},
+	}},
+	{name: "pg-time-limit-per-statement", file: "internal/driver/pgdriver/stepwise.go", edits: []edit{
+		{"s.spent += time.Since(began)", "_ = began"},
+	}},
+	{name: "pg-long-attempts-unlimited", file: "internal/driver/pgdriver/budget.go", edits: []edit{
+		{"Add(restFactor *", "Add(0 *"},
+	}},
+	{name: "pg-one-tool-takes-the-pool", file: "internal/driver/pgdriver/shares.go", edits: []edit{
+		{"max(1, connections/2)", "connections"},
+	}},
+	{name: "pg-rows-not-locked", file: "internal/driver/pgdriver/row.go", edits: []edit{
+		{"case !u.MayLockRows:", "case true:"},
+	}},
+	{name: "pg-old-grant-decides", file: "internal/driver/pgdriver/lane.go", edits: []edit{
+		{"case batch.Grant < p.grant:", "case false:"},
+	}},
+	{name: "pg-lost-commits-unnoticed", file: "internal/driver/pgdriver/lane.go", edits: []edit{
+		{"case p.decided < batch.After:", "case p.decided < batch.After:\nbreak\ncase false:"},
+	}},
+
 	// Delayed or refused, never wrong.
 	{name: "leases-never-expire", file: "internal/txn/lease.go", edits: []edit{
 		{"if lease.ExpiresUs <= m.now() {", "if false {"},

@@ -32,6 +32,7 @@ var suites = []suite{
 	{"scripts", goTest("./internal/txn", "-run=TestScripts")},
 	{"replica", goTest("./internal/replica/...")},
 	{"courier", goTest("./internal/courier")},
+	{"postgres", goTest("./internal/driver/pgdriver", "-tags=integration")},
 	{"stubs", goTest("./internal/lab/stub")},
 	{"gateway", goTest("./internal/gateway")},
 	{"front", goTest("./internal/front")},
