@@ -179,6 +179,8 @@ func (m *Machine) conclude(t *try, v *wire.Verdict, result []byte) {
 	case t.decided:
 	case intent.Revoked != nil: // whatever the verdict, or a BUSY one would let a stalled worker seal again
 		m.abort(t, intent.Revoked)
+	case v.Kind == wire.Verdict_REFUSED && v.Retryable:
+		m.abort(t, api.Errorf(api.Error_SERVICE_FAILED, "workflow %q was not applied: %s", t.Id.Workflow, v.Reason))
 	case v.Kind == wire.Verdict_REFUSED:
 		m.abort(t, api.Errorf(api.Error_REFUSED_AT_COMMIT, "workflow %q is refused: %s", t.Id.Workflow, v.Reason))
 	default:

@@ -3090,8 +3090,9 @@ type Verdict struct {
 	// If accepted, the records that it wrote, as they were stored. If stale, the records that it
 	// used, as they are without it. Any may be left out, and gateways then load them again.
 	Rows          []*Row `protobuf:"bytes,4,rep,name=rows,proto3" json:"rows,omitempty"`
-	Step          uint32 `protobuf:"varint,5,opt,name=step,proto3" json:"step,omitempty"`  // the step that was stale, refused or busy, counted from 1; 0 if that is not known
-	Found         []byte `protobuf:"bytes,6,opt,name=found,proto3" json:"found,omitempty"` // what a stale step found in its record, after the earlier steps
+	Step          uint32 `protobuf:"varint,5,opt,name=step,proto3" json:"step,omitempty"`             // the step that was stale, refused or busy, counted from 1; 0 if that is not known
+	Found         []byte `protobuf:"bytes,6,opt,name=found,proto3" json:"found,omitempty"`            // what a stale step found in its record, after the earlier steps
+	Retryable     bool   `protobuf:"varint,210,opt,name=retryable,proto3" json:"retryable,omitempty"` // it was refused for failures that the network or the server may have caused
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3166,6 +3167,13 @@ func (x *Verdict) GetFound() []byte {
 		return x.Found
 	}
 	return nil
+}
+
+func (x *Verdict) GetRetryable() bool {
+	if x != nil {
+		return x.Retryable
+	}
+	return false
 }
 
 type Row struct {
@@ -5405,14 +5413,15 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x06before\x18\x03 \x01(\fR\x06before\x12\x14\n" +
 	"\x05exact\x18\x04 \x01(\bR\x05exact\x12\x18\n" +
 	"\apayload\x18\x05 \x01(\fR\apayload\x12+\n" +
-	"\x06result\x18\x06 \x01(\v2\x13.sluice.wire.ResultR\x06result\"\x8e\x02\n" +
+	"\x06result\x18\x06 \x01(\v2\x13.sluice.wire.ResultR\x06result\"\xad\x02\n" +
 	"\aVerdict\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Verdict.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12$\n" +
 	"\x04rows\x18\x04 \x03(\v2\x10.sluice.wire.RowR\x04rows\x12\x12\n" +
 	"\x04step\x18\x05 \x01(\rR\x04step\x12\x14\n" +
-	"\x05found\x18\x06 \x01(\fR\x05found\"T\n" +
+	"\x05found\x18\x06 \x01(\fR\x05found\x12\x1d\n" +
+	"\tretryable\x18\xd2\x01 \x01(\bR\tretryable\"T\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\f\n" +
 	"\bACCEPTED\x10\x01\x12\t\n" +

@@ -202,3 +202,15 @@ func reversibleAfterRead(s *shop) {
 	c.commit(call{"glance", nil}, noted("pin", "unchecked"))
 	s.want("SELECT id, note FROM notes ORDER BY id", "1,before;2,unchecked")
 }
+
+func lostSessions(s *shop) {
+	s.db.Run(s, `CREATE SEQUENCE attempts; CREATE FUNCTION cut() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			IF nextval('attempts') <= 3 THEN PERFORM pg_terminate_backend(pg_backend_pid()), pg_sleep(60); END IF; RETURN new; END $$;
+		CREATE TRIGGER cut BEFORE UPDATE ON stock FOR EACH ROW EXECUTE FUNCTION cut()`)
+	c := s.start()
+	_, err := client.Run(s.Context(), c.Client, client.Workflow{ID: "cut"}, func(ctx context.Context, tx *client.Tx) (any, error) {
+		return client.Call[any](ctx, tx, "take", client.Args{"sku": 1})
+	})
+	must(s.T, err)
+	s.want("SELECT qty FROM stock WHERE sku = 1", "99")
+}

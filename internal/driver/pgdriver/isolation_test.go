@@ -22,6 +22,7 @@ func TestIsolation(t *testing.T) {
 		"a call's settings end with it":                                 callSettingsEnd,
 		"an intent's statements share one time limit":                   sharedTimeLimit,
 		"slow intents wait outside the lane":                            slowIntents,
+		"only a refusal for lost sessions is retryable":                 lostSessions,
 		"slow reads leave connections for others":                       slowReads,
 	})
 }
@@ -112,6 +113,16 @@ func slowIntents(l *lab) {
 	l.want("SELECT last_value FROM naps", "3")
 	if !l.stepwise { // it takes 15 s
 		l.eventually(slow...)
+	}
+}
+
+func lostSessions(l *lab) {
+	l.start(stockSchema, stockConfig, statement("end", "bufferable", "SELECT pg_terminate_backend(pg_backend_pid()), pg_sleep(60)", ""))
+	batch := l.batch(steps{l.call("end", "{}")}, steps{l.add("stock/a", 99)})
+	for range 2 { // the second time, the verdicts are recalled
+		verdicts := l.wantVerdicts(l.finish(batch), "refused refused")
+		l.wantIn(fmt.Sprint(verdicts[0].Retryable, verdicts[1].Retryable), "true false")
+		l.open()
 	}
 }
 

@@ -149,7 +149,7 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 		return nil, driver.Answer{}, err
 	}
 	if suspicion.refusal != "" && attempts[0].foregone == nil {
-		attempts[0].foregone = &wire.Verdict{Kind: wire.Verdict_REFUSED, Reason: suspicion.refusal}
+		attempts[0].foregone = &wire.Verdict{Kind: wire.Verdict_REFUSED, Reason: suspicion.refusal, Retryable: suspicion.retryable}
 	}
 	if err := t.decide(ctx, attempts); err != nil {
 		if causeOf(err) == causeSession && !errors.Is(ctx.Err(), context.Canceled) {
@@ -252,12 +252,14 @@ func (s *laneSession) recall(ctx context.Context, batch *driver.Batch, at *progr
 	understood := true
 	read := query{sql: readVerdictsSQL, params: texts(s.lane, number(batch.After))}
 	read.onRow = func(_ []pgconn.FieldDescription, c [][]byte) {
-		i, kind := parseNumber(c[0])-batch.After-1, wire.Verdict_Kind(wire.Verdict_Kind_value[string(c[1])])
+		name, retryable := strings.CutSuffix(string(c[1]), retryableSuffix)
+		i, kind := parseNumber(c[0])-batch.After-1, wire.Verdict_Kind(wire.Verdict_Kind_value[name])
 		if i >= uint64(len(verdicts)) || kind == wire.Verdict_UNSPECIFIED {
 			understood = false
 			return
 		}
 		v := verdicts[i]
+		v.Retryable = retryable
 		v.Kind, v.Reason, v.Step, v.Found = kind, string(c[2]), uint32(parseNumber(c[3])), append([]byte(nil), c[4]...)
 	}
 	_, err := exchange(ctx, s.conn, read, s.move(*at), query{sql: durableSQL}, query{sql: "COMMIT"})
@@ -265,6 +267,16 @@ func (s *laneSession) recall(ctx context.Context, batch *driver.Batch, at *progr
 		err = misfitf("sluice_verdicts has a row that Sluice did not write")
 	}
 	return verdicts, err
+}
+
+const retryableSuffix = ", RETRYABLE"
+
+// storedKind returns a verdict's kind as sluice_verdicts holds it.
+func storedKind(v *wire.Verdict) string {
+	if v.Retryable {
+		return v.Kind.String() + retryableSuffix
+	}
+	return v.Kind.String()
 }
 
 // commit stores the verdicts with the changes that they describe.
@@ -280,7 +292,7 @@ func (s *laneSession) commit(ctx context.Context, t *transaction, batch *driver.
 		if v.Kind != wire.Verdict_ACCEPTED {
 			// A reason may quote an argument, and a byte that text cannot hold would fail every transaction.
 			v.Reason = strings.ToValidUTF8(strings.ReplaceAll(v.Reason, "\x00", ""), "")
-			params := texts(s.lane, number(v.Number), v.Kind.String(), v.Reason, number(uint64(v.Step)), string(v.Found))
+			params := texts(s.lane, number(v.Number), storedKind(v), v.Reason, number(uint64(v.Step)), string(v.Found))
 			queries = append(queries, query{sql: storeVerdictSQL, params: params})
 		}
 	}

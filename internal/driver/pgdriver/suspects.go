@@ -33,6 +33,9 @@ type suspects struct {
 type suspicion struct {
 	singly  bool
 	refusal string // if it must be refused without being applied
+	// retryable says that the refusal is for lost sessions. A trigger that ends its own session cannot
+	// be told from an administrator or a network that does, so the workflow may try again.
+	retryable bool
 }
 
 func (s *suspects) of(batch *driver.Batch) suspicion {
@@ -43,7 +46,7 @@ func (s *suspects) of(batch *driver.Batch) suspicion {
 		return suspicion{}
 	}
 	if s.number == first.Number && s.id == first.ID {
-		return suspicion{singly: true, refusal: s.refusal}
+		return suspicion{singly: true, refusal: s.refusal, retryable: s.sessionsLost >= maxSessionsLost}
 	}
 	return suspicion{singly: true}
 }

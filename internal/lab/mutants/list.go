@@ -260,6 +260,9 @@ var mutants = []mutant{
 	{name: "pg-one-tool-takes-the-pool", file: "internal/driver/pgdriver/shares.go", edits: []edit{
 		{"max(1, connections/2)", "connections"},
 	}},
+	{name: "pg-lost-sessions-are-final", file: "internal/driver/pgdriver/suspects.go", edits: []edit{
+		{"retryable: s.sessionsLost >= maxSessionsLost", "retryable: false"},
+	}},
 	{name: "pg-rows-not-locked", file: "internal/driver/pgdriver/row.go", edits: []edit{
 		{"case !u.MayLockRows:", "case true:"},
 	}},
