@@ -2624,26 +2624,28 @@ func (x *GetStatusRequest) GetMembers() bool {
 }
 
 type Status struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Leader        uint64                 `protobuf:"varint,1,opt,name=leader,proto3" json:"leader,omitempty"` // a replica's id
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	ClockUs       int64                  `protobuf:"varint,3,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
-	Committed     uint64                 `protobuf:"varint,4,opt,name=committed,proto3" json:"committed,omitempty"`
-	Aborted       uint64                 `protobuf:"varint,5,opt,name=aborted,proto3" json:"aborted,omitempty"`
-	Repairs       uint64                 `protobuf:"varint,6,opt,name=repairs,proto3" json:"repairs,omitempty"`
-	Open          uint64                 `protobuf:"varint,7,opt,name=open,proto3" json:"open,omitempty"` // tries that the log knows of
-	Waiting       uint64                 `protobuf:"varint,8,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	HeldEffects   uint64                 `protobuf:"varint,9,opt,name=held_effects,json=heldEffects,proto3" json:"held_effects,omitempty"` // sealed and not yet delivered
-	Parked        uint64                 `protobuf:"varint,10,opt,name=parked,proto3" json:"parked,omitempty"`
-	Workers       uint32                 `protobuf:"varint,11,opt,name=workers,proto3" json:"workers,omitempty"`
-	Gateways      uint32                 `protobuf:"varint,12,opt,name=gateways,proto3" json:"gateways,omitempty"`
-	Services      []*ServiceStatus       `protobuf:"bytes,13,rep,name=services,proto3" json:"services,omitempty"`
-	Commands      uint64                 `protobuf:"varint,14,opt,name=commands,proto3" json:"commands,omitempty"` // logged so far
-	Replicas      []*Replica             `protobuf:"bytes,15,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Connected     []*Gateway             `protobuf:"bytes,16,rep,name=connected,proto3" json:"connected,omitempty"`  // to the leader
-	Approvals     uint64                 `protobuf:"varint,17,opt,name=approvals,proto3" json:"approvals,omitempty"` // that wait for a person
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Leader      uint64                 `protobuf:"varint,1,opt,name=leader,proto3" json:"leader,omitempty"` // a replica's id
+	Epoch       uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ClockUs     int64                  `protobuf:"varint,3,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	Committed   uint64                 `protobuf:"varint,4,opt,name=committed,proto3" json:"committed,omitempty"`
+	Aborted     uint64                 `protobuf:"varint,5,opt,name=aborted,proto3" json:"aborted,omitempty"`
+	Repairs     uint64                 `protobuf:"varint,6,opt,name=repairs,proto3" json:"repairs,omitempty"`
+	Open        uint64                 `protobuf:"varint,7,opt,name=open,proto3" json:"open,omitempty"` // tries that the log knows of
+	Waiting     uint64                 `protobuf:"varint,8,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	HeldEffects uint64                 `protobuf:"varint,9,opt,name=held_effects,json=heldEffects,proto3" json:"held_effects,omitempty"` // sealed and not yet delivered
+	Parked      uint64                 `protobuf:"varint,10,opt,name=parked,proto3" json:"parked,omitempty"`
+	Workers     uint32                 `protobuf:"varint,11,opt,name=workers,proto3" json:"workers,omitempty"`
+	Gateways    uint32                 `protobuf:"varint,12,opt,name=gateways,proto3" json:"gateways,omitempty"`
+	Services    []*ServiceStatus       `protobuf:"bytes,13,rep,name=services,proto3" json:"services,omitempty"`
+	Commands    uint64                 `protobuf:"varint,14,opt,name=commands,proto3" json:"commands,omitempty"` // logged so far
+	Replicas    []*Replica             `protobuf:"bytes,15,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Connected   []*Gateway             `protobuf:"bytes,16,rep,name=connected,proto3" json:"connected,omitempty"`  // to the leader
+	Approvals   uint64                 `protobuf:"varint,17,opt,name=approvals,proto3" json:"approvals,omitempty"` // that wait for a person
+	// The accounts, or whole collections, whose service has contradicted sole_writer. It is no longer believed for them.
+	SoleWriterContradicted []string `protobuf:"bytes,230,rep,name=sole_writer_contradicted,json=soleWriterContradicted,proto3" json:"sole_writer_contradicted,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -2793,6 +2795,13 @@ func (x *Status) GetApprovals() uint64 {
 		return x.Approvals
 	}
 	return 0
+}
+
+func (x *Status) GetSoleWriterContradicted() []string {
+	if x != nil {
+		return x.SoleWriterContradicted
+	}
+	return nil
 }
 
 // Replica is what a replica says of itself to the gateway that was asked.
@@ -5175,7 +5184,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x04held\x18\x06 \x01(\bR\x04held\x12%\n" +
 	"\x0eneeds_approval\x18\a \x01(\bR\rneedsApproval\",\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
-	"\amembers\x18\x01 \x01(\bR\amembers\"\x94\x04\n" +
+	"\amembers\x18\x01 \x01(\bR\amembers\"\xcf\x04\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x04R\x06leader\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
@@ -5194,7 +5203,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\bcommands\x18\x0e \x01(\x04R\bcommands\x12.\n" +
 	"\breplicas\x18\x0f \x03(\v2\x12.sluice.v1.ReplicaR\breplicas\x120\n" +
 	"\tconnected\x18\x10 \x03(\v2\x12.sluice.v1.GatewayR\tconnected\x12\x1c\n" +
-	"\tapprovals\x18\x11 \x01(\x04R\tapprovals\"\xf6\x01\n" +
+	"\tapprovals\x18\x11 \x01(\x04R\tapprovals\x129\n" +
+	"\x18sole_writer_contradicted\x18\xe6\x01 \x03(\tR\x16soleWriterContradicted\"\xf6\x01\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12.\n" +

@@ -2056,6 +2056,17 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SoleWriterContradicted) > 0 {
+		for iNdEx := len(m.SoleWriterContradicted) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SoleWriterContradicted[iNdEx])
+			copy(dAtA[i:], m.SoleWriterContradicted[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SoleWriterContradicted[iNdEx])))
+			i--
+			dAtA[i] = 0xe
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
 	if m.Approvals != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Approvals))
 		i--
@@ -5026,6 +5037,12 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.Approvals != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Approvals))
+	}
+	if len(m.SoleWriterContradicted) > 0 {
+		for _, s := range m.SoleWriterContradicted {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11033,6 +11050,38 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 230:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SoleWriterContradicted", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SoleWriterContradicted = append(m.SoleWriterContradicted, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

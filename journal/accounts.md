@@ -73,6 +73,13 @@ On a ledger that keeps a fee of 2 it ran 500 times, and left 2. On one that retu
 **A lower version is not an answer.** A load with a lower version was ignored, yet counted as the try's answer, so a remembered 90 was confirmed by a ledger that said 10.
 Believing it would be as wrong, since it may come from a copy that lags. It is now asked again. The version is kept on the shelf, so this holds for `record_memory` after the account's last use.
 
+**Ceilings are declared too.** On a ledger that holds at most 100, a credit committed on the room that a pending debit had made, and the refund was refused for good.
+A credit now needs a `max`, which is validated like a debit's `min`. I considered trusting no declaration, and having every entry wait for the pending entries
+of the other sign. That never ends on the revenue account, and was not built. So a false bound still breaks the rule. A refused undo is sent again when an answer shows room.
+
+**After a yes.** Refusals and opaque reads are made again after every yes. Simply repeating a read would undo the calls made on top of it, which then get new ids and need
+a new yes, without end. Such a read is instead compared with one from just before the question (`gateway/reread.go`).
+
 **The cost.** A model may be told that a charge went through and then, in a repair, that it did not.
 
 `edges.toml` lives on these paths. Scripts: `pending_credit_spent`, `refusal_caused_by_a_pending_debit`,

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 
@@ -51,7 +52,7 @@ func parseOperation(t *table, tool *Tool) *operation {
 		op.amount, op.negate = parseNumber(t, "amount", tool), t.flag("negate")
 		op.parseBounds(t, tool)
 		if tool.Records.Account {
-			op.checkEntry(t)
+			op.checkEntry(t, tool)
 			op.parseFee(t, tool)
 		}
 	case wire.Op_CHECK:
@@ -63,11 +64,27 @@ func parseOperation(t *table, tool *Tool) *operation {
 }
 
 // checkEntry refuses a debit without a bound, which could commit on a credit that never does.
-func (o *operation) checkEntry(t *table) {
+func (o *operation) checkEntry(t *table, tool *Tool) {
 	o.entry = true
 	negative := o.amount != nil && o.amount.constant < 0
 	if o.negate != negative && o.min == nil {
 		t.failf("min", "a debit needs the balance below which the service refuses it, such as 0")
+	}
+	if o.negate == negative {
+		o.parseCeiling(t, tool)
+	}
+}
+
+// parseCeiling has no default. Under an undeclared ceiling, a credit could commit on the room
+// that a pending debit has made, and the service would then refuse that debit's refund for good.
+func (o *operation) parseCeiling(t *table, tool *Tool) {
+	switch t.values["max"] {
+	case nil:
+		t.failf("max", "a credit needs the balance above which the service refuses it, or inf if there is none")
+	case math.Inf(1):
+		t.read["max"] = true
+	default:
+		o.max = parseNumber(t, "max", tool)
 	}
 }
 

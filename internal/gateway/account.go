@@ -12,23 +12,31 @@ import (
 // loadBalance gets an account's committed balance through the log. Other programs move money too,
 // so the log has the service asked first, unless the service has answered this try already.
 func (t *Try) loadBalance(ctx context.Context, c *Call) error {
+	b, err := t.readBalance(ctx, c, false)
+	if err == nil {
+		t.bases[b.Resource] = &base{Base: b, firm: true}
+	}
+	return err
+}
+
+// readBalance has the service asked if the log demands that, and in any case with anew.
+func (t *Try) readBalance(ctx context.Context, c *Call, anew bool) (*wire.Base, error) {
 	var loaded *wire.Base
 	for range maxRounds {
 		read := &wire.Read{Base: &wire.Base{Resource: c.Resources[0]}, Account: true, Loaded: loaded}
 		reply, err := t.log(ctx, &wire.Command{Body: &wire.Command_Read{Read: read}})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		b := reply.Bases[0]
-		if b.State == wire.Base_KNOWN {
-			t.bases[b.Resource] = &base{Base: b, firm: true}
-			return nil
+		if b.State == wire.Base_KNOWN && (loaded != nil || !anew) {
+			return b, nil
 		}
 		if loaded, err = t.loadFromService(ctx, c, b.Position); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return api.Errorf(api.Error_OVERLOADED, "the answers about %s cannot be put in order: "+
+	return nil, api.Errorf(api.Error_OVERLOADED, "the answers about %s cannot be put in order: "+
 		"its version must rise with each entry, and a load must not come from a copy that lags", c.Resources[0])
 }
 

@@ -106,6 +106,12 @@ func (t *Try) decide(ctx context.Context, r *api.CommitRequest) (err error) {
 			continue
 		}
 		steps := t.addDecider(seal)
+		if err := t.addWitnesses(ctx, seal); err != nil {
+			return err
+		}
+		if err := t.confirmBalances(ctx, seal); err != nil {
+			return err
+		}
 		t.seals++
 		seal.ConfigurationVersion = version
 		seal.Number, seal.Result, seal.BudgetMs = t.seals, []byte(r.ResultJson), 2*min(r.SlowestStepMs, 1<<30)
@@ -132,6 +138,9 @@ func (t *Try) decide(ctx context.Context, r *api.CommitRequest) (err error) {
 		}
 		for _, i := range reply.Stale.Looks {
 			delete(t.looks, looks[i])
+		}
+		if err := t.reread(ctx, reply.Stale); err != nil {
+			return err
 		}
 		if stale := reply.Stale; stale.Undone || len(stale.Aged) > 0 {
 			remake := func(p *wire.Posting) bool { return stale.Undone || slices.Contains(stale.Aged, p.Effect) }

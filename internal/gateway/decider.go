@@ -148,30 +148,42 @@ func (t *Try) sealedLook(c *Call) *wire.Look {
 }
 
 // addDecider names a reviewed run's decider in its seal, if it has one, and returns the call of each step.
-// Opaque reads come first, because they saw none of the run's buffered writes.
 func (t *Try) addDecider(seal *wire.Seal) (calls []*Call) {
 	if seal.Decline != nil {
 		return t.addDeclineDecider(seal)
 	}
+	for _, c := range t.calls {
+		if c.counts() && c.Tool.Decider() != "" && c.Tool.Decides {
+			seal.Decider = &wire.Decider{Kind: wire.Decider_CALL, Service: c.Tool.Service.Name}
+		}
+	}
+	calls = t.deciderCalls()
+	nameDecider(seal, calls, t.steps(seal, calls))
+	return calls
+}
+
+// deciderCalls returns the calls that are a decider's steps.
+// Opaque reads come first, because they saw none of the run's buffered writes.
+func (t *Try) deciderCalls() (calls []*Call) {
 	var reads []*Call
 	for _, c := range t.calls {
 		switch {
-		case !c.counts() || c.Tool.Decider() == "":
-		case c.Tool.Decides:
-			seal.Decider = &wire.Decider{Kind: wire.Decider_CALL, Service: c.Tool.Service.Name}
+		case !c.counts() || c.Tool.Decider() == "" || c.Tool.Decides:
 		case c.Op != nil, c.Tool.Held() && c.stands():
 			calls = append(calls, c)
 		case c.Tool.Rechecked:
 			reads = append(reads, c)
 		}
 	}
-	calls = append(reads, calls...)
+	return append(reads, calls...)
+}
+
+func (t *Try) steps(seal *wire.Seal, calls []*Call) *wire.Steps {
 	var steps wire.Steps
 	for _, c := range calls {
 		steps.Steps = append(steps.Steps, t.step(seal, c))
 	}
-	nameDecider(seal, calls, &steps)
-	return calls
+	return &steps
 }
 
 // nameDecider has the service of the steps' calls decide a seal, if there are any steps.

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"context"
 	"slices"
 	"strings"
 
 	"sluice/api"
+	"sluice/internal/catalog"
 	"sluice/internal/record"
 	"sluice/internal/wire"
 )
@@ -59,8 +61,11 @@ func less(bound *int64, n int64) *int64 {
 }
 
 // addDeclineDecider is addDecider for a run that declines. The log knows none
-// of a decider's values, so the decider gets the run's reads, and none of its writes.
+// of a decider's values, so the decider gets the run's reads, and applies none of its writes.
 func (t *Try) addDeclineDecider(seal *wire.Seal) (calls []*Call) {
+	if calls = t.addRehearsal(seal); calls != nil {
+		return calls
+	}
 	var steps wire.Steps
 	for _, c := range t.calls {
 		if c.counts() && c.Tool.Rechecked {
@@ -71,15 +76,71 @@ func (t *Try) addDeclineDecider(seal *wire.Seal) (calls []*Call) {
 		if !a.Decided {
 			continue
 		}
-		first := slices.IndexFunc(t.calls, func(c *Call) bool { return c.counts() && c.Op != nil && c.Resources[0] == a.Base.Resource })
+		first := t.firstUse(a.Base.Resource)
 		for _, op := range a.Ops {
 			step := &wire.Step{Resource: a.Base.Resource, Op: op, Exact: op.Kind == wire.Op_GET}
 			if step.Exact {
 				step.Before = a.Base.Value
 			}
-			steps.Steps, calls = append(steps.Steps, step), append(calls, t.calls[first])
+			steps.Steps, calls = append(steps.Steps, step), append(calls, first)
 		}
 	}
 	nameDecider(seal, calls, &steps)
 	return calls
+}
+
+// addRehearsal has a database make a declining run's writes too, if an answer was given after one of them. The database
+// may round 1.005 to 1.01, so the run may have read what no serial order gives. The steps end with a check that no value
+// passes. The database therefore rolls them all back, and a verdict that names that step says that all the others held.
+func (t *Try) addRehearsal(seal *wire.Seal) []*Call {
+	calls := t.deciderCalls()
+	answered := func(c *Call) bool {
+		return c.Op != nil && (c.Tool.Tier == catalog.Read || c.Op.Min != nil || c.Op.Max != nil || !c.stands())
+	}
+	for len(calls) > 0 && !answered(calls[len(calls)-1]) {
+		calls = calls[:len(calls)-1]
+	}
+	if len(calls) == 0 {
+		return nil
+	}
+	last := calls[len(calls)-1]
+	if _, wrote := t.history(last); !wrote || !last.Tool.Service.HasLane {
+		return nil
+	}
+	steps := t.steps(seal, calls)
+	never := &wire.Op{Kind: wire.Op_CHECK, Field: last.Op.Field, Min: new(int64(1)), Max: new(int64(0))}
+	steps.Steps = append(steps.Steps, &wire.Step{Resource: last.Resources[0], Op: never})
+	nameDecider(seal, calls, steps)
+	seal.Decider.Stop = uint32(len(steps.Steps))
+	return calls
+}
+
+// confirmBalances tells the log what the services now say about a declining run's accounts, if the run
+// has also read something else that other programs write. Otherwise: the run finds too little money, another
+// program pays in and then marks the invoice as paid, and the run reports a paid invoice with no money.
+//
+// The try's own values stay as they are. So it is the log that finds them stale, and gives the repair its claims.
+func (t *Try) confirmBalances(ctx context.Context, seal *wire.Seal) error {
+	if seal.Decline == nil {
+		return nil
+	}
+	var accounts []*Call
+	for _, a := range seal.Records {
+		if c := t.firstUse(a.Base.Resource); a.Account && !c.Tool.Records.SoleWriter {
+			accounts = append(accounts, c)
+		}
+	}
+	if seal.Decider == nil && len(accounts)+len(seal.Looks) < 2 {
+		return nil
+	}
+	for _, c := range accounts {
+		if _, err := t.readBalance(ctx, c, true); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *Try) firstUse(resource string) *Call {
+	return t.calls[slices.IndexFunc(t.calls, func(c *Call) bool { return c.counts() && c.Op != nil && c.Resources[0] == resource })]
 }

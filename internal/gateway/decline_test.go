@@ -101,3 +101,18 @@ func TestADeclinesConditionsHoldOfJustTheValuesThatGiveItsAnswers(t *testing.T) 
 		t.Errorf("%v has a write", reads)
 	}
 }
+
+func TestADeclineDoesNotSeeAnotherProgramsLaterWriteWithoutItsEarlierEntry(t *testing.T) {
+	for _, later := range []string{"profile", "balance"} {
+		onRig(t, "", func(r *rig) {
+			r.move("ann", 5)
+			a := r.begin("a")
+			r.want("the charge", a.call("charge", "ann", 50), "REFUSED")
+			r.move("ann", 100)
+			r.profile++
+			r.move("bob", 1)
+			a.call(later, "bob", 0)
+			r.want("the decline", a.decline(), "REPAIR")
+		})
+	}
+}

@@ -250,7 +250,7 @@ func (t *Try) newPosting(c *Call) *wire.Posting {
 	p.ConfigurationVersion = c.version
 	p.Payload = encode(&wire.Payload{Tool: call.Tool.Name, Arguments: call.Arguments})
 	if call.Op != nil {
-		p.Account, p.Delta, p.Floor = true, call.Op.Delta, call.Op.Min
+		p.Account, p.Delta, p.Floor, p.Ceiling = true, call.Op.Delta, call.Op.Min, call.Op.Max
 	} else {
 		p.Tool, p.Commutes = call.Tool.Name, call.Tool.CommutesWith
 		p.FreshForMs = call.Tool.Lifetime.Milliseconds() / 2 // the other half is for delivering what it holds

@@ -23,6 +23,7 @@ op = "add"
 key = "{key}"
 amount = "n"
 fee = 2
+max = inf
 request = { path = "/" }
 undo = { path = "/" }
 `
@@ -133,13 +134,17 @@ func TestARefusalThatChangesTheEffectsEachTimeDoesNotKeepAPersonAsked(t *testing
 	onRig(t, "", func(r *rig) {
 		r.bareRefusals = true
 		a := r.begin("a")
-		for requestID, want := range []string{"REPAIR", "COMMITTED"} {
+		run := func(requestID int) pending[string] {
 			a.call("charge", "ann", 10)
 			a.call("ship", "ann", requestID)
-			commit := a.startCommit()
-			r.approve()
-			r.want("after the yes", commit.result(), want)
+			return a.startCommit()
 		}
+		for requestID := range 4 {
+			commit := run(requestID)
+			r.approve()
+			r.want("after the yes", commit.result(), "REPAIR")
+		}
+		r.want("the fifth run", run(4).result(), "ABORTED SERVICE_FAILED")
 	})
 }
 

@@ -38,7 +38,7 @@ put = { records = "item", key = "{key}", op = "put", value = "n" }
 balance = { records = "funds", key = "{key}", op = "get" }
 covers = { records = "funds", key = "{key}", op = "check", min = "n" }
 charge = { records = "funds", key = "{key}", op = "add", amount = "n", fee = 0, negate = true, min = 0, request = { path = "/" }, undo = { path = "/" } }
-credit = { records = "funds", key = "{key}", op = "add", amount = "n", fee = 0, request = { path = "/" }, undo = { path = "/" } }
+credit = { records = "funds", key = "{key}", op = "add", amount = "n", fee = 0, max = inf, request = { path = "/" }, undo = { path = "/" } }
 profile = { service = "firm", tier = "read", resources = ["customer/{key}"], request = { path = "/" } }
 open_order = { service = "firm", tier = "reversible", resources = ["customer/{key}/orders"], request = { path = "/" }, undo = { path = "/" } }
 add_line = { service = "firm", tier = "reversible", resources = ["order/{key}"], request = { path = "/" }, undo = { path = "/" } }
@@ -313,9 +313,11 @@ type firm struct {
 	returnsFees    bool  // with an undo
 	dailyLimit     int64 // on the debits that stand, if not 0
 	spent          int64
-	bareRefusals   bool // they have no balance
-	noOverdrafts   bool // even by an undo
-	frozenVersions bool // as with a coarse timestamp
+	ceiling        int64 // on each balance, if not 0
+	profile        int   // another program's part of what the profile tool returns
+	bareRefusals   bool  // they have no balance
+	noOverdrafts   bool  // even by an undo
+	frozenVersions bool  // as with a coarse timestamp
 	refuseRefunds  bool
 	slow           map[string]chan struct{} // by request: it takes effect at once, and is answered when this closes
 }
@@ -385,6 +387,8 @@ func (f *firm) serve(c *driver.Call, key string) driver.Answer {
 	switch name := c.Tool.Name; {
 	case c.Account != "":
 		return f.enter(c)
+	case name == "profile":
+		return driver.Answer{Kind: driver.Done, Value: fmt.Appendf(nil, "[%d,%d]", f.profile, f.orders)}
 	case name == "open_order" && !c.Undo:
 		f.orders++
 		return driver.Answer{Kind: driver.Done, Value: strconv.AppendInt(nil, int64(f.orders), 10)}
@@ -407,6 +411,7 @@ func (f *firm) enter(c *driver.Call) driver.Answer {
 	}
 	overdraws := amount < 0 && f.balances[c.Account]+amount < 0 && (!c.Undo || f.noOverdrafts)
 	overLimit := debited > 0 && f.dailyLimit > 0 && f.spent+debited > f.dailyLimit
+	overLimit = overLimit || amount > 0 && f.ceiling > 0 && f.balances[c.Account]+amount > f.ceiling
 	answer := driver.Answer{Kind: driver.Refused, Reason: "the ledger says no"}
 	if !overdraws && !overLimit && !(f.refuseRefunds && debited < 0) {
 		if debited > 0 {

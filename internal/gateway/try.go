@@ -30,26 +30,27 @@ type Try struct {
 	asked   atomic.Bool
 
 	// mu is held except while waiting for the leader, a service or another call.
-	mu       sync.Mutex
-	run      uint32
-	calls    []*Call // by index
-	previous []*Call // those of the run before
-	bases    map[string]*base
-	looks    map[callName]*look
-	postings postings
-	question string // the digest of the question that was open when the try came here, until its first commit
-	fetches  int    // rises whenever a call has waited for a fact
-	seals    uint32
-	verdicts verdicts
-	sealed   bool
-	repair   *api.Repair // set from the end of a stale run to the start of the next
-	outcome  *api.Outcome
-	logged   bool   // txn knows of it
-	unheard  bool   // it has made calls since txn last heard of it
-	heardUs  int64  // when that was, by the log's clock
-	resumed  bool   // it may have made calls elsewhere
-	absent   bool   // its caller is
-	prefix   string // of its placeholders, once that has been needed
+	mu          sync.Mutex
+	run         uint32
+	calls       []*Call // by index
+	previous    []*Call // those of the run before
+	bases       map[string]*base
+	looks       map[callName]*look
+	postings    postings
+	question    string // the digest of the question that was open when the try came here, until its first commit
+	rereadAfter uint64 // the position of the last yes after which the opaque reads were made again
+	fetches     int    // rises whenever a call has waited for a fact
+	seals       uint32
+	verdicts    verdicts
+	sealed      bool
+	repair      *api.Repair // set from the end of a stale run to the start of the next
+	outcome     *api.Outcome
+	logged      bool   // txn knows of it
+	unheard     bool   // it has made calls since txn last heard of it
+	heardUs     int64  // when that was, by the log's clock
+	resumed     bool   // it may have made calls elsewhere
+	absent      bool   // its caller is
+	prefix      string // of its placeholders, once that has been needed
 
 	basesSince uint64 // the oldest version of the configuration under which one of bases may have been loaded
 }

@@ -59,6 +59,6 @@ func TestAWaitForApprovalOutlastsRequestsAndTheTimeOut(t *testing.T) {
 	s.call("commit", nil, statusWaiting)
 	rig.Judge(t, "deny", s.name, rig.Asked(t, s.name))
 	s.answer()
-	s.call("commit", nil, statusAborted, "denied by :ann: as agreed", "final")
+	s.call("commit", nil, statusAborted, "denied by ann: as agreed", "final")
 	s.expect(10)
 }

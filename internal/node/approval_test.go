@@ -104,7 +104,7 @@ func TestNoTranscriptGetsPastApproval(t *testing.T) {
 	c.judge("APPROVE", small).fails(http.StatusNotFound, "NOT_FOUND", "changed")
 	c.judge("KIND_UNSPECIFIED", large).fails(http.StatusBadRequest, "INVALID", "kind")
 	c.judge("DENY", large).has("code", "")
-	if e := (<-verdict).GetOutcome().GetError(); e.GetCode() != api.Error_DENIED || e.Message != "denied by :bob: too dear" || e.Retryable {
+	if e := (<-verdict).GetOutcome().GetError(); e.GetCode() != api.Error_DENIED || e.Message != "denied by bob: too dear" || e.Retryable {
 		t.Errorf("it is told %#v", e)
 	}
 	c.curl("Begin", "{'workflow':'w','try':2}").has("outcome.error.code", "DENIED")

@@ -56,6 +56,9 @@ func (p *page) status(s *api.Status) {
 	if s.Approvals > 0 {
 		p.row("approvals", fmt.Sprintf("%d wait for a person", s.Approvals))
 	}
+	if names := s.SoleWriterContradicted; len(names) > 0 {
+		p.row("sole_writer", "is false, and no longer believed, for "+strings.Join(names, ", "))
+	}
 	if len(s.Services) > 0 {
 		p.row()
 		p.row("SERVICE", "OWED", "IN FLIGHT")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"sluice/api"
 	"sluice/internal/wire"
@@ -18,6 +19,9 @@ const (
 	person = "(approval)"
 	// keptVerdicts is how many of the latest answers are remembered.
 	keptVerdicts = maxPage
+	// maxSpoiledYeses ends a try whose effects change each time that its calls are made again after a yes.
+	// A refusal may have a new request id each time, and a workflow that mails its text could never commit.
+	maxSpoiledYeses = 4
 )
 
 // approved reports whether a seal needs no yes, or has one for these very effects.
@@ -30,11 +34,21 @@ func (t *try) approved(seal *wire.Seal) bool {
 func denied(outcome *api.Outcome) bool { return outcome.Error.GetCode() == api.Error_DENIED }
 
 // ask puts a valid seal's question. It returns nil if the try has aborted instead.
-func (m *Machine) ask(t *try, ask *wire.Ask) *obstacle {
+func (m *Machine) ask(t *try, seal *wire.Seal) *obstacle {
+	ask := seal.Ask
 	if limit := m.settings().MaxApprovals; len(m.asking) >= int(limit) {
 		m.abort(t, api.Errorf(api.Error_OVERLOADED, "%d workflows are waiting for approval already", limit))
 		return nil
 	}
+	if t.YesesBeforeRepeats >= maxSpoiledYeses {
+		reason := api.Errorf(api.Error_SERVICE_FAILED, "the effects of workflow %q changed after each of %d approvals, "+
+			"when its refused calls and opaque reads were made again; keep what differs each time, "+
+			"such as a request id or the time, out of its effects", t.Id.Workflow, t.YesesBeforeRepeats)
+		reason.Retryable = false
+		m.abort(t, reason)
+		return nil
+	}
+	t.Witnesses = seal.Witnesses
 	t.Yes, t.Question = nil, &wire.Question{Ask: ask, Position: m.next(), SinceUs: m.now(), DeadlineUs: t.Id.DeadlineUs}
 	m.asking[t] = true
 	// A worker cannot win more time by changing its question.
@@ -98,11 +112,13 @@ func (t *try) undone(seal *wire.Seal) bool {
 
 // refusedBeforeYes returns the refused calls that must be made again after a yes. Otherwise a frozen
 // account could be thawed while the person thinks, and the workflow would commit "payment declined" hours later.
-//
-// Only the first yes counts. A refusal may have a new request id each time, and a workflow that mails its
-// text would otherwise have new effects, and need another yes, for ever.
 func (t *try) refusedBeforeYes(seal *wire.Seal) []uint64 {
 	return slices.DeleteFunc(slices.Clone(seal.Refusals), func(effect uint64) bool { return effect > t.ApprovedAt })
+}
+
+// readBeforeYes reports whether a seal's opaque reads must be made again, for the same reason.
+func (t *try) readBeforeYes(seal *wire.Seal) bool {
+	return seal.RereadAfter != nil && *seal.RereadAfter != t.ApprovedAt
 }
 
 // redo sends a seal back to make its reversible calls again. Its yes stands if its effects stay the same,
@@ -130,15 +146,19 @@ func (m *Machine) judge(command uint64, v *api.Verdict) *wire.Reply {
 	m.cluster.Verdicts = keepLast(m.cluster.Verdicts, v, keptVerdicts)
 	m.cluster.VerdictCommands = keepLast(m.cluster.VerdictCommands, command, keptVerdicts)
 	if v.Kind != api.Verdict_APPROVE {
+		by := cmp.Or(strings.Trim(v.By, ":"), "an unnamed operator") // the token's name and the operator's may both be empty
 		for _, t := range branches {
-			m.abort(t, api.Errorf(api.Error_DENIED, "denied by %s: %s", v.By, cmp.Or(v.Reason, "no reason was given")))
+			m.abort(t, api.Errorf(api.Error_DENIED, "denied by %s: %s", by, cmp.Or(v.Reason, "no reason was given")))
 		}
 		return &wire.Reply{}
 	}
 	t := m.tries.Edit(branches[i].Born)
 	m.closeQuestion(t)
 	t.Yes, t.UnansweredUs = v, 0
-	t.ApprovedAt = cmp.Or(t.ApprovedAt, m.cluster.Position)
+	t.ApprovedAt = m.cluster.Position
+	if seal := t.seal(); len(seal.GetRefusals())+len(seal.GetLooks()) > 0 {
+		t.YesesBeforeRepeats++
+	}
 	t.expireReadings()
 	m.wake(t)
 	return &wire.Reply{}

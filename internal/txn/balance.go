@@ -26,6 +26,7 @@ func (m *Machine) readAccount(t *try, read *wire.Read) (*wire.Reply, *obstacle) 
 		balance, _ := record.Number(loaded.Value, "")
 		reading.AnsweredAt = m.cluster.Position
 		m.takeBalance(r.reckoning(), balance, loaded.Version, loaded.Position)
+		m.retryUndos(r)
 		m.reconcile(r)
 		m.eased(r)
 	}
@@ -96,7 +97,7 @@ func (t *try) answeredAt(account string) (at uint64) {
 
 // mayUseBalance is true at once of a balance that nothing but Sluice's own commits can have changed.
 func (m *Machine) mayUseBalance(t *try, r *resource) bool {
-	if r.Known && slices.Contains(m.settings().SoleWriter, root(r.Name)) {
+	if r.Known && m.soleWriter(r.Name) {
 		return true
 	}
 	at := t.answeredAt(r.Name)
@@ -118,8 +119,8 @@ func (m *Machine) reconciling(t *try, r *resource) *obstacle {
 // So a debit on a busy account seldom waits for a reconciliation.
 func (t *try) surelyCovers(r *resource, ops []*wire.Op) bool {
 	least, ok := r.leastBalance()
-	refused := slices.ContainsFunc(ops, (*wire.Op).GetRefused)
-	return ok && !refused && record.Commutes(ops) && t.answeredAt(r.Name) != 0 && record.Holds(nil, record.Integer(least), ops)
+	needsMore := slices.ContainsFunc(ops, func(op *wire.Op) bool { return op.Refused || op.Max != nil })
+	return ok && !needsMore && record.Commutes(ops) && t.answeredAt(r.Name) != 0 && record.Holds(nil, record.Integer(least), ops)
 }
 
 // awaitBalance returns what a seal must wait for before its use of an account can be validated.

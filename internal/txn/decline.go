@@ -57,3 +57,8 @@ func (t *try) sawOnlyItsSnapshot(seal *wire.Seal) bool {
 	return t.SnapshotAt != 0 && len(seal.Looks)+len(seal.Refusals) == 0 &&
 		!slices.ContainsFunc(seal.Postings, opaque) && !slices.ContainsFunc(seal.Records, otherMoment)
 }
+
+// rehearsed reports whether a database has made all of a declining run's steps, up to the one that rolls them back.
+func rehearsed(seal *wire.Seal, v *wire.Verdict) bool {
+	return seal.Decline != nil && v.Kind == wire.Verdict_STALE && v.Step != 0 && v.Step == seal.Decider.Stop
+}

@@ -20,7 +20,9 @@ func (m courierDesk) Limits(service string) *wire.ServiceLimits { return m.limit
 func (m courierDesk) Push(gateway uint64, job *wire.Job) {
 	if job.Effects[0].Undo {
 		if e := m.outbox.Edit(job.Effects[0].Id); e.Links.Account {
-			m.sent(e, m.resources.Edit(e.Links.Resources[0]))
+			r := m.resources.Edit(e.Links.Resources[0])
+			m.sent(e, r)
+			e.Links.BalanceWhenSent, e.Links.VersionWhenSent = r.Reckoning.Balance, r.Reckoning.Version
 		}
 	}
 	m.push(gateway, job)
@@ -66,7 +68,7 @@ func (m courierDesk) Finished(e *wire.Effect, result *wire.Result) {
 }
 
 func (m courierDesk) Parked(e *wire.Effect) {
-	if m.reissueUndo(e) {
+	if m.reissueUndo(e) || m.retryIfRoom(e) {
 		return
 	}
 	defer m.markParked(e) // after the abort, whose undos follow it

@@ -177,7 +177,7 @@ func (m *Machine) decide(t *try, gateway uint64, seal *wire.Seal, mayRepair bool
 	switch {
 	case valid && !t.approved(seal):
 		m.startUnchanged(t, seal)
-		return nil, m.ask(t, seal.Ask)
+		return nil, m.ask(t, seal)
 	case valid:
 		if o := m.displaced(t, seal); o != nil {
 			return nil, o
@@ -282,6 +282,9 @@ func (m *Machine) validate(t *try, seal *wire.Seal) (repair *wire.Reply, valid b
 	repair.ConfigurationVersion = m.configurationVersion()
 	repair.Stale = &wire.Stale{Undone: t.undone(seal), Aged: append(m.aged(t, seal), t.refusedBeforeYes(seal)...)}
 	valid = valid && len(repair.Stale.Aged) == 0
+	if t.readBeforeYes(seal) {
+		repair.Stale.Yes, repair.Stale.Witnesses, valid = t.ApprovedAt, t.Witnesses, false
+	}
 	for _, a := range seal.Records {
 		if a.Base == nil {
 			continue

@@ -167,6 +167,9 @@ func (m *Machine) conclude(t *try, v *wire.Verdict, result []byte) {
 	t.Intent = nil
 	m.wakeWaiters(waitKey{holder: t.Born})
 	m.learn(seal, v)
+	if rehearsed(seal, v) {
+		m.acceptDecline(t, seal)
+	}
 	if v.Kind == wire.Verdict_ACCEPTED {
 		if seal.Decline != nil {
 			m.acceptDecline(t, seal)

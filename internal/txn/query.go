@@ -129,6 +129,7 @@ func (m *Machine) summary() *api.Status {
 
 func (m *Machine) status() *api.Status {
 	s := m.summary()
+	s.SoleWriterContradicted = m.otherWriters()
 	for _, service := range s.Services {
 		s.HeldEffects += service.Owed
 	}

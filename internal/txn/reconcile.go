@@ -69,6 +69,7 @@ func (m *Machine) entryAnswered(e *wire.Effect, r *resource, result *wire.Result
 	case amount != 0:
 		m.distrust(k) // it rests on an operator's word, so nothing says which answers include it
 	}
+	m.retryUndos(r)
 	m.reconcile(r)
 }
 
@@ -147,6 +148,7 @@ func (m *Machine) setBalance(r *resource, committed int64) {
 	}
 	if r.Known {
 		m.change(r) // another program has made an entry
+		m.noteOtherWriter(r.Name)
 		if committed < r.balance() {
 			r.Reckoning.FellAt = m.cluster.Position
 		}

@@ -59,6 +59,9 @@ func (m *Machine) enter(t *try, p *wire.Posting, e *wire.Effect, r *resource) {
 	if p.Floor != nil {
 		r.Reckoning.Floor = p.Floor
 	}
+	if p.Ceiling != nil {
+		r.Reckoning.Ceiling = p.Ceiling
+	}
 }
 
 // entryRefused keeps a refused entry's posting only if the refusal can be believed.

@@ -1764,6 +1764,7 @@ type Posting struct {
 	AnsweredAt           uint64                 `protobuf:"varint,60,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"` // the position at which it was logged
 	Exclusive            bool                   `protobuf:"varint,61,opt,name=exclusive,proto3" json:"exclusive,omitempty"`                     // it shares its resources with nobody, so that a refusal can be believed
 	Floor                *int64                 `protobuf:"zigzag64,62,opt,name=floor,proto3,oneof" json:"floor,omitempty"`                     // for a debit, the balance below which the service refuses it
+	Ceiling              *int64                 `protobuf:"zigzag64,230,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`                // for a credit, the balance above which the service refuses it
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1910,6 +1911,13 @@ func (x *Posting) GetFloor() int64 {
 	return 0
 }
 
+func (x *Posting) GetCeiling() int64 {
+	if x != nil && x.Ceiling != nil {
+		return *x.Ceiling
+	}
+	return 0
+}
+
 // Undo compensates postings, and replies when that is delivered.
 type Undo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1971,8 +1979,11 @@ type Seal struct {
 	Yielded              bool                   `protobuf:"varint,60,opt,name=yielded,proto3" json:"yielded,omitempty"`                  // it only takes up the try's open question again, and must be repaired after the yes
 	Ask                  *Ask                   `protobuf:"bytes,9,opt,name=ask,proto3" json:"ask,omitempty"`                            // set if it may commit only after a person's yes
 	Decider              *Decider               `protobuf:"bytes,130,opt,name=decider,proto3" json:"decider,omitempty"`                  // set if it commits only if a service accepts it
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// If a run that needs approval has opaque reads: the position of the yes after which they were made again, or 0.
+	RereadAfter   *uint64  `protobuf:"varint,230,opt,name=reread_after,json=rereadAfter,proto3,oneof" json:"reread_after,omitempty"`
+	Witnesses     [][]byte `protobuf:"bytes,231,rep,name=witnesses,proto3" json:"witnesses,omitempty"` // see gateway/reread.go
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Seal) Reset() {
@@ -2092,6 +2103,20 @@ func (x *Seal) GetAsk() *Ask {
 func (x *Seal) GetDecider() *Decider {
 	if x != nil {
 		return x.Decider
+	}
+	return nil
+}
+
+func (x *Seal) GetRereadAfter() uint64 {
+	if x != nil && x.RereadAfter != nil {
+		return *x.RereadAfter
+	}
+	return 0
+}
+
+func (x *Seal) GetWitnesses() [][]byte {
+	if x != nil {
+		return x.Witnesses
 	}
 	return nil
 }
@@ -2486,10 +2511,12 @@ func (x *Held) GetHold() uint64 {
 // Stale is the reply to a seal that needs repair. Reply.bases has fresh values.
 type Stale struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Looks         []uint32               `protobuf:"varint,1,rep,packed,name=looks,proto3" json:"looks,omitempty"` // which must be repeated
-	Aged          []uint64               `protobuf:"varint,90,rep,packed,name=aged,proto3" json:"aged,omitempty"`  // the postings that are near their expiry or were refused before a yes, and must be made again
-	Undone        bool                   `protobuf:"varint,2,opt,name=undone,proto3" json:"undone,omitempty"`      // its postings were in others' way while it waited for approval, and must be made again
-	Verdict       *Verdict               `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`   // set if it was the decider that sent the seal back
+	Looks         []uint32               `protobuf:"varint,1,rep,packed,name=looks,proto3" json:"looks,omitempty"`   // which must be repeated
+	Aged          []uint64               `protobuf:"varint,90,rep,packed,name=aged,proto3" json:"aged,omitempty"`    // the postings that are near their expiry or were refused before a yes, and must be made again
+	Undone        bool                   `protobuf:"varint,2,opt,name=undone,proto3" json:"undone,omitempty"`        // its postings were in others' way while it waited for approval, and must be made again
+	Verdict       *Verdict               `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`     // set if it was the decider that sent the seal back
+	Yes           uint64                 `protobuf:"varint,230,opt,name=yes,proto3" json:"yes,omitempty"`            // unless 0, the position of a yes after which the opaque reads must be made again, with
+	Witnesses     [][]byte               `protobuf:"bytes,231,rep,name=witnesses,proto3" json:"witnesses,omitempty"` // those of the seal that put its question
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2548,6 +2575,20 @@ func (x *Stale) GetUndone() bool {
 func (x *Stale) GetVerdict() *Verdict {
 	if x != nil {
 		return x.Verdict
+	}
+	return nil
+}
+
+func (x *Stale) GetYes() uint64 {
+	if x != nil {
+		return x.Yes
+	}
+	return 0
+}
+
+func (x *Stale) GetWitnesses() [][]byte {
+	if x != nil {
+		return x.Witnesses
 	}
 	return nil
 }
@@ -2646,7 +2687,8 @@ type Decider struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          Decider_Kind           `protobuf:"varint,1,opt,name=kind,proto3,enum=sluice.wire.Decider_Kind" json:"kind,omitempty"`
 	Service       string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
-	Steps         []byte                 `protobuf:"bytes,3,opt,name=steps,proto3" json:"steps,omitempty"` // encoded Steps, at which the state machine never looks
+	Steps         []byte                 `protobuf:"bytes,3,opt,name=steps,proto3" json:"steps,omitempty"`  // encoded Steps, at which the state machine never looks
+	Stop          uint32                 `protobuf:"varint,230,opt,name=stop,proto3" json:"stop,omitempty"` // unless 0, the number of a last step that is always stale, so that nothing is applied
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2700,6 +2742,13 @@ func (x *Decider) GetSteps() []byte {
 		return x.Steps
 	}
 	return nil
+}
+
+func (x *Decider) GetStop() uint32 {
+	if x != nil {
+		return x.Stop
+	}
+	return 0
 }
 
 // Intents tells a lane's courier of some or all of the intents that have no verdict.
@@ -4221,33 +4270,35 @@ func (x *Effect) GetSteps() []byte {
 
 // Links is an effect's place in the outbox.
 type Links struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lanes         []string               `protobuf:"bytes,1,rep,name=lanes,proto3" json:"lanes,omitempty"` // it follows the effect before it in each
-	Followers     []uint64               `protobuf:"varint,2,rep,packed,name=followers,proto3" json:"followers,omitempty"`
-	Blockers      uint32                 `protobuf:"varint,3,opt,name=blockers,proto3" json:"blockers,omitempty"`
-	Heir          uint64                 `protobuf:"varint,4,opt,name=heir,proto3" json:"heir,omitempty"`   // the follower that inherits its quotes and its result
-	Index         uint32                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"` // of its call
-	Quoted        bool                   `protobuf:"varint,6,opt,name=quoted,proto3" json:"quoted,omitempty"`
-	QuotedPaths   []string               `protobuf:"bytes,90,rep,name=quoted_paths,json=quotedPaths,proto3" json:"quoted_paths,omitempty"`
-	NextUndo      uint64                 `protobuf:"varint,91,opt,name=next_undo,json=nextUndo,proto3" json:"next_undo,omitempty"` // the undo that waits for it, unless it stalls
-	Stalled       bool                   `protobuf:"varint,92,opt,name=stalled,proto3" json:"stalled,omitempty"`                   // it is parked or has long been failing, or must follow such an effect
-	Hold          *Posting               `protobuf:"bytes,93,opt,name=hold,proto3" json:"hold,omitempty"`                          // to be undone if it is given up
-	Batched       bool                   `protobuf:"varint,7,opt,name=batched,proto3" json:"batched,omitempty"`                    // may share a job with its neighbours in its only lane
-	JobSize       uint32                 `protobuf:"varint,9,opt,name=job_size,json=jobSize,proto3" json:"job_size,omitempty"`     // fixed when first sent, so that a resend is the same request
-	Moot          bool                   `protobuf:"varint,10,opt,name=moot,proto3" json:"moot,omitempty"`                         // an undo of something that never took effect
-	Gateway       uint64                 `protobuf:"fixed64,11,opt,name=gateway,proto3" json:"gateway,omitempty"`                  // the preferred courier
-	Resources     []string               `protobuf:"bytes,12,rep,name=resources,proto3" json:"resources,omitempty"`
-	Try           uint64                 `protobuf:"varint,13,opt,name=try,proto3" json:"try,omitempty"`         // for a posting or an undo, when its try was born
-	Account       bool                   `protobuf:"varint,14,opt,name=account,proto3" json:"account,omitempty"` // it makes or undoes an entry of
-	Delta         int64                  `protobuf:"zigzag64,15,opt,name=delta,proto3" json:"delta,omitempty"`
-	SentAt        uint64                 `protobuf:"varint,60,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"` // for an entry or its undo, when a courier first got it
-	Reissued      bool                   `protobuf:"varint,61,opt,name=reissued,proto3" json:"reissued,omitempty"`           // it takes the place of a credit's undo that was refused for want of funds
-	Intent        uint64                 `protobuf:"varint,130,opt,name=intent,proto3" json:"intent,omitempty"`              // its result is the verdict on the try that was born then
-	Refusable     bool                   `protobuf:"varint,131,opt,name=refusable,proto3" json:"refusable,omitempty"`        // a buffered effect that its service may refuse
-	Irreversible  bool                   `protobuf:"varint,132,opt,name=irreversible,proto3" json:"irreversible,omitempty"`
-	Orphaned      bool                   `protobuf:"varint,133,opt,name=orphaned,proto3" json:"orphaned,omitempty"` // it is irreversible, and a refusable effect that it followed was given up
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Lanes           []string               `protobuf:"bytes,1,rep,name=lanes,proto3" json:"lanes,omitempty"` // it follows the effect before it in each
+	Followers       []uint64               `protobuf:"varint,2,rep,packed,name=followers,proto3" json:"followers,omitempty"`
+	Blockers        uint32                 `protobuf:"varint,3,opt,name=blockers,proto3" json:"blockers,omitempty"`
+	Heir            uint64                 `protobuf:"varint,4,opt,name=heir,proto3" json:"heir,omitempty"`   // the follower that inherits its quotes and its result
+	Index           uint32                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"` // of its call
+	Quoted          bool                   `protobuf:"varint,6,opt,name=quoted,proto3" json:"quoted,omitempty"`
+	QuotedPaths     []string               `protobuf:"bytes,90,rep,name=quoted_paths,json=quotedPaths,proto3" json:"quoted_paths,omitempty"`
+	NextUndo        uint64                 `protobuf:"varint,91,opt,name=next_undo,json=nextUndo,proto3" json:"next_undo,omitempty"` // the undo that waits for it, unless it stalls
+	Stalled         bool                   `protobuf:"varint,92,opt,name=stalled,proto3" json:"stalled,omitempty"`                   // it is parked or has long been failing, or must follow such an effect
+	Hold            *Posting               `protobuf:"bytes,93,opt,name=hold,proto3" json:"hold,omitempty"`                          // to be undone if it is given up
+	Batched         bool                   `protobuf:"varint,7,opt,name=batched,proto3" json:"batched,omitempty"`                    // may share a job with its neighbours in its only lane
+	JobSize         uint32                 `protobuf:"varint,9,opt,name=job_size,json=jobSize,proto3" json:"job_size,omitempty"`     // fixed when first sent, so that a resend is the same request
+	Moot            bool                   `protobuf:"varint,10,opt,name=moot,proto3" json:"moot,omitempty"`                         // an undo of something that never took effect
+	Gateway         uint64                 `protobuf:"fixed64,11,opt,name=gateway,proto3" json:"gateway,omitempty"`                  // the preferred courier
+	Resources       []string               `protobuf:"bytes,12,rep,name=resources,proto3" json:"resources,omitempty"`
+	Try             uint64                 `protobuf:"varint,13,opt,name=try,proto3" json:"try,omitempty"`         // for a posting or an undo, when its try was born
+	Account         bool                   `protobuf:"varint,14,opt,name=account,proto3" json:"account,omitempty"` // it makes or undoes an entry of
+	Delta           int64                  `protobuf:"zigzag64,15,opt,name=delta,proto3" json:"delta,omitempty"`
+	SentAt          uint64                 `protobuf:"varint,60,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"` // for an entry or its undo, when a courier first got it
+	Reissued        bool                   `protobuf:"varint,61,opt,name=reissued,proto3" json:"reissued,omitempty"`           // it takes the place of a credit's undo that was refused for want of funds
+	Intent          uint64                 `protobuf:"varint,130,opt,name=intent,proto3" json:"intent,omitempty"`              // its result is the verdict on the try that was born then
+	Refusable       bool                   `protobuf:"varint,131,opt,name=refusable,proto3" json:"refusable,omitempty"`        // a buffered effect that its service may refuse
+	Irreversible    bool                   `protobuf:"varint,132,opt,name=irreversible,proto3" json:"irreversible,omitempty"`
+	Orphaned        bool                   `protobuf:"varint,133,opt,name=orphaned,proto3" json:"orphaned,omitempty"`                                          // it is irreversible, and a refusable effect that it followed was given up
+	BalanceWhenSent int64                  `protobuf:"zigzag64,230,opt,name=balance_when_sent,json=balanceWhenSent,proto3" json:"balance_when_sent,omitempty"` // for an entry's undo, the newest answer when a courier last got it, with
+	VersionWhenSent uint64                 `protobuf:"varint,231,opt,name=version_when_sent,json=versionWhenSent,proto3" json:"version_when_sent,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Links) Reset() {
@@ -4446,6 +4497,20 @@ func (x *Links) GetOrphaned() bool {
 		return x.Orphaned
 	}
 	return false
+}
+
+func (x *Links) GetBalanceWhenSent() int64 {
+	if x != nil {
+		return x.BalanceWhenSent
+	}
+	return 0
+}
+
+func (x *Links) GetVersionWhenSent() uint64 {
+	if x != nil {
+		return x.VersionWhenSent
+	}
+	return 0
 }
 
 // Write follows `version` of a record, and makes it version + 1.
@@ -5284,7 +5349,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\trechecked\x18\x82\x01 \x01(\bR\trechecked\"R\n" +
 	"\x04Post\x12.\n" +
 	"\aposting\x18\x01 \x01(\v2\x14.sluice.wire.PostingR\aposting\x12\x1a\n" +
-	"\binformed\x18x \x01(\bR\binformed\"\xf1\x03\n" +
+	"\binformed\x18x \x01(\bR\binformed\"\x9d\x04\n" +
 	"\aPosting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12\x16\n" +
@@ -5305,10 +5370,13 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\vanswered_at\x18< \x01(\x04R\n" +
 	"answeredAt\x12\x1c\n" +
 	"\texclusive\x18= \x01(\bR\texclusive\x12\x19\n" +
-	"\x05floor\x18> \x01(\x12H\x00R\x05floor\x88\x01\x01B\b\n" +
-	"\x06_floor\" \n" +
+	"\x05floor\x18> \x01(\x12H\x00R\x05floor\x88\x01\x01\x12\x1e\n" +
+	"\aceiling\x18\xe6\x01 \x01(\x12H\x01R\aceiling\x88\x01\x01B\b\n" +
+	"\x06_floorB\n" +
+	"\n" +
+	"\b_ceiling\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xda\x03\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xb3\x04\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
@@ -5322,7 +5390,10 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\adecline\x18= \x01(\v2\x10.sluice.v1.ErrorR\adecline\x12\x18\n" +
 	"\ayielded\x18< \x01(\bR\ayielded\x12\"\n" +
 	"\x03ask\x18\t \x01(\v2\x10.sluice.wire.AskR\x03ask\x12/\n" +
-	"\adecider\x18\x82\x01 \x01(\v2\x14.sluice.wire.DeciderR\adecider\"\x85\x01\n" +
+	"\adecider\x18\x82\x01 \x01(\v2\x14.sluice.wire.DeciderR\adecider\x12'\n" +
+	"\freread_after\x18\xe6\x01 \x01(\x04H\x00R\vrereadAfter\x88\x01\x01\x12\x1d\n" +
+	"\twitnesses\x18\xe7\x01 \x03(\fR\twitnessesB\x0f\n" +
+	"\r_reread_after\"\x85\x01\n" +
 	"\x03Ask\x12,\n" +
 	"\apreview\x18\x01 \x01(\v2\x12.sluice.v1.PreviewR\apreview\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x17\n" +
@@ -5366,20 +5437,23 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\adecided\x18\t \x01(\bR\adecided\x12\x1d\n" +
 	"\trefusable\x18\x82\x01 \x01(\bR\trefusable\x12#\n" +
 	"\firreversible\x18\x83\x01 \x01(\bR\firreversible\x12\x12\n" +
-	"\x04hold\x18[ \x01(\x04R\x04hold\"z\n" +
+	"\x04hold\x18[ \x01(\x04R\x04hold\"\xac\x01\n" +
 	"\x05Stale\x12\x14\n" +
 	"\x05looks\x18\x01 \x03(\rR\x05looks\x12\x12\n" +
 	"\x04aged\x18Z \x03(\x04R\x04aged\x12\x16\n" +
 	"\x06undone\x18\x02 \x01(\bR\x06undone\x12/\n" +
-	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\"\x1f\n" +
+	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\x12\x11\n" +
+	"\x03yes\x18\xe6\x01 \x01(\x04R\x03yes\x12\x1d\n" +
+	"\twitnesses\x18\xe7\x01 \x03(\fR\twitnesses\"\x1f\n" +
 	"\x05Touch\x12\x16\n" +
 	"\x06absent\x18\x01 \x01(\bR\x06absent\"1\n" +
 	"\x05Abort\x12(\n" +
-	"\x06reason\x18\x01 \x01(\v2\x10.sluice.v1.ErrorR\x06reason\"\x8f\x01\n" +
+	"\x06reason\x18\x01 \x01(\v2\x10.sluice.v1.ErrorR\x06reason\"\xa4\x01\n" +
 	"\aDecider\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Decider.KindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
-	"\x05steps\x18\x03 \x01(\fR\x05steps\"%\n" +
+	"\x05steps\x18\x03 \x01(\fR\x05steps\x12\x13\n" +
+	"\x04stop\x18\xe6\x01 \x01(\rR\x04stop\"%\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04LANE\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\b\n" +
@@ -5517,7 +5591,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\afailing\x18Z \x01(\v2\x14.sluice.wire.FailingR\afailing\x12+\n" +
 	"\x11harmless_attempts\x18[ \x01(\rR\x10harmlessAttempts\x12(\n" +
 	"\x05links\x18\x0e \x01(\v2\x12.sluice.wire.LinksR\x05links\x12\x15\n" +
-	"\x05steps\x18\x82\x01 \x01(\fR\x05steps\"\x95\x05\n" +
+	"\x05steps\x18\x82\x01 \x01(\fR\x05steps\"\xef\x05\n" +
 	"\x05Links\x12\x14\n" +
 	"\x05lanes\x18\x01 \x03(\tR\x05lanes\x12\x1c\n" +
 	"\tfollowers\x18\x02 \x03(\x04R\tfollowers\x12\x1a\n" +
@@ -5543,7 +5617,9 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x06intent\x18\x82\x01 \x01(\x04R\x06intent\x12\x1d\n" +
 	"\trefusable\x18\x83\x01 \x01(\bR\trefusable\x12#\n" +
 	"\firreversible\x18\x84\x01 \x01(\bR\firreversible\x12\x1b\n" +
-	"\borphaned\x18\x85\x01 \x01(\bR\borphanedJ\x04\b\b\x10\t\"S\n" +
+	"\borphaned\x18\x85\x01 \x01(\bR\borphaned\x12+\n" +
+	"\x11balance_when_sent\x18\xe6\x01 \x01(\x12R\x0fbalanceWhenSent\x12+\n" +
+	"\x11version_when_sent\x18\xe7\x01 \x01(\x04R\x0fversionWhenSentJ\x04\b\b\x10\t\"S\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -5859,6 +5935,7 @@ func file_internal_wire_log_proto_init() {
 		(*Query_Approvals)(nil),
 	}
 	file_internal_wire_log_proto_msgTypes[12].OneofWrappers = []any{}
+	file_internal_wire_log_proto_msgTypes[14].OneofWrappers = []any{}
 	file_internal_wire_log_proto_msgTypes[17].OneofWrappers = []any{}
 	file_internal_wire_log_proto_msgTypes[52].OneofWrappers = []any{}
 	type x struct{}

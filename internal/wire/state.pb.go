@@ -42,6 +42,7 @@ type ClusterRow struct {
 	Resolutions     []*api.Resolution      `protobuf:"bytes,12,rep,name=resolutions,proto3" json:"resolutions,omitempty"`                                         // the latest, oldest first
 	Verdicts        []*api.Verdict         `protobuf:"bytes,13,rep,name=verdicts,proto3" json:"verdicts,omitempty"`                                               // likewise, and
 	VerdictCommands []uint64               `protobuf:"fixed64,14,rep,packed,name=verdict_commands,json=verdictCommands,proto3" json:"verdict_commands,omitempty"` // the gateway plus the id of the command that brought each
+	OtherWriters    []string               `protobuf:"bytes,230,rep,name=other_writers,json=otherWriters,proto3" json:"other_writers,omitempty"`                  // the accounts, or whole collections, on which sole_writer has proved false
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -181,6 +182,13 @@ func (x *ClusterRow) GetVerdictCommands() []uint64 {
 	return nil
 }
 
+func (x *ClusterRow) GetOtherWriters() []string {
+	if x != nil {
+		return x.OtherWriters
+	}
+	return nil
+}
+
 type LeaseRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -250,43 +258,45 @@ func (x *LeaseRow) GetOwner() string {
 }
 
 type TryRow struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	ApprovedAt       uint64                 `protobuf:"varint,220,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`                   // the position of its first yes
-	UnexplainedFalls uint32                 `protobuf:"varint,221,opt,name=unexplained_falls,json=unexplainedFalls,proto3" json:"unexplained_falls,omitempty"` // its repairs that an undeclared fee would explain
-	Readings         []*Reading             `protobuf:"bytes,60,rep,name=readings,proto3" json:"readings,omitempty"`
-	SnapshotAt       uint64                 `protobuf:"varint,63,opt,name=snapshot_at,json=snapshotAt,proto3" json:"snapshot_at,omitempty"`    // the position of the values with which its last decline was sent back
-	Unchanged        []*Unchanged           `protobuf:"bytes,61,rep,name=unchanged,proto3" json:"unchanged,omitempty"`                         // for the opaque reads of the seal that put its last question
-	UnchangedUs      int64                  `protobuf:"varint,62,opt,name=unchanged_us,json=unchangedUs,proto3" json:"unchanged_us,omitempty"` // when those were last renewed
-	Id               *Try                   `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Born             uint64                 `protobuf:"varint,2,opt,name=born,proto3" json:"born,omitempty"` // the position of its first command
-	BornUs           int64                  `protobuf:"varint,3,opt,name=born_us,json=bornUs,proto3" json:"born_us,omitempty"`
-	ActiveUs         int64                  `protobuf:"varint,4,opt,name=active_us,json=activeUs,proto3" json:"active_us,omitempty"`
-	Ticket           uint64                 `protobuf:"varint,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Scope            []*Claim               `protobuf:"bytes,6,rep,name=scope,proto3" json:"scope,omitempty"`   // until the decision
-	Claims           []*Claim               `protobuf:"bytes,7,rep,name=claims,proto3" json:"claims,omitempty"` // until the decision or the end of their budget
-	ClaimedUs        int64                  `protobuf:"varint,8,opt,name=claimed_us,json=claimedUs,proto3" json:"claimed_us,omitempty"`
-	ClaimsUntilUs    int64                  `protobuf:"varint,9,opt,name=claims_until_us,json=claimsUntilUs,proto3" json:"claims_until_us,omitempty"`
-	Overruns         uint32                 `protobuf:"varint,10,opt,name=overruns,proto3" json:"overruns,omitempty"`
-	Repairs          uint32                 `protobuf:"varint,11,opt,name=repairs,proto3" json:"repairs,omitempty"`
-	NextSeal         uint32                 `protobuf:"varint,12,opt,name=next_seal,json=nextSeal,proto3" json:"next_seal,omitempty"` // a lower one has been sent for repair, and must not commit
-	Postings         []*Posting             `protobuf:"bytes,13,rep,name=postings,proto3" json:"postings,omitempty"`
-	Undoing          uint32                 `protobuf:"varint,14,opt,name=undoing,proto3" json:"undoing,omitempty"` // its compensations in the outbox
-	Waits            []*Wait                `protobuf:"bytes,15,rep,name=waits,proto3" json:"waits,omitempty"`
-	Hop              uint32                 `protobuf:"varint,16,opt,name=hop,proto3" json:"hop,omitempty"`                                              // the latest
-	LastUndo         uint64                 `protobuf:"varint,17,opt,name=last_undo,json=lastUndo,proto3" json:"last_undo,omitempty"`                    // the compensation that its next one must follow
-	RefusedGateway   uint64                 `protobuf:"fixed64,18,opt,name=refused_gateway,json=refusedGateway,proto3" json:"refused_gateway,omitempty"` // the last Post that was turned down, by its gateway and
-	RefusedCommand   uint64                 `protobuf:"varint,19,opt,name=refused_command,json=refusedCommand,proto3" json:"refused_command,omitempty"`  // its id
-	Question         *Question              `protobuf:"bytes,20,opt,name=question,proto3" json:"question,omitempty"`                                     // while that has no answer
-	Yes              *api.Verdict           `protobuf:"bytes,21,opt,name=yes,proto3" json:"yes,omitempty"`                                               // to its last question
-	UnansweredUs     int64                  `protobuf:"varint,22,opt,name=unanswered_us,json=unansweredUs,proto3" json:"unanswered_us,omitempty"`        // how long the questions that it has withdrawn since its last yes were open
-	Absent           bool                   `protobuf:"varint,23,opt,name=absent,proto3" json:"absent,omitempty"`                                        // as the last Touch said
-	Since            uint64                 `protobuf:"varint,24,opt,name=since,proto3" json:"since,omitempty"`                                          // the birth of an earlier try whose seniority in a deadlock it has, or 0
-	BegunOn          uint64                 `protobuf:"fixed64,25,opt,name=begun_on,json=begunOn,proto3" json:"begun_on,omitempty"`                      // the gateway of its last Begin at this hop, or 0
-	Astride          bool                   `protobuf:"varint,26,opt,name=astride,proto3" json:"astride,omitempty"`                                      // another gateway has begun it at this hop too, so it is never absent
-	Intent           *Pending               `protobuf:"bytes,130,opt,name=intent,proto3" json:"intent,omitempty"`                                        // set from its intent until the verdict
-	Contested        string                 `protobuf:"bytes,27,opt,name=contested,proto3" json:"contested,omitempty"`                                   // a resource that it needs to itself, as a deadlock or a run of its id has shown, or empty
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	ApprovedAt         uint64                 `protobuf:"varint,220,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`                           // the position of its latest yes
+	Witnesses          [][]byte               `protobuf:"bytes,230,rep,name=witnesses,proto3" json:"witnesses,omitempty"`                                                // of the seal that put its latest question
+	YesesBeforeRepeats uint32                 `protobuf:"varint,231,opt,name=yeses_before_repeats,json=yesesBeforeRepeats,proto3" json:"yeses_before_repeats,omitempty"` // how many of its yeses had calls made again
+	UnexplainedFalls   uint32                 `protobuf:"varint,221,opt,name=unexplained_falls,json=unexplainedFalls,proto3" json:"unexplained_falls,omitempty"`         // its repairs that an undeclared fee would explain
+	Readings           []*Reading             `protobuf:"bytes,60,rep,name=readings,proto3" json:"readings,omitempty"`
+	SnapshotAt         uint64                 `protobuf:"varint,63,opt,name=snapshot_at,json=snapshotAt,proto3" json:"snapshot_at,omitempty"`    // the position of the values with which its last decline was sent back
+	Unchanged          []*Unchanged           `protobuf:"bytes,61,rep,name=unchanged,proto3" json:"unchanged,omitempty"`                         // for the opaque reads of the seal that put its last question
+	UnchangedUs        int64                  `protobuf:"varint,62,opt,name=unchanged_us,json=unchangedUs,proto3" json:"unchanged_us,omitempty"` // when those were last renewed
+	Id                 *Try                   `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Born               uint64                 `protobuf:"varint,2,opt,name=born,proto3" json:"born,omitempty"` // the position of its first command
+	BornUs             int64                  `protobuf:"varint,3,opt,name=born_us,json=bornUs,proto3" json:"born_us,omitempty"`
+	ActiveUs           int64                  `protobuf:"varint,4,opt,name=active_us,json=activeUs,proto3" json:"active_us,omitempty"`
+	Ticket             uint64                 `protobuf:"varint,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Scope              []*Claim               `protobuf:"bytes,6,rep,name=scope,proto3" json:"scope,omitempty"`   // until the decision
+	Claims             []*Claim               `protobuf:"bytes,7,rep,name=claims,proto3" json:"claims,omitempty"` // until the decision or the end of their budget
+	ClaimedUs          int64                  `protobuf:"varint,8,opt,name=claimed_us,json=claimedUs,proto3" json:"claimed_us,omitempty"`
+	ClaimsUntilUs      int64                  `protobuf:"varint,9,opt,name=claims_until_us,json=claimsUntilUs,proto3" json:"claims_until_us,omitempty"`
+	Overruns           uint32                 `protobuf:"varint,10,opt,name=overruns,proto3" json:"overruns,omitempty"`
+	Repairs            uint32                 `protobuf:"varint,11,opt,name=repairs,proto3" json:"repairs,omitempty"`
+	NextSeal           uint32                 `protobuf:"varint,12,opt,name=next_seal,json=nextSeal,proto3" json:"next_seal,omitempty"` // a lower one has been sent for repair, and must not commit
+	Postings           []*Posting             `protobuf:"bytes,13,rep,name=postings,proto3" json:"postings,omitempty"`
+	Undoing            uint32                 `protobuf:"varint,14,opt,name=undoing,proto3" json:"undoing,omitempty"` // its compensations in the outbox
+	Waits              []*Wait                `protobuf:"bytes,15,rep,name=waits,proto3" json:"waits,omitempty"`
+	Hop                uint32                 `protobuf:"varint,16,opt,name=hop,proto3" json:"hop,omitempty"`                                              // the latest
+	LastUndo           uint64                 `protobuf:"varint,17,opt,name=last_undo,json=lastUndo,proto3" json:"last_undo,omitempty"`                    // the compensation that its next one must follow
+	RefusedGateway     uint64                 `protobuf:"fixed64,18,opt,name=refused_gateway,json=refusedGateway,proto3" json:"refused_gateway,omitempty"` // the last Post that was turned down, by its gateway and
+	RefusedCommand     uint64                 `protobuf:"varint,19,opt,name=refused_command,json=refusedCommand,proto3" json:"refused_command,omitempty"`  // its id
+	Question           *Question              `protobuf:"bytes,20,opt,name=question,proto3" json:"question,omitempty"`                                     // while that has no answer
+	Yes                *api.Verdict           `protobuf:"bytes,21,opt,name=yes,proto3" json:"yes,omitempty"`                                               // to its last question
+	UnansweredUs       int64                  `protobuf:"varint,22,opt,name=unanswered_us,json=unansweredUs,proto3" json:"unanswered_us,omitempty"`        // how long the questions that it has withdrawn since its last yes were open
+	Absent             bool                   `protobuf:"varint,23,opt,name=absent,proto3" json:"absent,omitempty"`                                        // as the last Touch said
+	Since              uint64                 `protobuf:"varint,24,opt,name=since,proto3" json:"since,omitempty"`                                          // the birth of an earlier try whose seniority in a deadlock it has, or 0
+	BegunOn            uint64                 `protobuf:"fixed64,25,opt,name=begun_on,json=begunOn,proto3" json:"begun_on,omitempty"`                      // the gateway of its last Begin at this hop, or 0
+	Astride            bool                   `protobuf:"varint,26,opt,name=astride,proto3" json:"astride,omitempty"`                                      // another gateway has begun it at this hop too, so it is never absent
+	Intent             *Pending               `protobuf:"bytes,130,opt,name=intent,proto3" json:"intent,omitempty"`                                        // set from its intent until the verdict
+	Contested          string                 `protobuf:"bytes,27,opt,name=contested,proto3" json:"contested,omitempty"`                                   // a resource that it needs to itself, as a deadlock or a run of its id has shown, or empty
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TryRow) Reset() {
@@ -322,6 +332,20 @@ func (*TryRow) Descriptor() ([]byte, []int) {
 func (x *TryRow) GetApprovedAt() uint64 {
 	if x != nil {
 		return x.ApprovedAt
+	}
+	return 0
+}
+
+func (x *TryRow) GetWitnesses() [][]byte {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+func (x *TryRow) GetYesesBeforeRepeats() uint32 {
+	if x != nil {
+		return x.YesesBeforeRepeats
 	}
 	return 0
 }
@@ -1321,6 +1345,7 @@ type Reckoning struct {
 	Refunds           []uint64               `protobuf:"varint,14,rep,packed,name=refunds,proto3" json:"refunds,omitempty"`                           // the undos of debits that are owed
 	ReissuedUndos     uint32                 `protobuf:"varint,15,opt,name=reissued_undos,json=reissuedUndos,proto3" json:"reissued_undos,omitempty"` // that are owed
 	Parked            []uint64               `protobuf:"varint,16,rep,packed,name=parked,proto3" json:"parked,omitempty"`                             // effects that held up an entry or an undo when they were parked
+	Ceiling           *int64                 `protobuf:"zigzag64,230,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`                         // of the last credit that had one
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1479,6 +1504,13 @@ func (x *Reckoning) GetParked() []uint64 {
 		return x.Parked
 	}
 	return nil
+}
+
+func (x *Reckoning) GetCeiling() int64 {
+	if x != nil && x.Ceiling != nil {
+		return *x.Ceiling
+	}
+	return 0
 }
 
 // Reconciliation works out the committed balance from one answer.
@@ -2154,7 +2186,7 @@ var File_internal_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a\x17internal/wire/log.proto\"\x9a\x04\n" +
+	"\x19internal/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a\x17internal/wire/log.proto\"\xc0\x04\n" +
 	"\n" +
 	"ClusterRow\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x121\n" +
@@ -2174,16 +2206,19 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\bcommands\x18\v \x01(\x04R\bcommands\x127\n" +
 	"\vresolutions\x18\f \x03(\v2\x15.sluice.v1.ResolutionR\vresolutions\x12.\n" +
 	"\bverdicts\x18\r \x03(\v2\x12.sluice.v1.VerdictR\bverdicts\x12)\n" +
-	"\x10verdict_commands\x18\x0e \x03(\x06R\x0fverdictCommands\"g\n" +
+	"\x10verdict_commands\x18\x0e \x03(\x06R\x0fverdictCommands\x12$\n" +
+	"\rother_writers\x18\xe6\x01 \x03(\tR\fotherWriters\"g\n" +
 	"\bLeaseRow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\"\x9c\t\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xee\t\n" +
 	"\x06TryRow\x12 \n" +
 	"\vapproved_at\x18\xdc\x01 \x01(\x04R\n" +
-	"approvedAt\x12,\n" +
+	"approvedAt\x12\x1d\n" +
+	"\twitnesses\x18\xe6\x01 \x03(\fR\twitnesses\x121\n" +
+	"\x14yeses_before_repeats\x18\xe7\x01 \x01(\rR\x12yesesBeforeRepeats\x12,\n" +
 	"\x11unexplained_falls\x18\xdd\x01 \x01(\rR\x10unexplainedFalls\x120\n" +
 	"\breadings\x18< \x03(\v2\x14.sluice.wire.ReadingR\breadings\x12\x1f\n" +
 	"\vsnapshot_at\x18? \x01(\x04R\n" +
@@ -2292,7 +2327,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\alast_us\x18\x03 \x01(\x03R\x06lastUs\x12\x18\n" +
 	"\achanged\x18\x04 \x01(\x04R\achanged\x12\x14\n" +
 	"\x05count\x18\x05 \x01(\rR\x05count\x12\x18\n" +
-	"\arecords\x18\x06 \x01(\fR\arecords\"\xe6\x04\n" +
+	"\arecords\x18\x06 \x01(\fR\arecords\"\x92\x05\n" +
 	"\tReckoning\x12 \n" +
 	"\vuncommitted\x18\x01 \x01(\x12R\vuncommitted\x12\x1e\n" +
 	"\n" +
@@ -2316,8 +2351,11 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x05floor\x18\r \x01(\x12H\x00R\x05floor\x88\x01\x01\x12\x18\n" +
 	"\arefunds\x18\x0e \x03(\x04R\arefunds\x12%\n" +
 	"\x0ereissued_undos\x18\x0f \x01(\rR\rreissuedUndos\x12\x16\n" +
-	"\x06parked\x18\x10 \x03(\x04R\x06parkedB\b\n" +
-	"\x06_floor\"\xa1\x01\n" +
+	"\x06parked\x18\x10 \x03(\x04R\x06parked\x12\x1e\n" +
+	"\aceiling\x18\xe6\x01 \x01(\x12H\x01R\aceiling\x88\x01\x01B\b\n" +
+	"\x06_floorB\n" +
+	"\n" +
+	"\b_ceiling\"\xa1\x01\n" +
 	"\x0eReconciliation\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x01 \x01(\x04R\tstartedAt\x12\x18\n" +

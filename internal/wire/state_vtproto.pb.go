@@ -51,6 +51,17 @@ func (m *ClusterRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OtherWriters) > 0 {
+		for iNdEx := len(m.OtherWriters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OtherWriters[iNdEx])
+			copy(dAtA[i:], m.OtherWriters[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OtherWriters[iNdEx])))
+			i--
+			dAtA[i] = 0xe
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
 	if m.Leadership != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Leadership))
@@ -274,6 +285,24 @@ func (m *TryRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.YesesBeforeRepeats != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.YesesBeforeRepeats))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb8
+	}
+	if len(m.Witnesses) > 0 {
+		for iNdEx := len(m.Witnesses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Witnesses[iNdEx])
+			copy(dAtA[i:], m.Witnesses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Witnesses[iNdEx])))
+			i--
+			dAtA[i] = 0xe
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.UnexplainedFalls != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnexplainedFalls))
@@ -1282,6 +1311,13 @@ func (m *Reckoning) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Ceiling != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.Ceiling)<<1)^uint64((*m.Ceiling>>63))))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.FellAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FellAt))
 		i--
@@ -2067,6 +2103,12 @@ func (m *ClusterRow) SizeVT() (n int) {
 	if m.Leadership != 0 {
 		n += 10
 	}
+	if len(m.OtherWriters) > 0 {
+		for _, s := range m.OtherWriters {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2231,6 +2273,15 @@ func (m *TryRow) SizeVT() (n int) {
 	}
 	if m.UnexplainedFalls != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnexplainedFalls))
+	}
+	if len(m.Witnesses) > 0 {
+		for _, b := range m.Witnesses {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.YesesBeforeRepeats != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.YesesBeforeRepeats))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2583,6 +2634,9 @@ func (m *Reckoning) SizeVT() (n int) {
 	}
 	if m.FellAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FellAt))
+	}
+	if m.Ceiling != nil {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(*m.Ceiling))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3246,6 +3300,38 @@ func (m *ClusterRow) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Leadership = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 230:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherWriters", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherWriters = append(m.OtherWriters, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4255,6 +4341,57 @@ func (m *TryRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnexplainedFalls |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 230:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Witnesses", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Witnesses = append(m.Witnesses, make([]byte, postIndex-iNdEx))
+			copy(m.Witnesses[len(m.Witnesses)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field YesesBeforeRepeats", wireType)
+			}
+			m.YesesBeforeRepeats = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.YesesBeforeRepeats |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6535,6 +6672,28 @@ func (m *Reckoning) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ceiling", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			v2 := int64(v)
+			m.Ceiling = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

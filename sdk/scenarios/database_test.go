@@ -42,6 +42,7 @@ func playWithADatabase(t *testing.T, binary string, command []string) {
 	r := startRunner(t, command, rig.GatewayList())
 	refusedByTheDatabase(stage{r, rig, shop, "free"})
 	readingBackWhatTheDatabaseRounds(stage{r, rig, shop, "rounded"})
+	decliningOnWhatTheDatabaseRounds(stage{r, rig, shop, "declined"})
 	equal(t, "the table", db.Text(t, "SELECT item, price FROM prices"), "rounded,1.24")
 }
 
@@ -72,4 +73,19 @@ func readingBackWhatTheDatabaseRounds(s stage) {
 	equal(s.t, "what the repair reads", play(j.entered()), object{"price": 1.24})
 	equal(s.t, "repairs", j.committed().Repairs, 1)
 	s.expect(10, "charge()")
+}
+
+func decliningOnWhatTheDatabaseRounds(s stage) {
+	play := func(f fn) any {
+		f.call("set_price", s.price(1.239))
+		row := f.call("get_price", object{"item": s.name})
+		equal(s.t, "too many", f.attempt("reserve", s.qty(21)).Error.Type, "refused")
+		f.throw()
+		return row
+	}
+	j, f := s.begin()
+	play(f)
+	equal(s.t, "what the repair reads", play(j.entered()), object{"price": 1.24})
+	equal(s.t, "error", j.done().Error.Type, "refused")
+	s.expect(10)
 }

@@ -47,6 +47,7 @@ op = "add"
 key = "{who}"
 amount = "amount"
 fee = 0
+max = inf
 request = { path = "/entries", body = { account = "{@record}", amount = "{@amount}" } }
 undo = { method = "DELETE", path = "/entries/{@result.id}" }
 

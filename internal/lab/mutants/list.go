@@ -190,6 +190,9 @@ var mutants = []mutant{
 	{name: "refusal-outlasts-a-yes", file: "internal/txn/approval.go", edits: []edit{
 		{"return effect > t.ApprovedAt", "return true"},
 	}},
+	{name: "opaque-read-outlasts-a-yes", file: "internal/txn/approval.go", edits: []edit{
+		{"return seal.RereadAfter != nil", "return false && seal.RereadAfter != nil"},
+	}},
 	{name: "repairs-pay-fees-without-end", file: "internal/txn/fee.go", edits: []edit{
 		{"t.UnexplainedFalls < maxUnexplainedFalls", "true"},
 	}},

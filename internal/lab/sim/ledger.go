@@ -13,6 +13,7 @@ type ledgerPlan struct {
 	DailyLimit   int64 // on each account's debits that stand, if not 0
 	BareRefusals bool  // they have no balance
 	NoOverdrafts bool  // not even by an undo
+	SoleWriter   bool  // the configuration says that there is no other program
 }
 
 const overdraft = "the undo would overdraw the account"
@@ -34,6 +35,7 @@ func (p *plan) drawLedger(seed uint64) {
 	if d.chance(0.25) {
 		l.DailyLimit = 3 + d.rand.Int64N(20)
 	}
+	l.SoleWriter = !l.Outsider && d.chance(0.5)
 }
 
 func charge(s *state, c *call) (string, bool) {
@@ -163,9 +165,9 @@ func (p *promises) declined(r *run) {
 		entries, ok := p.place(r, s, r.try.outsideBefore)
 		return ok && p.explains(r, p.outside.add(s, entries, 1), func(c *call) bool { return !inDatabase(c) })
 	}
-	// The database commits first. It may round a value that the run has put, which a decline does not find out.
+	// The database commits first.
 	byDatabase := func(stock [leaves]record) bool {
-		return p.explains(r, state{stock: stock}, inDatabase) || p.explains(r, state{stock: stock, rounds: true}, inDatabase)
+		return p.explains(r, state{stock: stock, rounds: w.actual.rounds}, inDatabase)
 	}
 	if !slices.ContainsFunc(p.serial[r.try.commitsBefore:], bySerialState) ||
 		!slices.ContainsFunc(w.db.history[r.try.stocksBefore:], byDatabase) {

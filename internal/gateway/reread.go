@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"maps"
+	"slices"
+
+	"sluice/api"
+	"sluice/internal/catalog"
+	"sluice/internal/wire"
+)
+
+// Another program may change what an opaque read returned while a person thinks, so such reads are made again after a yes.
+//
+// But the run's own later calls may have changed the answer too: it reads a customer, and then opens an order for them.
+// To undo the order for the read would give it a new id, and the person would be asked again, for ever. So such a read
+// is repeated with those calls in place, once before the question and once after the yes. A digest of the first result,
+// its witness, is kept in the log with the question. If the second result has the same digest, the read stands.
+
+// addWitnesses prepares a seal that needs approval.
+func (t *Try) addWitnesses(ctx context.Context, seal *wire.Seal) error {
+	if seal.Ask == nil || len(t.looks) == 0 {
+		return nil
+	}
+	if len(t.looksToForget()) > 0 {
+		seal.RereadAfter = new(t.rereadAfter)
+	}
+	for _, c := range t.buriedReads() {
+		witness, err := t.witness(ctx, c)
+		if err != nil {
+			return err
+		}
+		seal.Witnesses = append(seal.Witnesses, witness)
+	}
+	return nil
+}
+
+// reread forgets the opaque reads from before a yes, so that the review makes them again.
+func (t *Try) reread(ctx context.Context, stale *wire.Stale) error {
+	if stale.Yes == 0 {
+		return nil
+	}
+	forget := t.looksToForget()
+	for _, c := range t.buriedReads() {
+		witness, err := t.witness(ctx, c)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(stale.Witnesses, func(old []byte) bool { return bytes.Equal(old, witness) }) {
+			delete(forget, t.name(c))
+		}
+	}
+	maps.DeleteFunc(t.looks, func(name callName, _ *look) bool { return forget[name] })
+	t.rereadAfter = stale.Yes
+	return nil
+}
+
+// looksToForget returns the reads, of any run, that have resources and that no decider is about to make again.
+func (t *Try) looksToForget() map[callName]bool {
+	names := map[callName]bool{}
+	for name, l := range t.looks {
+		if len(l.Resources) > 0 {
+			names[name] = true
+		}
+	}
+	for _, c := range t.calls {
+		if c.opaqueRead() && c.Tool.Rechecked {
+			delete(names, t.name(c))
+		}
+	}
+	return names
+}
+
+func (c *Call) opaqueRead() bool { return c.counts() && c.Op == nil && c.Tool.Tier == catalog.Read }
+
+// buriedReads returns the run's opaque reads on whose resources it has since made a reversible call.
+func (t *Try) buriedReads() (reads []*Call) {
+	for i, c := range t.calls {
+		buries := func(later *Call) bool { return later.stands() && later.reversible != nil && c.overlaps(later) }
+		if c.opaqueRead() && !c.Tool.Rechecked && slices.ContainsFunc(t.calls[i+1:], buries) {
+			reads = append(reads, c)
+		}
+	}
+	return reads
+}
+
+func (t *Try) witness(ctx context.Context, c *Call) ([]byte, error) {
+	var result *wire.Result
+	err := t.callService(ctx, c, func() (waits []*api.ServiceWait, err *api.Error) {
+		result, waits, err = t.gateway.Courier.Read(ctx, c.Call)
+		return waits, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	digest := sha256.Sum256(slices.Concat(c.digest[:], []byte{byte(result.Kind)}, result.Value))
+	return digest[:], nil
+}

@@ -1,0 +1,137 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+
+	"sluice/internal/catalog"
+	"sluice/internal/wire"
+)
+
+const fillTool = `
+[tools.fill]
+records = "funds"
+op = "add"
+key = "{key}"
+amount = "n"
+max = 100
+fee = 0
+request = { path = "/" }
+undo = { path = "/" }
+`
+
+func TestACreditMustDeclareItsCeiling(t *testing.T) {
+	_, err := catalog.Parse("sluice.toml", []byte(firmConfig+strings.Replace(fillTool, "max = 100", "", 1)))
+	if err == nil || !strings.Contains(err.Error(), "tools.fill.max: a credit needs") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestACreditDoesNotCommitOnTheRoomThatAPendingDebitMade(t *testing.T) {
+	onRig(t, fillTool, func(r *rig) {
+		r.ceiling = 100
+		r.move("ann", 100)
+		a, b := r.begin("a"), r.begin("b")
+		a.call("charge", "ann", 80)
+		r.want("the credit", b.call("fill", "ann", 50), "null")
+		r.want("its commit", b.commit(), "REPAIR")
+		r.want("the credit again", b.call("fill", "ann", 50), "REFUSED")
+		r.want("the next commit", b.commit(), "COMMITTED")
+		a.abort()
+		r.want("parked", len(r.parked()), 0)
+		r.want("the balance", r.balances["ann"], 100)
+	})
+}
+
+func TestTheLeastPossibleBalanceDoesNotProveThatACreditFits(t *testing.T) {
+	onRig(t, fillTool, func(r *rig) {
+		r.move("ann", 80)
+		r.slow["credit ann 70"] = make(chan struct{})
+		r.begin("a").startCall("credit", "ann", 70)
+		r.balances["ann"] = 80 // that credit is still on its way to the ledger
+		b := r.begin("b")
+		b.call("fill", "ann", 50)
+		commit := b.startCommit()
+		r.want("the commit waits for the balance", commit.waits(), true)
+		r.move("ann", 70)
+		close(r.slow["credit ann 70"])
+	})
+}
+
+func TestARefundIsSentAgainWhenThePendingCreditInItsPlaceIsUndone(t *testing.T) {
+	for _, bare := range []bool{false, true} {
+		onRig(t, fillTool, func(r *rig) {
+			r.ceiling, r.bareRefusals = 100, bare
+			r.move("ann", 100)
+			a, b := r.begin("a"), r.begin("b")
+			a.call("charge", "ann", 80)
+			b.call("fill", "ann", 80)
+			a.abort()
+			r.want("parked", len(r.parked()), 1)
+			b.abort()
+			r.want("parked afterwards", len(r.parked()), 0)
+			r.want("the balance", r.committed("c", "balance", "ann", 0), 100)
+		})
+	}
+}
+
+func TestACreditThatWasSpentOutsideIsTakenBackAfterATopUp(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		r.noOverdrafts = true
+		a := r.begin("a")
+		a.call("credit", "ann", 50)
+		r.move("ann", -50)
+		a.abort()
+		r.want("parked", len(r.parked()), 1)
+		r.move("ann", 100)
+		r.want("the balance", r.committed("b", "balance", "ann", 0), 50)
+		r.want("parked afterwards", len(r.parked()), 0)
+	})
+}
+
+func TestAnUndoThatRoomDoesNotHelpIsLeftToAnOperator(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		r.refuseRefunds = true
+		r.move("ann", 1000)
+		a := r.begin("a")
+		a.call("charge", "ann", 10)
+		a.abort()
+		for i := range 20 {
+			r.begin(strings.Repeat("b", i+1)).call("charge", "ann", 1)
+		}
+		r.want("rounds", r.count("undo charge ann 10"), 8)
+	})
+}
+
+func TestSoleWriterIsNotBelievedOnceTheLedgerHasContradictedIt(t *testing.T) {
+	const tools = `
+[records.own]
+service = "firm"
+account = true
+sole_writer = true
+load = { path = "/{@record}" }
+[tools.own_balance]
+records = "own"
+key = "{key}"
+op = "get"
+[tools.own_credit]
+records = "own"
+key = "{key}"
+op = "add"
+amount = "n"
+fee = 0
+max = inf
+request = { path = "/" }
+undo = { path = "/" }
+`
+	onRig(t, tools, func(r *rig) {
+		r.committed("a", "own_credit", "ann", 10)
+		r.committed("b", "own_credit", "bob", 10)
+		r.move("ann", 5)
+		r.committed("c", "own_credit", "ann", 10)
+		r.move("ann", -20)
+		r.want("the balance", r.committed("d", "own_balance", "ann", 0), 5)
+		status := r.query(&wire.Query{Body: &wire.Query_Status{}}).Status
+		r.want("the status", status.SoleWriterContradicted, []string{"own/ann"})
+	})
+}
