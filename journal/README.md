@@ -33,6 +33,7 @@ measurement or a counter-example overturned it, the entry says so.
 | [baseline](baseline.md) | the first complete version |
 | [latency](latency.md) | where the added wait goes |
 | [state-machine-cost](state-machine-cost.md), [replica-cost](replica-cost.md), [gateway-cost](gateway-cost.md), [stream](stream.md), [http-client](http-client.md) | CPU |
+| [websocket](websocket.md) | one stream for all SDKs: gRPC, plain frames or a WebSocket |
 | [threads](threads.md), [reads](reads.md) | as many threads as the load needs; a read that did not wait for the leader, since deleted |
 | [tuning](tuning.md) | which tuning pays, what was deleted, and memory limits |
 | [convoys](convoys.md) | writes to different records share a request |

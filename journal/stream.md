@@ -1,5 +1,7 @@
 # The path between the Go SDK and a gateway
 
+A WebSocket has since replaced both the plain frames and the gRPC stream: see [websocket.md](websocket.md).
+
 ## The problem
 
 A `ship` workflow made 11 round trips, each through gRPC's reader, writer and stream goroutines at both
