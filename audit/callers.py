@@ -150,6 +150,7 @@ class CallerProbes(Probes):
                     reply = await waiter.send("Call", patience=patience, run=1, index=1, tool="swap", arguments={"key": "again", "n": 2, "memo": memo})
                     if reply["answer"]["kind"] != "OK":
                         return reply["answer"]
+                    waiter.calls += 1
                     return await waiter.commit()
                 except Unanswered:
                     await sleep(IDLE_S / 8)
@@ -159,7 +160,7 @@ class CallerProbes(Probes):
         holder, sealed, alone = await self.patient(scope=["item/sealed"]), await self.patient(scope=["item/sealed"]), await self.patient()
         await alone.call("swap", key="alone", n=1, memo="alone")
         await sealed.call("put", key="sealed", value=1)
-        seen = [await end(sealed.send("Commit", patience=0.5))]
+        seen = [await end(sealed.send("Commit", patience=0.5, calls=sealed.calls))]
         seen += await gather(self.linger(holder, IDLE_S + 3), self.finish(await self.patient(), "put", key="sealed", value=2))
         seen += [(await self.http.insist("GetOutcome", workflow=sealed.name["workflow"]))["state"], await end(alone.commit())]
         return seen == ["UNANSWERED"] + 4 * ["COMMITTED"], seen

@@ -57,6 +57,7 @@ class HttpTry:
 
     def __init__(self, http, gateway, workflow, scope=()):
         self.http, self.gateway, self.scope, self.run = http, gateway, list(scope), 1
+        self.calls = 0  # of this run, that were answered
         self.name = {"workflow": workflow, "try": random.randrange(1, 2**31)}
 
     async def send(self, method, **body):
@@ -70,12 +71,14 @@ class HttpTry:
         return self
 
     async def call(self, tool, **args):
-        return (await self.send("Call", tool=tool, arguments=args))["answer"]
+        answer = (await self.send("Call", tool=tool, arguments=args))["answer"]
+        self.calls += 1
+        return answer
 
     async def commit(self, result=None):
         """Raises Decided, or returns to ask for another run."""
-        await self.send("Commit", result=result)
-        self.run += 1
+        await self.send("Commit", result=result, calls=self.calls)
+        self.run, self.calls = self.run + 1, 0
 
 
 def outcome_of(message):

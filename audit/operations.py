@@ -161,7 +161,7 @@ class Operations(Probes):
             name = a.name | {"workflow": workflow}
             for gateway in (0, 1):
                 await served(bob.ask(gateway, "Call", **name, tool="put", arguments={"key": "mine", "value": "bob"}))
-                await served(bob.ask(gateway, "Commit", **name))
+                await served(bob.ask(gateway, "Commit", **name, calls=1))
             await served(stream.ask(begin=pb.BeginRequest(**name, lease=lease, hop=5, scope=["unused/mine"])))
             await served(bob.ask(0, "Abort", **name))
         await stream.close()

@@ -76,7 +76,7 @@ func playWith(t *testing.T, welcome *api.Welcome, test func(*script)) {
 	})
 }
 
-var tools = []*api.Tool{{Name: "get"}, {Name: "charge"}, {Name: "put", Blind: true}, {Name: "book", Blind: true, Held: true}}
+var tools = []*api.Tool{{Name: "get", Tier: "read"}, {Name: "charge"}, {Name: "put", Blind: true}, {Name: "book", Blind: true, Held: true}}
 
 func (s *script) serve(gateway string, w http.ResponseWriter, r *http.Request) {
 	if r.Header.Get("Authorization") != "Bearer "+token {
@@ -265,5 +265,5 @@ func one(context.Context, *client.Tx) (int, error) { return 1, nil }
 
 const (
 	firstGet  = `call{run:1 index:0 tool:"get" arguments_json:"{}"}`
-	commitOne = `commit{run:1 result_json:"1"}`
+	commitOne = `commit{run:1 calls:0 result_json:"1"}`
 )

@@ -18,7 +18,7 @@ const keyed = `{"type":"object","properties":{"key":{"type":"string"},"text":{"t
 var withShortcuts = &api.Welcome{
 	MaxCalls: 4,
 	Tools: []*api.Tool{
-		{Name: "get"}, {Name: "put", Blind: true, SchemaJson: keyed},
+		{Name: "get", Tier: "read"}, {Name: "put", Blind: true, SchemaJson: keyed},
 		{Name: "book", Tier: "irreversible", Blind: true, Held: true, SchemaJson: keyed},
 	},
 	Shortcuts: map[string]*api.Shortcut{
@@ -32,7 +32,7 @@ var withShortcuts = &api.Welcome{
 func making(calls ...string) workflowFunc {
 	return func(ctx context.Context, tx *client.Tx) (int, error) {
 		for i := 0; i < len(calls); i += 2 {
-			_, _ = tx.Call(ctx, calls[i], []byte(calls[i+1]))
+			_, _ = tx.Call(client.Repeat(ctx), calls[i], []byte(calls[i+1]))
 		}
 		return 1, nil
 	}

@@ -48,7 +48,7 @@ func TestRepairRules(t *testing.T) {
 					told = nil
 					for call := range strings.FieldsSeq([]string{tc.first, tc.second}[tx.Run()-1]) {
 						tool, arguments, _ := strings.Cut(call, "/")
-						answer, err := tx.Call(ctx, tool, []byte(arguments))
+						answer, err := tx.Call(client.Repeat(ctx), tool, []byte(arguments))
 						if err != nil {
 							answer.Value = []byte(answer.Kind.String())
 						}
@@ -90,7 +90,7 @@ func (s *script) answerRunNotingTags() (commit *request, tags []uint64) {
 			tags = append(tags, made.Tag)
 		}
 		if r.GetCommit() != nil {
-			hear(r.GetCommit().Calls)
+			hear(r.GetCommit().GetCalls())
 			return r, tags
 		}
 		hear(r.GetCall().Index)

@@ -252,7 +252,7 @@ func (t *try) sendCall(c *call) {
 func (t *try) sendCommit() {
 	t.commit.stream = t.stream
 	request := &api.CommitRequest{
-		Workflow: t.workflow.ID, Try: t.info.ID, Run: t.tx.run, Calls: uint32(len(t.tx.calls)),
+		Workflow: t.workflow.ID, Try: t.info.ID, Run: t.tx.run, Calls: new(uint32(len(t.tx.calls))),
 		ResultJson: t.commit.result, Made: t.tx.unseenBy(t.stream), SlowestStepMs: milliseconds(t.slowestStep),
 		Decline: t.commit.decline,
 	}

@@ -52,6 +52,10 @@ func (tx *Tx) Branch() int { return tx.try.info.Branch }
 // with a sentence for a model to read. It is empty in the first run.
 func (tx *Tx) Changes() []*api.Change { return tx.changes }
 
+// Cancel aborts the try, from any goroutine. Once the function has returned, it stops only a commit that needs
+// approval. [Run] still waits for the outcome, which says whether the commit came first.
+func (tx *Tx) Cancel(cause error) { tx.try.cancel(cause) }
+
 // Answer is what a call was told.
 type Answer struct {
 	Kind  api.Answer_Kind
@@ -116,6 +120,7 @@ type Args = map[string]any
 // A [RefusedError] or a [CallError] comes with its Answer, and the function may
 // carry on. An [AbortedError] means that the try is over. If ctx ends while the call
 // is in flight the try aborts, since the function cannot know what the call did.
+// To make the same change twice, see [Repeat].
 func (tx *Tx) Call(ctx context.Context, tool string, arguments json.RawMessage) (Answer, error) {
 	if len(arguments) == 0 || string(arguments) == "null" {
 		arguments = json.RawMessage("{}")
@@ -145,6 +150,10 @@ func (tx *Tx) start(ctx context.Context, sig signature) (*call, error) {
 	defer t.mu.Unlock()
 	if err := tx.usable(ctx); err != nil {
 		return nil, err
+	}
+	if err := tx.checkRepeat(ctx, sig); err != nil {
+		t.cancel(err)
+		return nil, t.aborted()
 	}
 	c := &call{signature: sig, index: uint32(len(tx.calls))}
 	tx.calls = append(tx.calls, c)

@@ -74,7 +74,7 @@ func TestStepInputsOfDifferentTypesAreDifferent(t *testing.T) {
 			return client.Step(ctx, tx, "explain", decision, func(context.Context) (int, error) { return tx.Run(), nil })
 		})
 		s.expect(commitOne).reply(`commit{repair{}}`)
-		s.expect(`commit{run:2 result_json:"2"}`).commits()
+		s.expect(`commit{run:2 calls:0 result_json:"2"}`).commits()
 		r.wantValue(2)
 	})
 }

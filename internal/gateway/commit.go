@@ -68,20 +68,34 @@ func (t *Try) endRun(r *api.CommitRequest) *api.Error {
 	if err := t.enterRun(r.Run, r.Made); err != nil {
 		return err
 	}
-	counted := r.Run != 0 || r.Calls != 0
-	if !counted && t.resumed {
-		// The caller charges and mails through one gateway, which dies. It begins the try again here, and commits.
-		// That run has no calls, so the charge would be undone, and the caller would be told COMMITTED.
-		return api.Errorf(api.Error_INVALID, "the try was resumed on this gateway, which does not have its earlier calls. "+
-			`Make them all again, and give their number as "calls"`)
-	}
-	if counted && int(r.Calls) != len(t.calls) {
-		return api.Errorf(api.Error_INVALID, "run %d is said to have made %d calls, but has %d", t.run, r.Calls, len(t.calls))
+	if err := t.checkCount(r); err != nil {
+		return err
 	}
 	if err := t.complete(len(t.calls)); err != nil {
 		return err
 	}
 	return t.quiet()
+}
+
+// checkCount requires the caller to account for the run's calls, because only the caller knows of them all.
+//
+// A caller makes a held call through one gateway, which dies. It begins the try again here, and commits.
+// Nothing has recorded that call, so without a count the caller would be told COMMITTED, and nothing would be sent.
+func (t *Try) checkCount(r *api.CommitRequest) *api.Error {
+	if r.Calls == nil {
+		return api.Errorf(api.Error_INVALID, `a commit must say how many calls its run made, as in "calls": 2`)
+	}
+	known := len(t.calls)
+	for _, c := range t.calls {
+		if r.Run == 0 && c != nil && c.told.kind() == failedTag {
+			known-- // its caller got an error, and cannot tell that from a request that was turned away
+		}
+	}
+	if int(*r.Calls) != known {
+		return api.Errorf(api.Error_INVALID, "run %d is said to have made %d calls, but has %d on this gateway. "+
+			"If a call was lost or made twice, abort the try and begin another", t.run, *r.Calls, known)
+	}
+	return nil
 }
 
 // decide seals the run until it is decided or needs repair. If fresh facts give

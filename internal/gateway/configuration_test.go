@@ -80,7 +80,7 @@ func sealBehind(t *testing.T, line string) (*laggingWorld, *api.CommitResponse) 
 	must(err)
 	change := &wire.Configure{Request: &api.ConfigureRequest{Text: after.Text}, Settings: after.Settings()}
 	w.apply(&wire.Command{Body: &wire.Command_Configure{Configure: change}}, 0)
-	response, _ := try.Commit(t.Context(), &api.CommitRequest{})
+	response, _ := try.Commit(t.Context(), &api.CommitRequest{Calls: new(uint32(1))})
 	return w, response
 }
 
@@ -157,7 +157,7 @@ key = "{key}"
 
 	must(w.Sleep(t.Context(), 0)) // the gateway catches up, and stands for the one that the worker moves to
 	try, answer := read(&api.BeginRequest{Workflow: "w", Try: 1, Hop: 1, Receipts: [][]byte{old.Receipt}})
-	response, err := try.Commit(t.Context(), &api.CommitRequest{Run: 1, Calls: 1})
+	response, err := try.Commit(t.Context(), &api.CommitRequest{Run: 1, Calls: new(uint32(1))})
 	must(err)
 	if response.GetRepair() == nil && answer.ValueJson != "2" {
 		t.Errorf("it read %s from the old table, and got %v", answer.ValueJson, response)

@@ -85,7 +85,7 @@ func TestAReadThatMissedADeliveryIsStaleThoughTheLeaderHadForgottenIt(t *testing
 	if answer.ValueJson != "0" {
 		t.Fatalf("got %v, so the read did not overtake the delivery", answer)
 	}
-	verdict, err := try.Commit(t.Context(), &api.CommitRequest{})
+	verdict, err := try.Commit(t.Context(), &api.CommitRequest{Calls: new(uint32(1))})
 	if r.must(err); len(verdict.GetRepair().GetChanges()) != 1 {
 		t.Errorf("got %v, want a repair", verdict)
 	}

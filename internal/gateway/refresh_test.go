@@ -115,7 +115,7 @@ func TestReadsThatTakeLongerThanTheRecordMemoryAreRepeatedOnlyOnce(t *testing.T)
 		must(err)
 	}
 	w.try = try
-	verdict, err := try.Commit(t.Context(), &api.CommitRequest{})
+	verdict, err := try.Commit(t.Context(), &api.CommitRequest{Calls: new(uint32(reads))})
 	must(err)
 	if again := w.seconds - reads; verdict.Outcome.GetState() != api.Outcome_COMMITTED || again == 0 || again > reads {
 		t.Errorf("%v, after repeating %d reads", verdict, again)

@@ -238,7 +238,7 @@ func (a *agent) startCommit() pending[string] { return a.startEnd(&api.CommitReq
 
 func (a *agent) startEnd(request *api.CommitRequest) pending[string] {
 	try := a.try
-	request.Run, request.Calls, request.Made = a.run, uint32(len(a.calls)), a.calls[a.reported:]
+	request.Run, request.Calls, request.Made = a.run, new(uint32(len(a.calls))), a.calls[a.reported:]
 	return start(a.rig, func() string {
 		response, err := try.Commit(a.Context(), request)
 		if response.GetRepair() == nil {

@@ -48,7 +48,6 @@ type Try struct {
 	logged      bool   // txn knows of it
 	unheard     bool   // it has made calls since txn last heard of it
 	heardUs     int64  // when that was, by the log's clock
-	resumed     bool   // it may have made calls elsewhere
 	absent      bool   // its caller is
 	prefix      string // of its placeholders, once that has been needed
 
@@ -86,7 +85,6 @@ func (g *Gateway) Begin(ctx context.Context, r *api.BeginRequest, permits func(t
 	}
 	t.postings.add(reply.Postings...)
 	t.question = reply.Question
-	t.resumed = r.Hop > 0 || reply.Open
 	return t, nil, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -108,6 +109,9 @@ func Unmarshal(body []byte, m proto.Message) error {
 	var given map[string]json.RawMessage
 	if err := json.Unmarshal(body, &given); err != nil {
 		return api.Errorf(api.Error_INVALID, "the body is not a JSON object: %v", err)
+	}
+	if _, err := jsontext.AppendFormat(nil, body); err != nil { // the map has kept only the last of a repeated name
+		return api.Errorf(api.Error_INVALID, "the body is ambiguous: %.200v", err)
 	}
 	var names []string
 	for _, f := range visibleFields(m.ProtoReflect()) {

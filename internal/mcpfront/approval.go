@@ -43,7 +43,14 @@ func (w *workflow) stopAsking() {
 	}
 }
 
+// withdraw aborts a try whose commit is waiting for a person, when nothing serves the model's requests.
+func (w *workflow) withdraw(cause error) {
+	if w.askingSince.Load() != nil {
+		w.tx.Load().Cancel(cause)
+	}
+}
+
 func waiting() reply {
-	return reply{Status: statusWaiting, Message: "NOT committed yet: the workflow is waiting for a person's approval, and cannot be changed or aborted from here. " +
-		"Do not start over. Call commit again with the same handle, now or later, to hear the answer."}
+	return reply{Status: statusWaiting, Message: "NOT committed yet: the workflow is waiting for a person's approval, and cannot be changed. " +
+		"Do not start over. Call commit again with the same handle, now or later, to hear the answer, or abort to withdraw the request."}
 }

@@ -45,7 +45,7 @@ func TestAWaitForApprovalOutlastsRequestsAndTheTimeOut(t *testing.T) {
 	ten := rig.Asked(t, s.name)
 	s.overwrite(7)
 	time.Sleep(timeout)
-	s.call("abort", nil, statusWaiting)
+	s.call("preview", nil, statusWaiting)
 	rig.Judge(t, "approve", s.name, ten)
 	equal(t, "after the first yes", s.answer().Status, statusStale)
 	s.call("wire", s.text("7"), statusHeld)
@@ -54,6 +54,14 @@ func TestAWaitForApprovalOutlastsRequestsAndTheTimeOut(t *testing.T) {
 	equal(t, "after the second", s.answer().Status, statusCommitted)
 	s.expect(7, "wire(7)")
 	abandoned.call("commit", nil, statusAborted, "timed out")
+
+	s = begin("withdrawn")
+	s.call("charge", s.text("a"), statusOK)
+	s.call("commit", nil, statusWaiting)
+	rig.Asked(t, s.name)
+	equal(t, "the abort is wanted", s.call("abort", object{"reason": "no need"}, statusAborted, "no need").wanted, true)
+	s.call("commit", nil, statusAborted)
+	s.expect(10, "charge(a)", "refund(a)")
 
 	s = begin("denied")
 	s.call("commit", nil, statusWaiting)

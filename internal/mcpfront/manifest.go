@@ -1,6 +1,7 @@
 package mcpfront
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 )
@@ -42,8 +43,9 @@ func (m manifest) without(other manifest) manifest {
 
 // describes reports whether the manifest names exactly the calls that succeeded, in any order.
 // A commit that has no manifest describes nothing.
-func (m manifest) describes(calls []call) bool {
-	made := manifestOf(calls)
+func (m manifest) describes(calls []call) bool { return m.equals(manifestOf(calls)) }
+
+func (m manifest) equals(made manifest) bool {
 	return m != nil && len(m) == len(made) && len(m.without(made)) == 0
 }
 
@@ -66,7 +68,31 @@ func mismatched(h handle, named manifest, calls []call) reply {
 	return reply{Status: statusMismatch, Workflow: h.String(), Calls: listing, Message: message}
 }
 
-// repeatedCommitNote is for a commit that comes after the one that counted, when there is nothing left to compare
-// its manifest with. It may be a copy whose answer was lost, or it may name a call that came too late.
-const repeatedCommitNote = ` It had committed before this commit arrived, so this commit's "calls" were not checked. ` +
-	`A call that was not in the first commit's list, or that was answered "Too late", has NOT happened.`
+// A commitRecord is the result that a workflow commits with. Because the cluster keeps the manifest with the
+// outcome, any server can tell a commit that was sent again from one that names a call which came too late.
+type commitRecord struct {
+	Calls  manifest        `json:"mcp_calls"`
+	Result json.RawMessage `json:"result,omitempty"`
+}
+
+func (r *request) record() json.RawMessage { return encode(commitRecord{r.named, r.result}) }
+
+// parseRecord takes a stored result apart. There is no manifest if an SDK committed the id.
+func parseRecord(stored json.RawMessage) (made manifest, result json.RawMessage) {
+	var record commitRecord
+	if err := json.Unmarshal(stored, &record); err != nil || record.Calls == nil {
+		return nil, stored
+	}
+	return record.Calls, record.Result
+}
+
+// tooLate answers a commit whose manifest is not the one that its workflow has committed with.
+func tooLate(done reply, named manifest) reply {
+	message := fmt.Sprintf("This commit did nothing: the workflow had already committed, with the calls %s. "+
+		"Those are final, so do not repeat them.", encode(done.made))
+	if missing := named.without(done.made); len(missing) > 0 {
+		message += fmt.Sprintf(" You also named %s, which has NOT happened. "+
+			"If you still want it, begin another workflow.", encode(missing))
+	}
+	return reply{Status: statusTooLate, Epoch: done.Epoch, Message: message}
+}

@@ -1,6 +1,7 @@
 package mcpfront
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"net"
@@ -8,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"sluice/api"
 	"sluice/client"
@@ -29,8 +32,22 @@ func commitThatNamesALateCall(s *stage) {
 	s.call("charge", s.text("a"), statusOK)
 	s.call("commit", nil, statusCommitted)
 	s.call("book", s.text(""), statusCommitted, "Too late")
-	s.call("commit", object{"calls": []string{"charge", "book"}}, statusCommitted, "has NOT happened")
+	s.call("commit", object{"calls": []string{"charge", "book"}}, statusTooLate, `["book"], which has NOT happened`)
+	elsewhere := connect(s.t, serveHTTP(s.t, client.Config{Gateways: s.rig.GatewayAddrs()}), "")
+	elsewhere.handle = s.handle
+	late := elsewhere.call("commit", object{"calls": []string{"charge", "book"}}, statusTooLate)
+	equal(s.t, "a late commit is wanted", late.wanted, false)
+	elsewhere.call("commit", object{"calls": []string{"charge"}}, statusCommitted)
 	s.expect(10, "charge(a)")
+}
+
+func argumentGivenTwice(s *stage) {
+	arguments := fmt.Sprintf(`{"workflow":%q,"key":%q,"qty":1,"qty":2}`, s.handle, s.name)
+	result, err := s.session.CallTool(s.t.Context(), &mcp.CallToolParams{Name: "reserve", Arguments: json.RawMessage(arguments)})
+	must(s.t, err)
+	equal(s.t, "it is an error", result.IsError, true)
+	s.call("commit", nil, statusCommitted)
+	s.expect(10)
 }
 
 func commitBesideARefusal(s *stage) {

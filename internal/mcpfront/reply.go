@@ -23,6 +23,7 @@ const (
 	statusMismatch  = "mismatch"
 	statusWaiting   = "waiting"
 	statusCommitted = "committed"
+	statusTooLate   = "too_late"
 	statusAborted   = "aborted"
 	statusUnknown   = "unknown"
 )
@@ -40,7 +41,8 @@ type reply struct {
 	Changed  *listed         `json:"changed,omitempty"`
 	Dropped  []listed        `json:"dropped,omitempty"`
 
-	wanted bool // the request did what it was sent to do
+	wanted bool     // the request did what it was sent to do
+	made   manifest // that the handle's own try has committed with
 }
 
 type listed struct {
@@ -150,11 +152,14 @@ func outdated(news reply) reply {
 	return news
 }
 
-func committed(id string, epoch uint64, result json.RawMessage, byAnother bool) reply {
+func committed(id string, epoch uint64, stored json.RawMessage, byAnother bool) reply {
+	made, result := parseRecord(stored)
 	r := reply{Status: statusCommitted, Epoch: epoch, Value: result, wanted: true}
 	r.Message = fmt.Sprintf("Workflow %q has committed. Its effects are final, and the held ones are being delivered. Do not repeat them.", id)
 	if byAnother {
 		r.Message = fmt.Sprintf("Workflow %q was already committed by another try, so the work is done, and this try adds nothing. Do not repeat it.", id)
+	} else {
+		r.made = made
 	}
 	if len(result) > 0 && string(result) != "null" {
 		r.Message += " Its result: " + string(result)

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
@@ -121,6 +122,9 @@ func (s *server) add(tool *mcp.Tool, handle handler) {
 		if len(arguments) == 0 {
 			arguments = json.RawMessage("{}")
 		}
+		if _, err := jsontext.AppendFormat(nil, arguments); err != nil {
+			return invalid(err).result(), nil // such as a name that is given twice, of which a map would keep one
+		}
 		ctx, cancel := untilCallerGivesUp(ctx)
 		defer cancel()
 		return handle(ctx, arguments).result(), nil
@@ -170,8 +174,8 @@ func (s *server) ask(text string, r *request) reply {
 	} else {
 		answer = s.recall(r.ctx, h)
 	}
-	if r.do == doCommit && answer.Status == statusCommitted && (w == nil || w.committing != r) {
-		answer.Message += repeatedCommitNote
+	if r.do == doCommit && answer.made != nil && !r.named.equals(answer.made) {
+		return tooLate(answer, r.named)
 	}
 	return answer.to(r.do)
 }

@@ -35,6 +35,8 @@ type request struct {
 	reply  chan reply
 }
 
+func (r *request) abortCause() error { return errors.New(cmp.Or(r.reason, "abort was called")) }
+
 // A call is a call of one of the catalog's tools, and what the model was told.
 type call struct {
 	tool      catalogTool
@@ -53,6 +55,7 @@ type workflow struct {
 	timeout     time.Duration
 	patience    time.Duration             // how long a request waits for a person; 0 if no tool needs one
 	askingSince atomic.Pointer[time.Time] // set while a commit that needs a yes has no answer
+	tx          atomic.Pointer[client.Tx] // of the latest run
 
 	// Only run's goroutine uses these.
 	handle     handle
@@ -71,11 +74,14 @@ func (w *workflow) ask(r *request) reply {
 	r.reply = make(chan reply, 1)
 	impatient := time.Tick(w.patience) // nil for 0
 	for queue := w.requests; ; {
+		if r.do == doAbort {
+			w.withdraw(r.abortCause())
+		}
 		select {
 		case queue <- r:
 			queue = nil
 		case <-impatient:
-			if w.askingSince.Load() != nil && len(r.reply) == 0 {
+			if w.askingSince.Load() != nil && len(r.reply) == 0 && r.do != doAbort {
 				return waiting()
 			}
 		case answer := <-r.reply:
@@ -100,13 +106,14 @@ func (w *workflow) run(ctx context.Context, c *client.Client, begun func()) {
 				err = client.Abandon(err)
 			}
 		}()
+		w.tx.Store(tx)
 		w.handle = handle{tryKey{w.spec.ID, tx.Try().ID}, tx.Run()}
 		if tx.Run() == 1 {
 			begun()
 		} else if w.givenUp != nil {
 			return nil, w.givenUp
 		} else if same, err := w.repair(ctx, tx); same || err != nil {
-			return w.committing.result, err
+			return w.committing.record(), err
 		}
 		// The run is timed as one step, so that a repair's claims last while the model does it again.
 		result, err := client.Step(ctx, tx, "model", tx.Run(), func(ctx context.Context) (json.RawMessage, error) {
@@ -138,7 +145,7 @@ func (w *workflow) serve(ctx context.Context, tx *client.Tx) (json.RawMessage, e
 		}
 		switch {
 		case r.do == doAbort:
-			return nil, errors.New(cmp.Or(r.reason, "abort was called"))
+			return nil, r.abortCause()
 		case r.run > w.handle.run || r.run < 1:
 			r.reply <- badHandle(handle{w.handle.tryKey, r.run}.String())
 		case r.run < w.handle.run:
@@ -152,7 +159,7 @@ func (w *workflow) serve(ctx context.Context, tx *client.Tx) (json.RawMessage, e
 		case r.do == doCommit:
 			w.committing = r
 			w.startAsking()
-			return r.result, nil
+			return r.record(), nil
 		default:
 			// If the caller gives up meanwhile the try aborts, since the model cannot know what the call did.
 			c, err := w.make(r.ctx, tx, r.call)
@@ -166,7 +173,7 @@ func (w *workflow) serve(ctx context.Context, tx *client.Tx) (json.RawMessage, e
 
 // make adds a call to the run. It returns an error only if the try cannot go on.
 func (w *workflow) make(ctx context.Context, tx *client.Tx, c call) (call, error) {
-	c.answer, c.refusal = tx.Call(ctx, c.tool.Name, c.arguments)
+	c.answer, c.refusal = tx.Call(client.Repeat(ctx), c.tool.Name, c.arguments) // the commit's manifest counts them
 	if c.answer.Kind == api.Answer_KIND_UNSPECIFIED {
 		return c, c.refusal
 	}

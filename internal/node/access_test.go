@@ -163,7 +163,8 @@ func TestNobodyTouchesAnothersWorkflow(t *testing.T) {
 	w.call("charge", "{'key':'ann','n':1}")
 	for _, id := range []string{"w", "ann:w", ":ann:w", "../ann:w"} {
 		for gateway := range 2 {
-			theirs := try{cluster: eve, gateway: gateway, id: "'workflow':'" + id + "','try':1"}
+			theirs := eve.named(id)
+			theirs.gateway = gateway
 			if r := theirs.call("note", "{'key':'1'}"); r.Get("answer.kind").Exists() {
 				t.Errorf("a call on %s got %s", id, r.Raw)
 			}
@@ -173,7 +174,7 @@ func TestNobodyTouchesAnothersWorkflow(t *testing.T) {
 		}
 		eve.curl("Abort", "{'workflow':'"+id+"','try':2}")
 	}
-	w.send("Commit", "'result':'secret'").has("outcome.state", "COMMITTED")
+	w.send("Commit", "'result':'secret',"+w.count()).has("outcome.state", "COMMITTED")
 	as["viewer"].delivered("ann-1")
 	eve.curl("GetOutcome", "{'workflow':'w'}").has("state", "ABORTED")
 	eve.curl("GetOutcome", "{'workflow':'ann:w'}").has("state", "ABORTED")

@@ -90,7 +90,7 @@ func TestNoTranscriptGetsPastApproval(t *testing.T) {
 		made := []*api.MadeCall{{Tool: "mail", ArgumentsJson: `{"key":"` + key + `"}`}}
 		sluice, verdict := api.NewSluiceClient(c.connect(c.gateways[hop])), make(chan *api.CommitResponse, 1)
 		go func() {
-			r, _ := sluice.Commit(t.Context(), &api.CommitRequest{Workflow: "w", Try: 1, Run: 1, Calls: 1, Made: made})
+			r, _ := sluice.Commit(t.Context(), &api.CommitRequest{Workflow: "w", Try: 1, Run: 1, Calls: new(uint32(1)), Made: made})
 			verdict <- r
 		}()
 		c.await("it asks about "+key, func() bool {

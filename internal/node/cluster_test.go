@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	_ "embed"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -200,20 +201,35 @@ type try struct {
 	*cluster
 	gateway int
 	id      string
-	prefix  string // of its placeholders
+	prefix  string        // of its placeholders
+	calls   *atomic.Int64 // how many of this run's have been answered
+}
+
+// named returns a try that has not begun.
+func (c *cluster) named(workflow string) try {
+	return try{cluster: c, id: "'workflow':'" + workflow + "','try':1", calls: new(atomic.Int64)}
 }
 
 func (c *cluster) begin(workflow string) try {
 	c.t.Helper()
-	t := try{cluster: c, id: "'workflow':'" + workflow + "','try':1"}
+	t := c.named(workflow)
 	t.prefix = t.send("Begin", "").has("outcome.state", "OPEN").Get("placeholder_prefix").Str
 	return t
 }
 
 func (t try) send(method, more string) response {
 	t.t.Helper()
-	return t.curlAt(t.gateway, method, "{"+strings.TrimSuffix(t.id+","+more, ",")+"}")
+	r := t.curlAt(t.gateway, method, "{"+strings.TrimSuffix(t.id+","+more, ",")+"}")
+	if r.Get("answer").Exists() {
+		t.calls.Add(1)
+	} else if r.Get("repair").Exists() {
+		t.calls.Store(0)
+	}
+	return r
 }
+
+// count is the member of a commit that accounts for the run's calls.
+func (t try) count() string { return fmt.Sprintf("'calls':%d", t.calls.Load()) }
 
 func (t try) call(tool, arguments string) response {
 	t.t.Helper()
@@ -227,7 +243,7 @@ func (t try) own(text string) string {
 
 func (t try) commit() response {
 	t.t.Helper()
-	return t.send("Commit", "")
+	return t.send("Commit", t.count())
 }
 
 // once commits a workflow of one call.

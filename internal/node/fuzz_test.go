@@ -122,7 +122,7 @@ func (z *fuzzer) request() *api.Request {
 		}
 		return &api.Request{Body: &api.Request_Begin{Begin: r}}
 	case 4, 5:
-		r := &api.CommitRequest{Workflow: workflow, Try: try, Run: run, Made: z.made(), Calls: uint32(z.choose(4))}
+		r := &api.CommitRequest{Workflow: workflow, Try: try, Run: run, Made: z.made(), Calls: new(uint32(z.choose(4)))}
 		return &api.Request{Body: &api.Request_Commit{Commit: r}}
 	case 6:
 		return pick(z,

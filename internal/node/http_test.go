@@ -21,7 +21,7 @@ func TestAWorkflowByCurl(t *testing.T) {
 	w.call("get", "{'key':'a'}").has("answer.value", "9")
 	w.call("book", "{'key':'1'}").has("answer.value", w.own("{{sluice:1}}"))
 	w.call("mail", "{'key':'9 left, {{sluice:1.reference}}'}")
-	epoch := w.send("Commit", "'result':{'ok':true}").has("outcome.state", "COMMITTED").Get("outcome.epoch").String()
+	epoch := w.send("Commit", "'result':{'ok':true},'calls':3").has("outcome.state", "COMMITTED").Get("outcome.epoch").String()
 
 	w.gateway = 1
 	w.commit().has("outcome.epoch", epoch)
@@ -81,7 +81,7 @@ func TestBadInputIsNamedAndChangesNothing(t *testing.T) {
 	t.Parallel()
 	c := start(t, "max_arguments = 200", "max_calls = 32")
 	c.curl("Begin", "{'workflow':'done','try':1,'input':1}")
-	c.curl("Commit", "{'workflow':'done','try':1}").has("outcome.state", "COMMITTED")
+	c.curl("Commit", "{'workflow':'done','try':1,'calls':0}").has("outcome.state", "COMMITTED")
 	w := c.begin("w")
 	w.call("take", "{'key':'a','n':1}")
 
@@ -114,6 +114,9 @@ func TestBadInputIsNamedAndChangesNothing(t *testing.T) {
 		{"Call", "{'workflow':'never','try':1,'tool':'mail'}", 404, "NOT_FOUND", `"never"`},
 		{"Commit", "{W,'result':" + long + "}", 413, "TOO_LARGE", "result"},
 		{"Commit", "{W,'run':2,'calls':5}", 400, "INVALID", "5 calls"},
+		{"Commit", "{W}", 400, "INVALID", "how many calls"},
+		{"Commit", "{W,'calls':5,'calls':1}", 400, "INVALID", "duplicate"},
+		{"Call", "{W,'tool':'take','arguments':{'key':'a','n':1,'n':2}}", 400, "INVALID", "duplicate"},
 		{"Abort", "{'workflow':'w'}", 400, "INVALID", "try"},
 		{"GetOutcome", "{}", 400, "INVALID", "workflow"},
 		{"GetOutcome", `{'workflow':'w\u0000'}`, 400, "INVALID", "workflow"},

@@ -85,7 +85,7 @@ func pausedInACall(w try, _ string) func() {
 
 func pausedInACommit(w try, _ string) func() {
 	w.call("get", "{'key':'a'}")
-	w.unread("Commit", "")
+	w.unread("Commit", ","+w.count())
 	return func() {}
 }
 
@@ -115,7 +115,7 @@ func (d deadCaller) letsOthersCommit(t *testing.T) {
 	c.configure("'lazy'", "'"+d.claims+"'")
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	begin := func(workflow string) try {
-		w := try{cluster: c, id: "'workflow':'" + workflow + "','try':1"}
+		w := c.named(workflow)
 		w.send("Begin", d.scope).has("outcome.state", "OPEN")
 		return w
 	}
@@ -145,17 +145,17 @@ func TestALiveCallerMayWaitLongerThanTheIdleLimitAndThenThink(t *testing.T) {
 	t.Parallel()
 	const idle = 4 * time.Second
 	c := start(t, "idle = '4s'", "repair_budget = '1m'")
-	holder, patient := c.begin("holder"), try{cluster: c, id: "'workflow':'patient','try':1"}
+	holder, patient := c.begin("holder"), c.named("patient")
 	holder.call("sit", "{'key':'1'}")
 	patient.send("Begin", "'scope':['stock/a']")
 	seated := make(chan response, 1)
 	go func() { seated <- patient.call("sit", "{'key':'1'}") }()
 
 	// This one gives up on its commit's answer. Its seal needs nobody, though others wait for it.
-	hasty := try{cluster: c, id: "'workflow':'hasty','try':1"}
+	hasty := c.named("hasty")
 	hasty.send("Begin", "'scope':['stock']")
 	hasty.call("put", "{'key':'a','n':1}")
-	conn := hasty.unread("Commit", "")
+	conn := hasty.unread("Commit", ","+hasty.count())
 	last := c.begin("last")
 	last.call("put", "{'key':'b','n':2}")
 	committed := make(chan response, 1)
@@ -178,14 +178,14 @@ func TestAGatewayThatALiveCallerHasLeftCannotCallItAbsent(t *testing.T) {
 	t.Parallel()
 	const idle = 4 * time.Second
 	c := start(t, "idle = '4s'")
-	w := try{cluster: c, id: "'workflow':'w','try':1"}
+	w := c.named("w")
 	w.send("Begin", "'scope':['stock/a']")
 	time.Sleep(idle / 4) // the answer is lost, and the same request goes elsewhere
 	w.gateway = 1
 	w.send("Begin", "'scope':['stock/a']").has("outcome.state", "OPEN")
 	next := c.begin("next")
 	next.call("put", "{'key':'a','n':1}")
-	next.unread("Commit", "")
+	next.unread("Commit", ","+next.count())
 	w.awaitWaiting(1)
 	for start := time.Now(); time.Since(start) < idle+time.Second; time.Sleep(idle / 16) {
 		w.call("mail", "{'key':'still here'}")
@@ -213,6 +213,6 @@ func TestACallThatIsRepeatedWhileItWaitsGetsTheSameAnswer(t *testing.T) {
 	answer := (<-repeats).has("answer.kind", "OK").Get("answer.tag").String()
 	(<-repeats).has("answer.kind", "OK", "answer.tag", answer)
 	w.send("Call", first[1:]+sit).has("answer.kind", "OK", "answer.tag", answer)
-	w.commit().has("outcome.state", "COMMITTED")
+	w.send("Commit", "'calls':1").has("outcome.state", "COMMITTED")
 	c.delivered("sit 1", "stand 1", "sit 1")
 }

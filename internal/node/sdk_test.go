@@ -23,7 +23,7 @@ type script struct {
 
 func (s *script) call(tool, key string, n int) (answer any) {
 	if s.err == nil {
-		answer, s.err = client.Call[any](s.ctx, s.Tx, tool, client.Args{"key": key, "n": n})
+		answer, s.err = client.Call[any](client.Repeat(s.ctx), s.Tx, tool, client.Args{"key": key, "n": n})
 	}
 	return answer
 }

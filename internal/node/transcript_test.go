@@ -48,7 +48,7 @@ func (r *rogue) call(run, index uint32, tool, arguments string, made ...*api.Mad
 
 func (r *rogue) commit(run uint32, made ...*api.MadeCall) *api.CommitResponse {
 	r.t.Helper()
-	response, err := r.gateway().Commit(r.t.Context(), &api.CommitRequest{Workflow: r.workflow, Try: 1, Run: run, Calls: uint32(len(made)), Made: made})
+	response, err := r.gateway().Commit(r.t.Context(), &api.CommitRequest{Workflow: r.workflow, Try: 1, Run: run, Calls: new(uint32(len(made))), Made: made})
 	must(r.t, err)
 	return response
 }

@@ -16,7 +16,7 @@ func TestATryThatMovedGatewaysDoesNotCommitWithoutItsCalls(t *testing.T) {
 		w.gateway = 1
 		w.commit().fails(http.StatusNotFound, "NOT_FOUND", "begin another try")
 		w.send("Begin", hop).has("outcome.state", "OPEN")
-		w.commit().fails(http.StatusBadRequest, "INVALID", "does not have its earlier calls")
+		w.send("Commit", "").fails(http.StatusBadRequest, "INVALID", "how many calls")
 		w.send("Commit", "'calls':2").fails(http.StatusBadRequest, "INVALID", "but has 0")
 
 		w.call("sit", "{'key':'1'}")
@@ -24,6 +24,20 @@ func TestATryThatMovedGatewaysDoesNotCommitWithoutItsCalls(t *testing.T) {
 		w.send("Commit", "'calls':2").has("outcome.state", "COMMITTED")
 		c.delivered("sit 1", "mail seated")
 	}
+}
+
+// Nothing records a held call before the commit, so the second gateway takes the try for a new one.
+func TestATryOfOnlyHeldCallsDoesNotCommitWithoutThemElsewhere(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	w := c.begin("w")
+	w.call("mail", "{'key':'a'}").has("answer.kind", "HELD")
+	w.gateway = 1
+	w.send("Begin", "").has("outcome.state", "OPEN")
+	w.send("Commit", "").fails(http.StatusBadRequest, "INVALID", "how many calls")
+	w.send("Commit", "'run':1").fails(http.StatusBadRequest, "INVALID", "how many calls")
+	w.send("Commit", "'calls':1").fails(http.StatusBadRequest, "INVALID", "but has 0")
+	c.status().has("committed", "0")
 }
 
 func TestAnHTTPCallerCannotDropOrDoubleACallByASlip(t *testing.T) {

@@ -87,9 +87,7 @@ func (m *Machine) peek(id *wire.Try) *wire.Reply {
 	if m.tries.Len() >= int(m.settings().MaxOpen) {
 		return &wire.Reply{Error: m.tooMany()}
 	}
-	reply := m.blank()
-	reply.Open = m.lookUp(id) != nil
-	return reply
+	return m.blank()
 }
 
 func (m *Machine) lookUp(id *wire.Try) *try {

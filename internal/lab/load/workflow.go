@@ -221,7 +221,7 @@ func statusOf(err error) history.Status {
 type session struct{ tx *client.Tx }
 
 func (s session) Call(ctx context.Context, tool string, arguments []byte) (Answer, error) {
-	told, err := s.tx.Call(ctx, tool, arguments)
+	told, err := s.tx.Call(client.Repeat(ctx), tool, arguments)
 	answer := Answer{Value: told.Value, Refused: told.Kind == api.Answer_REFUSED}
 	for _, wait := range told.Waits {
 		answer.Waits = append(answer.Waits, Wait{

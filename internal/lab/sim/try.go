@@ -226,7 +226,7 @@ func (t *try) commit(decline string) response {
 		result := strconv.Itoa(len(w.sealed) - 1)
 		w.trace(t.host, "%s.%d commits run %d as %s", t.flow.id, t.number, t.run.number, result)
 		request := &api.CommitRequest{
-			Workflow: t.flow.id, Try: t.number, Run: t.run.number, Calls: uint32(len(t.run.calls)), Made: unseen,
+			Workflow: t.flow.id, Try: t.number, Run: t.run.number, Calls: new(uint32(len(t.run.calls))), Made: unseen,
 			ResultJson: result, Decline: decline, SlowestStepMs: uint32(t.slowest.Milliseconds()),
 		}
 		return func(d *desk) response { return d.commit(request) }

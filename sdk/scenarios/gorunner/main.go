@@ -183,9 +183,9 @@ func (c call) make(ctx context.Context, tx *client.Tx, lastValue any) (any, erro
 		c.Arguments[c.With] = lastValue
 	}
 	if c.Ref == "" {
-		return client.Call[any](ctx, tx, c.Tool, c.Arguments)
+		return client.Call[any](client.Repeat(ctx), tx, c.Tool, c.Arguments)
 	}
-	held, err := client.Call[client.Placeholder](ctx, tx, c.Tool, c.Arguments)
+	held, err := client.Call[client.Placeholder](client.Repeat(ctx), tx, c.Tool, c.Arguments)
 	return held.Ref(c.Ref), err
 }
 

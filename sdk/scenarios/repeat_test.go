@@ -1,0 +1,33 @@
+package scenarios
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"sluice/client"
+)
+
+func TestAGoCallThatIsRetriedWithoutBeingCancelledIsNotMadeTwice(t *testing.T) {
+	t.Parallel()
+	rig, shop := StartShop(t, Build(t, "sluice/cmd/sluice"), time.Minute)
+	c, err := client.Dial(t.Context(), client.Config{Gateways: rig.GatewayAddrs()})
+	must(t, err)
+	defer c.Close()
+	bookTwice := func(id string, mark func(context.Context) context.Context) error {
+		_, err := client.Run(t.Context(), c, client.Workflow{ID: id}, func(ctx context.Context, tx *client.Tx) (any, error) {
+			_, _ = client.Call[client.Placeholder](ctx, tx, "book", client.Args{"order": id})
+			_, _ = client.Call[client.Placeholder](mark(ctx), tx, "book", client.Args{"order": id})
+			return nil, nil
+		})
+		return err
+	}
+	err = bookTwice("retried", func(ctx context.Context) context.Context { return ctx })
+	if err == nil || !strings.Contains(err.Error(), "called twice") {
+		t.Errorf("got %v", err)
+	}
+	must(t, bookTwice("meant", client.Repeat))
+	rig.Drain(t)
+	equal(t, "the bookings", []int{len(shop.Effects("retried")), len(shop.Effects("meant"))}, []int{0, 2})
+}
