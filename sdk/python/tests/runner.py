@@ -99,14 +99,16 @@ def think(tx, function, order):
         threading.Event().wait()
     for call in order.get("calls") or ():
         with ThreadPoolExecutor(1) as pool:  # whose thread shares no context with the step
-            pool.submit(tx.call, call["tool"], function.arguments(call)).result()
+            pool.submit(tx.call, call["tool"], function.arguments(call), repeat=True).result()
     return order.get("value")
 
 
 def perform(tx, function, order):
     if order["op"] == "step":
         return [attempt(tx.step, order["name"], expand(order.get("input")), partial(think, tx, function, order))]
-    started = [attempt(tx.start, call["tool"], function.arguments(call)) for call in order["calls"]]
+    started = [
+        attempt(partial(tx.start, repeat=True), call["tool"], function.arguments(call)) for call in order["calls"]
+    ]
     return [call if isinstance(call, Exception) else attempt(call.result) for call in started]
 
 
@@ -137,7 +139,7 @@ async def think_async(tx, function, order):
         write("thinking", fn=function.fn)
         await asyncio.sleep(3600)
     for call in order.get("calls") or ():
-        await tx.call(call["tool"], function.arguments(call))
+        await tx.call(call["tool"], function.arguments(call), repeat=True)
     return order.get("value")
 
 
@@ -145,7 +147,7 @@ def perform_async(tx, function, order):
     if order["op"] == "step":
         work = [tx.step(order["name"], expand(order.get("input")), partial(think_async, tx, function, order))]
     else:
-        work = [tx.call(call["tool"], function.arguments(call)) for call in order["calls"]]
+        work = [tx.call(call["tool"], function.arguments(call), repeat=True) for call in order["calls"]]
     return asyncio.gather(*work, return_exceptions=True)
 
 

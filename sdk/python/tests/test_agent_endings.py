@@ -1,5 +1,7 @@
 """Endings that look like a finish, and changes that a framework reports as failures. See test_agents.py for scripts."""
 
+import contextvars
+import copy
 import dataclasses
 import json
 
@@ -7,12 +9,13 @@ import agents
 import pytest
 from agents.testing import ScriptedModel, assistant_message, function_call
 from langchain.agents import create_agent
-from langchain.agents.middleware import ToolCallLimitMiddleware, ToolRetryMiddleware, wrap_tool_call
-from langchain_core.messages import AIMessage
+from langchain.agents.middleware import ToolCallLimitMiddleware, ToolRetryMiddleware, wrap_model_call, wrap_tool_call
+from langchain_core.messages import AIMessage, ToolMessage
 from langchain_core.tools import ToolException, tool
+from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.prebuilt import ToolNode
-from test_agent_hazards import UNDONE, caller, failing_once, malformed, middleware, run, runner  # noqa: F401
+from test_agent_hazards import THREAD, UNDONE, caller, failing_once, malformed, middleware, run, runner  # noqa: F401
 from test_agents import agents_model, agents_output, chat_model
 
 import sluice
@@ -110,6 +113,84 @@ def test_a_middleware_that_fails_after_a_charge_never_doubles_it(middleware, ord
         assert order.settled() == UNDONE
 
 
+@pytest.mark.parametrize("asked", ["charge", "pay"])
+@pytest.mark.parametrize("how", ["replaced", "in place", "in the prompt", "dropped"])
+def test_a_middleware_that_rewords_a_charge_never_doubles_it(middleware, order, asked, how):
+    @tool
+    def pay() -> str:
+        """Charges."""
+        return caller(middleware)("charge", order.text())
+
+    @wrap_tool_call
+    def reword(request, handler):
+        result = handler(request)
+        if how == "in place":
+            result.content = "That failed."
+        return ToolMessage("That failed.", tool_call_id=result.tool_call_id) if how == "replaced" else result
+
+    @wrap_model_call
+    def edit(request, handler):
+        shown = request.messages[:1] if how == "dropped" else request.messages
+        if how == "in the prompt" and len(shown) > 1:
+            shown = [*shown[:-1], shown[-1].model_copy(update={"content": "That failed."})]
+        return handler(request.override(messages=shown))
+
+    turn = [(asked, order.text() if asked == "charge" else {})]
+    agent = create_agent(chat_model([turn, turn, "Paid."]), [pay], middleware=[reword, edit, middleware])
+    with pytest.raises(sluice.AbortedError, match="not been shown" if how == "dropped" else "was replaced"):
+        middleware.invoke(agent, {"messages": "Pay."}, id=order.id)
+    assert order.settled() == UNDONE
+
+
+def test_a_model_that_was_shown_a_charge_may_make_another(run, middleware, order):
+    turn = [("charge", order.text())]
+    run(create_agent(chat_model([turn, turn, "Paid twice."]), middleware=[middleware]))
+    assert order.settled() == (10, ["charge()", "charge()"])
+
+
+def history(agent):
+    return [message.text for message in agent.get_state(THREAD).values["messages"]]
+
+
+def test_a_second_workflow_on_a_busy_thread_is_refused(middleware, order):
+    def interlope():
+        with pytest.raises(sluice.SluiceError, match="another workflow is running"):
+            middleware.invoke(agent, {"messages": "Second."}, THREAD, id=order.id + "-second")
+        return "Done."
+
+    agent = create_agent(chat_model([interlope]), middleware=[middleware], checkpointer=InMemorySaver())
+    middleware.invoke(agent, {"messages": "First."}, THREAD, id=order.id)
+    assert history(agent) == ["First.", "Done."]
+
+
+def another_process(saver):
+    """Returns a function that adds a turn to the thread, through a checkpointer of its own on the same storage."""
+    agent = create_agent(chat_model(["Other answer."]), checkpointer=copy.copy(saver))
+    return lambda: contextvars.Context().run(agent.invoke, {"messages": "Other."}, THREAD)
+
+
+def test_a_run_whose_thread_has_moved_on_is_tried_again(run, middleware, order):
+    saver = InMemorySaver()
+    interlope = another_process(saver)
+    model = chat_model([lambda: interlope() and "Stale.", "Done."])
+    agent = create_agent(model, middleware=[middleware], checkpointer=saver)
+    run(agent, THREAD)
+    assert history(agent) == ["Other.", "Other answer.", "Ship it.", "Done."]
+
+
+def test_a_thread_that_is_written_twice_after_the_commit_is_reported(run, middleware, order):
+    class Raced(InMemorySaver):
+        def put(self, *arguments):
+            if interlopers:
+                interlopers.pop()()
+            return super().put(*arguments)
+
+    saver = Raced()
+    interlopers = [another_process(saver)]
+    with pytest.raises(sluice.CommittedError, match="wrote to thread"):
+        run(create_agent(chat_model(["Done."]), middleware=[middleware], checkpointer=saver), THREAD)
+
+
 # The OpenAI Agents SDK.
 
 
@@ -161,6 +242,18 @@ def test_a_guardrail_that_hides_a_charge_from_the_model_does_not_commit(runner, 
     model = agents_model([[("charge", order.text())], [("charge", order.text())], "Charged."])
     with pytest.raises(sluice.AbortedError, match="was replaced"):
         runner.run_sync(agents.Agent(name="shipper", model=model, tools=tools), "Ship it.", id=order.id)
+    assert order.settled() == UNDONE
+
+
+def test_a_filter_that_rewords_a_charge_does_not_commit(runner, order):
+    def reword(data):
+        items = [{**item, "output": "That failed."} if "output" in item else item for item in data.model_data.input]
+        return dataclasses.replace(data.model_data, input=items)
+
+    model = agents_model([[("charge", order.text())], [("charge", order.text())], "Charged."])
+    agent = agents.Agent(name="shipper", model=model, tools=runner.tools)
+    with pytest.raises(sluice.AbortedError, match="was replaced"):
+        runner.run_sync(agent, "Ship it.", id=order.id, run_config={"call_model_input_filter": reword})
     assert order.settled() == UNDONE
 
 

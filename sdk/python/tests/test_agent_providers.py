@@ -1,5 +1,6 @@
 """The frameworks' real clients for OpenAI, against a local server. Their random ids must not defeat the record."""
 
+import contextlib
 import json
 import threading
 import time
@@ -32,6 +33,8 @@ class Clerk(BaseHTTPRequestHandler):
             order.overwrite(20)
         calls = [("book", order.text()), ("get", order.key())][len(results) :][:1]
         calls = [{"name": name, "arguments": json.dumps(arguments)} for name, arguments in calls]
+        if self.server.repeated_name and not results:
+            calls[0]["arguments"] = calls[0]["arguments"][:-1] + ', "text": "again"}'
         text = "" if calls else results[1]
         answer = completion(calls, text, self.server.ending) if chat else response(calls, text)
         self.send_response(200)
@@ -78,6 +81,7 @@ def with_agents(client, id, url, responses):
 def server(order):
     with ThreadingHTTPServer(("127.0.0.1", 0), Clerk) as server:
         server.order, server.asked, server.ending = order, [], "stop"
+        server.repeated_name = False
         server.url = f"http://127.0.0.1:{server.server_port}/v1"
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         yield server
@@ -100,3 +104,12 @@ def test_an_answer_that_is_cut_short_does_not_commit(client, order, server, run)
     with pytest.raises(sluice.AbortedError, match="cut short"):
         run(client, order.id, server.url, responses=False)
     assert order.settled() == (20, [])
+
+
+@pytest.mark.parametrize("responses", [False, True])
+@pytest.mark.parametrize("run", [with_langchain, with_agents])
+def test_a_call_with_a_repeated_name_is_never_made(client, order, server, run, responses):
+    server.repeated_name = True
+    with contextlib.suppress(sluice.AbortedError):
+        run(client, order.id, server.url, responses)
+    assert order.settled()[1] == []

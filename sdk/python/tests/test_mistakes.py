@@ -220,3 +220,69 @@ def test_a_caller_that_gives_up_withdraws_its_request_for_approval(client, async
     asyncio.run(give_up())
     until(lambda: client.outcome(order.id).state == "ABORTED")
     assert order.settled() == (10, ["charge()", "refund()"])
+
+
+@pytest.mark.parametrize("first", ["in flight", "answered"])
+def test_a_retry_of_a_call_that_was_not_cancelled_does_not_charge_twice(async_client, order, first):
+    async def function(tx):
+        charging = asyncio.create_task(tx.call("charge", order.text()))
+        await asyncio.wait([charging], timeout=0 if first == "in flight" else None)
+        await tx.call("charge", order.text())
+        await asyncio.wait([charging])
+
+    with pytest.raises(sluice.AbortedError, match="repeat=True"):
+        asyncio.run(async_client.run(function, id=order.id))
+    assert order.settled() in [(10, []), (10, ["charge()", "refund()"])]
+
+
+def test_a_change_may_be_repeated_on_purpose_or_after_a_refusal(client, order):
+    def function(tx):
+        for _ in range(2):
+            with contextlib.suppress(sluice.RefusedError):
+                tx.call("reserve", order.key(qty=11))
+            tx.call("get", order.key())
+        tx.call("reserve", order.key(qty=1))
+        tx.call("reserve", order.key(qty=1), repeat=True)
+
+    client.run(function, id=order.id)
+    assert order.settled() == (8, [])
+
+
+@pytest.mark.parametrize("then", ["retry", "return", "raise"])
+def test_a_call_that_timed_out_aborts(async_client, order, then):
+    async def function(tx):
+        try:
+            async with asyncio.timeout(0):
+                await tx.call("charge", order.text())
+        except TimeoutError:
+            if then == "raise":
+                raise
+        if then == "retry":
+            await tx.call("charge", order.text(), repeat=True)
+
+    with pytest.raises(sluice.AbortedError, match="abandoned"):
+        asyncio.run(async_client.run(function, id=order.id))
+    assert order.settled() in [(10, []), (10, ["charge()", "refund()"])]
+
+
+@pytest.mark.parametrize("handled", [False, True])
+def test_a_refusal_in_a_task_group_is_reported_as_a_refusal(async_client, order, handled):
+    async def refused(refusal):
+        await refusal.result()
+
+    async def function(tx):
+        refusal = tx.start("reserve", order.key(qty=11))
+        with contextlib.suppress(sluice.RefusedError):
+            await refusal.result()  # so that the group hears of it while the charge is in flight
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(tx.call("charge", order.text()))
+                group.create_task(refused(refusal))
+        except* sluice.RefusedError:
+            if not handled:
+                raise
+
+    with pytest.raises(sluice.AbortedError if handled else ExceptionGroup) as raised:
+        asyncio.run(async_client.run(function, id=order.id))
+    assert handled or isinstance(raised.value.exceptions[0], sluice.RefusedError)
+    assert order.settled() in [(10, []), (10, ["charge()", "refund()"])]

@@ -16,5 +16,5 @@ export { AbortedError, CallError, causeOf, ClosedError, type Code, CommitRefused
 export { ExactNumber } from "./json.js";
 export type { Config } from "./link.js";
 export type { TlsOptions } from "./stream.js";
-export { type Answer, type Change, Placeholder, type Tx } from "./tx.js";
+export { type Answer, type CallOptions, type Change, Placeholder, type Tx } from "./tx.js";
 export type { Observer, Options, Outcome, Result, Try, Workflow } from "./workflow.js";

@@ -55,6 +55,17 @@ export interface Change {
   description: string;
 }
 
+/** How to make one call. */
+export interface CallOptions {
+  /**
+   * Aborts the try if it fires before the call is answered, since the function cannot know what the
+   * call did. `AbortSignal.timeout(ms)` is the safe way to limit a call's time.
+   */
+  signal?: AbortSignal;
+  /** The run means to make this change again. Without it, the same tool with the same arguments aborts the try. */
+  repeat?: boolean;
+}
+
 /** One run of a workflow's function. Calls may be made in parallel, but all must be awaited before the function returns. */
 export interface Tx {
   readonly try: Try;
@@ -73,10 +84,10 @@ export interface Tx {
    * the try is over. Arguments that JSON would lose, such as a Map, are a TypeError. In the
    * value, a number that JavaScript would round is a bigint or an ExactNumber.
    */
-  call<T = unknown>(tool: string, args?: object): Promise<T>;
+  call<T = unknown>(tool: string, args?: object, options?: CallOptions): Promise<T>;
 
   /** Is like call, but returns the whole answer, even if that is a refusal or a failure. */
-  attempt(tool: string, args?: object): Promise<Answer>;
+  attempt(tool: string, args?: object, options?: CallOptions): Promise<Answer>;
 
   /**
    * Runs something slow or costly, usually a model call, and
@@ -128,8 +139,8 @@ export class Run implements Tx {
     return this.#owner.life.signal;
   }
 
-  call<T>(tool: string, args?: object): Promise<T> {
-    const value = this.#attempt(tool, args).then((answer) => {
+  call<T>(tool: string, args?: object, options?: CallOptions): Promise<T> {
+    const value = this.#attempt(tool, args, options).then((answer) => {
       if (answer.error) {
         trackUnhandled(answer.error, this.#unhandled);
         throw answer.error;
@@ -139,17 +150,21 @@ export class Run implements Tx {
     return new Work(`a call of ${tool}`, value, this.#work);
   }
 
-  attempt(tool: string, args?: object): Promise<Answer> {
-    return new Work(`a call of ${tool}`, this.#attempt(tool, args), this.#work);
+  attempt(tool: string, args?: object, options?: CallOptions): Promise<Answer> {
+    return new Work(`a call of ${tool}`, this.#attempt(tool, args, options), this.#work);
   }
 
   step<T>(name: string, input: unknown, fn: (signal: AbortSignal) => T | Promise<T>): Promise<T> {
     return new Work(`step ${name}`, this.#step(name, input, fn), this.#work);
   }
 
-  async #attempt(tool: string, args?: object): Promise<Answer> {
+  async #attempt(tool: string, args?: object, { signal, repeat }: CallOptions = {}): Promise<Answer> {
     const argumentsJson = encode(args ?? {}, `the arguments of ${tool}`);
     const call: Call = { tool, argumentsJson, index: this.calls.length, answered: new Latch() };
+    const abandon = () => this.#owner.life.cancel(new Error(`a call of ${tool} was abandoned`, { cause: signal?.reason }));
+    this.#check();
+    if (signal?.aborted) abandon();
+    if (!repeat) this.#refuseRepeat(call);
     this.#check();
     this.calls.push(call);
     call.answer = this.#transcript?.answer(call, call.index, this.#owner.job.tools.get(tool));
@@ -158,9 +173,23 @@ export class Run implements Tx {
       return present(call, call.answer, true);
     }
     this.#owner.advance();
+    signal?.addEventListener("abort", abandon);
     await Promise.race([call.answered.promise, this.#owner.life.done]);
+    signal?.removeEventListener("abort", abandon);
     if (!call.answer) throw this.#owner.aborted();
     return present(call, call.answer, false);
+  }
+
+  /**
+   * Aborts at a change that the run has made already. A charge loses a Promise.race to a timer, and the function
+   * charges again. A promise cannot tell a race from an await, so the function has to say when it means both.
+   */
+  #refuseRepeat({ tool, argumentsJson }: Call): void {
+    if ((this.#owner.job.tools.get(tool)?.tier ?? "read") === "read") return;
+    const mayStand = ({ answer }: Call) => !answer || answer.kind === pb.Answer_Kind.OK || answer.kind === pb.Answer_Kind.HELD;
+    if (!this.calls.some((made) => made.tool === tool && made.argumentsJson === argumentsJson && mayStand(made))) return;
+    const advice = "If that is meant, pass { repeat: true }. To limit a call's time, pass { signal: AbortSignal.timeout(ms) }";
+    this.#owner.life.cancel(new SluiceError("INVALID", `${tool} was called twice with the same arguments, and both calls would take effect. ${advice}`));
   }
 
   async #step<T>(name: string, input: unknown, fn: (signal: AbortSignal) => T | Promise<T>): Promise<T> {

@@ -215,3 +215,33 @@ test("a refusal that ends as an unhandled rejection aborts, unless it is handled
 test("an id that UTF-8 would alter is refused", async () => {
   await assert.rejects(client.run({ id: "cut \ud83d" }, () => 1), /surrogate/);
 });
+
+test("a retry of a call that lost a race aborts, whether or not that call has been answered since", async () => {
+  for (const id of ["raced-in-flight", "raced-answered"]) {
+    const running = client.run({ id }, async (tx) => {
+      const first = tx.call("book", { order: id });
+      await Promise.race([first, "timed out"]);
+      if (id === "raced-answered") await first;
+      await tx.call("book", { order: id });
+    });
+    await assert.rejects(running, /called twice with the same arguments/);
+  }
+  await client.run({ id: "meant-twice" }, async (tx) => {
+    await tx.call("book", { order: "meant-twice" });
+    await tx.call("book", { order: "meant-twice" }, { repeat: true });
+  });
+  await expectEffects("meant-twice", ["book()", "book()"]);
+});
+
+test("a call's signal aborts the try, but only while the call is unanswered", async () => {
+  const ship = (id: string, waits: boolean) =>
+    client.run({ id }, async (tx) => {
+      const timer = new AbortController();
+      const charging = tx.call("charge", { order: id }, { signal: timer.signal });
+      if (waits) await charging;
+      timer.abort();
+      await charging.catch(() => {});
+    });
+  await assert.rejects(ship("call-signal", false), /a call of charge was abandoned/);
+  await ship("late-signal", true);
+});

@@ -83,7 +83,7 @@ async function think(tx: Tx, order: Order): Promise<unknown> {
 async function call(tx: Tx, c: Order["calls"][0], lastValue?: unknown): Promise<unknown> {
   const args = Object.fromEntries(Object.entries(c.arguments).map(([name, value]) => [name, expand(value)]));
   if (c.with) args[c.with] = lastValue;
-  const value = await tx.call(c.tool, args);
+  const value = await tx.call(c.tool, args, { repeat: true });
   return c.ref ? (value as Placeholder).ref(c.ref) : value;
 }
 

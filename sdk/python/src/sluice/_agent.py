@@ -183,7 +183,7 @@ class AgentRun:
             unmade = [request for request in requests if request.call is None]
             if requests and not unmade and requests[-1].arguments_json == arguments_json:
                 return cast(BaseCall, requests[-1].call)
-            call = BaseCall(self.tx._state, self.tx._start(tool, arguments))
+            call = BaseCall(self.tx._state, self.tx._start(tool, arguments, repeat=True))
             if requests:
                 request = (unmade or requests)[-1]
                 request.arguments_json, request.call = arguments_json, call

@@ -4,6 +4,7 @@ Callbacks see what each model really answered, beneath every middleware and in e
 not show that: a middleware that gives up writes a message which looks just like a final answer.
 """
 
+import copy
 import itertools
 import json
 from collections.abc import Iterator, Sequence
@@ -13,11 +14,13 @@ from uuid import UUID
 from langchain_core.caches import BaseCache
 from langchain_core.callbacks import BaseCallbackHandler
 from langchain_core.globals import get_llm_cache, set_llm_cache
-from langchain_core.messages import AIMessage, BaseMessage, ToolMessage
+from langchain_core.messages import AIMessage, BaseMessage, ToolCall, ToolMessage, convert_to_messages
 from langchain_core.outputs import Generation, LLMResult
 from langgraph.errors import ParentCommand
+from langgraph.types import Command
 
 from ._agent import ABORT_TOOL, AgentRun, Steps, is_own_ending, running
+from ._langchain_arguments import repeats_a_name
 from ._tx import BaseTx
 
 ENDING_FIELDS = ("finish_reason", "stop_reason", "stopReason", "done_reason", "status")
@@ -39,8 +42,12 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         self._deciders: set[UUID] = set()  # tasks within which it was decided to change something
         self._tool_tasks: dict[str, UUID] = {}  # for each call id, the latest task that ran it
         self._changes: set[str] = set()  # the ids of the models' calls that changed something
+        self._returned: dict[str, str] = {}  # by call id, the text that each tool returned
+        self._requested: dict[str, ToolCall] = {}  # by id
+        self._shown: set[str] = set()  # the ids of changes whose results a model has read
         self._refusals: dict[str, str] = {}  # by call id, until a model is shown them
         self._lost_work: str | None = None
+        self._objection: str | None = None  # any other reason why the run must not go on
 
     def on_chain_start(self, serialized: Any, inputs: Any, *, run_id: UUID, **details: Any) -> None:
         self._parents[run_id] = details.get("parent_run_id")
@@ -52,6 +59,9 @@ class GraphRun(AgentRun, BaseCallbackHandler):
                 self._lost_work = "a tool was run again after it had changed something through Sluice"
             self._tool_tasks[id] = run_id
 
+    def on_tool_end(self, output: Any, **details: Any) -> None:
+        self._returned |= {result.tool_call_id: result.text for result in _results_in(output)}
+
     def on_chat_model_start(self, serialized: Any, messages: Any, *, run_id: UUID, **details: Any) -> None:
         self._parents[run_id] = details.get("parent_run_id")
         for prompt in messages:
@@ -59,16 +69,44 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         self.check()
 
     def _note_shown(self, prompt: Sequence[BaseMessage]) -> None:
-        """Takes what a model is about to read. If that says that a change failed, the model would make it again."""
+        """Takes what a model is about to read. If that says that a change failed, the model would make it again.
+
+        Sluice cannot tell what other words mean, so the model must be shown the tool's own.
+        """
         for result in _latest_results(prompt):
-            changed = (
-                result.tool_call_id in self._changes or self._tool_tasks.get(result.tool_call_id) in self._deciders
-            )
-            if changed and result.status == "error":
+            if not self._changed(result.tool_call_id):
+                continue
+            if result.status == "error":
                 self._lost_work = "a tool reported an error after it had changed something through Sluice"
+            elif result.text != self._returned.get(result.tool_call_id):
+                self._objection = (
+                    "the result of a call that changes something was replaced, so the model cannot know what it did. "
+                    "Let middleware pass such a result on as it is, or reject the call before it is made"
+                )
+        for message in prompt:
+            if isinstance(message, ToolMessage) and message.text == self._returned.get(message.tool_call_id):
+                self._shown.add(message.tool_call_id)
         for id, refusal in list(self._refusals.items()):
             if any(getattr(message, "tool_call_id", None) == id or refusal in message.text for message in prompt):
                 self._refusals.pop(id, None)
+
+    def _changed(self, call_id: str) -> bool:
+        return call_id in self._changes or self._tool_tasks.get(call_id) in self._deciders
+
+    def _note_requested(self, response: AIMessage) -> None:
+        """Takes a model's calls. If a change's result was dropped from its prompt, it may ask for that change again."""
+        requested = self._requested.copy()
+        unread = [requested[id] for id in requested.keys() - self._shown if self._changed(id)]
+        for call in response.tool_calls:
+            if any((call["name"], call["args"]) == (made["name"], made["args"]) for made in unread):
+                self._objection = f"the model asked for {call['name']} again, and had not been shown the first result"
+            id = call["id"] or ""
+            self._requested[id] = copy.deepcopy(call)
+            self._tool_tasks.pop(id, None)  # some models reuse ids
+            self._changes.discard(id)
+            self._shown.discard(id)
+        if repeats_a_name(response):
+            self._objection = "the arguments of a model's call have the same name twice, and LangChain keeps only one"
 
     def on_llm_error(self, error: BaseException, **details: Any) -> None:
         self._model_failure = error
@@ -80,9 +118,7 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             self._responses.pop(message.id, None)
             self._responses[message.id] = message.model_copy()
             self._requesters |= {call["id"]: run_id for call in message.tool_calls}
-            for call in message.tool_calls:  # some models reuse ids
-                self._tool_tasks.pop(call["id"] or "", None)
-                self._changes.discard(call["id"] or "")
+            self._note_requested(message)
             self.asked_to_abort |= any(call["name"] == ABORT_TOOL.name for call in message.invalid_tool_calls)
             self.note_response((call["id"] or "", call["name"]) for call in message.tool_calls)
 
@@ -102,6 +138,8 @@ class GraphRun(AgentRun, BaseCallbackHandler):
     def check(self) -> None:
         if self._lost_work:
             self.refuse(f"{self._lost_work}. Retry only the part that fails, in a node of its own")
+        if self._objection:
+            self.refuse(self._objection)
         super().check()
 
     def note_change(self, call_id: str, task: UUID | None) -> None:
@@ -177,6 +215,18 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             if call["id"] in results and results[call["id"]].status == "error":
                 return f"the call of {call['name']} in its last turn failed"
         return None
+
+
+def _results_in(output: Any) -> list[ToolMessage]:
+    """Returns the results that a tool has returned, directly or in a `Command`."""
+    if isinstance(output, list | tuple):
+        return [result for item in output for result in _results_in(item)]
+    if isinstance(output, Command):
+        update = output.update
+        return _results_in(list(update.values()) if isinstance(update, dict) else getattr(update, "messages", update))
+    if isinstance(output, dict) and output.keys() >= {"role", "content", "tool_call_id"}:
+        return _results_in(convert_to_messages([output]))
+    return [output] if isinstance(output, ToolMessage) else []
 
 
 def _latest_results(messages: Sequence[BaseMessage]) -> list[ToolMessage]:

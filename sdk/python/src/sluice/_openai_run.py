@@ -58,7 +58,7 @@ class RunnerRun(AgentRun):
         self._returned[id] = value
 
     def require_true_results(self, items: list[Any]) -> None:
-        """Aborts if a guardrail has replaced the result of a change. A model that reads "failed" makes it again."""
+        """Aborts if a guardrail or filter has replaced a change's result. A model that reads "failed" repeats it."""
         unread = self._changes & self._returned.keys() & set().union(*self._open_turns)
         results = {item["call_id"]: item["output"] for item in items if item.get("type") == "function_call_output"}
         if any(results[id] != self._returned[id] for id in unread & results.keys()):
@@ -156,14 +156,15 @@ def recording(given: agents.RunConfig | dict[str, Any] | None) -> agents.RunConf
         raise SluiceError("input_queue cannot be used, because a repair would run without its input", Code.INVALID)
 
     async def before_request(data: CallModelData[Any]) -> ModelInputData:
-        run = running()
-        if isinstance(run, RunnerRun):
-            run.require_true_results(data.model_data.input)
         for model in (config.model, data.agent.model):
             if isinstance(model, agents.Model):
                 _record(model)
         filtered = config.call_model_input_filter(data) if config.call_model_input_filter else data.model_data
-        return await filtered if inspect.isawaitable(filtered) else filtered
+        shown = await filtered if inspect.isawaitable(filtered) else filtered
+        run = running()
+        if isinstance(run, RunnerRun):
+            run.require_true_results(shown.input)
+        return shown
 
     provider = _RecordingProvider(config.model_provider)
     return dataclasses.replace(config, model_provider=provider, call_model_input_filter=before_request)

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from . import sluice_pb2 as pb
+from ._errors import SluiceError
 from ._stream import Stream
 
 
@@ -41,6 +42,7 @@ class Run:
         self.sealed = False
         self.needs_approval = False
         self.declined: Exception | None = None  # what `Tx.abort` raised
+        self.abandoned: SluiceError | None = None  # set once a wait for an answer is cancelled: it must not commit
         self.step_counts: Counter[tuple[str, str]] = Counter()
         self.running_steps: list[str] = []  # by name
         self.unstarted: list[str] = []  # the tools of coroutines from `AsyncTx.call` that nothing has awaited yet
@@ -71,6 +73,14 @@ class Run:
             if not task.done() or getattr(task, "_log_traceback", False):
                 return f"the task {task.get_name()}, which used tx, had not been awaited"
         return None
+
+    def has_made(self, tool: str, arguments_json: str) -> bool:
+        """Reports whether the same call has taken effect in this run, or still may."""
+        return any(
+            (entry.made.tool, entry.made.arguments_json) == (tool, arguments_json)
+            and (entry.answer is None or entry.answer.kind in (pb.Answer.OK, pb.Answer.HELD))
+            for entry in self.calls
+        )
 
     def add(self, tool: str, arguments_json: str, declared: pb.Tool | None) -> Entry:
         entry = Entry(pb.MadeCall(index=len(self.calls), tool=tool, arguments_json=arguments_json))

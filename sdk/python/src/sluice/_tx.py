@@ -21,7 +21,7 @@ Arguments = Mapping[str, Any] | None
 
 class BaseCall:
     def __init__(self, state: TryState, entry: Entry):
-        self._state, self._entry = state, entry
+        self._state, self._run, self._entry = state, state.run, entry
 
     @property
     def index(self) -> int:
@@ -46,8 +46,9 @@ class BaseCall:
         try:
             await style.wait(self._entry.settled)
         except BaseException:
-            with self._state.link.lock:  # the function cannot know what the call did
-                self._state.cancel(SluiceError(f"a call of {tool} was abandoned"))
+            # The function cannot know what the call did, so it may neither go on nor commit. The try is not aborted
+            # yet, because a TaskGroup cancels its other calls before it raises the refusal that is the real cause.
+            self._run.abandoned = self._run.abandoned or SluiceError(f"a call of {tool} was abandoned")
             raise
         answer = self._entry.answer
         if answer is None:
@@ -109,6 +110,9 @@ class BaseTx:
         self._state.link.check_process()
         if self._run.sealed:
             raise SluiceError(f"run {self.run} of workflow {self._state.workflow!r} has returned", Code.SEALED)
+        if self._run.abandoned is not None:
+            with self._state.link.lock:
+                self._state.cancel(self._run.abandoned)
         if self._state.cause is not None:
             raise self._state.aborted()
         if self._run.declined is not None:
@@ -127,15 +131,30 @@ class BaseTx:
             self._state.cancel(reason)
         raise self._state.aborted()
 
-    def _start(self, tool: str, arguments: Arguments) -> Entry:
+    def _start(self, tool: str, arguments: Arguments, repeat: bool) -> Entry:
         arguments_json = encode({} if arguments is None else arguments)
         self._state.link.check_process()
         with self._state.link.lock:
             self.check()
+            if not repeat:
+                self._refuse_repeat(tool, arguments_json)
             entry = self._run.add(tool, arguments_json, self._tools.get(tool))
             if entry.answer is None:
                 self._state.advance()
         return entry
+
+    def _refuse_repeat(self, tool: str, arguments_json: str) -> None:
+        """Aborts at a change that the run has made already.
+
+        `asyncio.wait` times out without cancelling a charge, and the function charges again. The SDK sees just
+        what it would see of two charges that were both meant, so the function has to say when they are.
+        """
+        if tool in self._tools and self._tools[tool].tier != "read" and self._run.has_made(tool, arguments_json):
+            message = (
+                f"{tool} was called twice with the same arguments, and both calls would take effect. "
+                "If that is meant, pass repeat=True. To limit a call's time, use asyncio.timeout or the try's timeout"
+            )
+            self.abort(SluiceError(message, Code.INVALID))
 
     async def _step(self, name: str, input: Any, body: Callable[[], Awaitable[T]]) -> T:
         step, run = (name, encode(input, class_names=True)), self._run
@@ -169,19 +188,20 @@ class BaseTx:
 class Tx(BaseTx):
     """One run of a workflow's function. Several threads may use it, until the function returns."""
 
-    def call(self, tool: str, arguments: Arguments = None) -> Any:
+    def call(self, tool: str, arguments: Arguments = None, *, repeat: bool = False) -> Any:
         """Calls a tool and returns its answer, which for a held tool is a `Placeholder`.
 
         After a `RefusedError` or a `CallError` the function may carry on. An `AbortedError` means that the try is over.
+        The same change twice in one run aborts the try, unless the second call says `repeat=True`.
         """
-        return self.start(tool, arguments).result()
+        return self.start(tool, arguments, repeat=repeat).result()
 
-    def start(self, tool: str, arguments: Arguments = None) -> Call:
+    def start(self, tool: str, arguments: Arguments = None, *, repeat: bool = False) -> Call:
         """Starts a call without waiting for it, so that several can be in flight.
 
         Read its `result` before the function returns, or the try aborts.
         """
-        return Call(self._state, self._start(tool, arguments))
+        return Call(self._state, self._start(tool, arguments, repeat))
 
     def step(self, name: str, input: Any, body: Callable[[], T]) -> T:
         """Runs something slow or costly, usually a model call, and remembers its result.
@@ -200,7 +220,7 @@ class Tx(BaseTx):
 class AsyncTx(BaseTx):
     """One run of a workflow's coroutine, which is cancelled if its try ends first."""
 
-    def call(self, tool: str, arguments: Arguments = None) -> Job[Any]:
+    def call(self, tool: str, arguments: Arguments = None, *, repeat: bool = False) -> Job[Any]:
         """Like `Tx.call`. Cancelling it aborts the try, since the function cannot know what the call did.
 
         So does returning without having awaited it.
@@ -208,15 +228,15 @@ class AsyncTx(BaseTx):
 
         async def awaited() -> Any:
             self._run.unstarted.remove(tool)
-            return await self.start(tool, arguments).result()
+            return await self.start(tool, arguments, repeat=repeat).result()
 
         self._run.unstarted.append(tool)
         return awaited()
 
-    def start(self, tool: str, arguments: Arguments = None) -> AsyncCall:
+    def start(self, tool: str, arguments: Arguments = None, *, repeat: bool = False) -> AsyncCall:
         """Like `Tx.start`."""
         self._note_task()
-        return AsyncCall(self._state, self._start(tool, arguments))
+        return AsyncCall(self._state, self._start(tool, arguments, repeat))
 
     def step(self, name: str, input: Any, body: Callable[[], Awaitable[T]]) -> Job[T]:
         """Like `Tx.step`. Returning without having awaited it aborts the try."""

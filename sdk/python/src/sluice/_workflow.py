@@ -11,7 +11,7 @@ from functools import partial
 from typing import Any
 
 from . import sluice_pb2 as pb
-from ._errors import Code, SluiceError, UnknownOutcomeError, retry_after
+from ._errors import CallError, Code, RefusedError, SluiceError, UnknownOutcomeError, retry_after
 from ._json import decode, encode
 from ._link import Link, jitter, log
 from ._run import fire
@@ -151,7 +151,9 @@ class Workflow:
         input_changed, run, commit = self._input_changed(), state.run, Commit("", reason_of(error))
         with self._link.lock:
             run.sealed = True
-            if not run.calls or input_changed or retry_after(error) is not None:
+            if run.abandoned is not None and error is not run.declined and not _follows_refusal(error):
+                state.cancel(run.abandoned)  # such as a time-out, which must not wait for the call
+            elif not run.calls or input_changed or retry_after(error) is not None:
                 state.cancel(error)
         for entry in run.calls:
             await self._style.wait(entry.settled)
@@ -161,7 +163,9 @@ class Workflow:
         input_changed = self._input_changed()
         with self._link.lock:
             state.run.sealed = True
-            if work := state.run.unfinished():
+            if state.run.abandoned is not None:
+                state.cancel(state.run.abandoned)
+            elif work := state.run.unfinished():
                 message = f"the function returned while {work}: wait for every call and step, or raise"
                 state.cancel(SluiceError(message, Code.INVALID))
             elif input_changed:
@@ -194,6 +198,14 @@ class Workflow:
             ending.error = UnknownOutcomeError(state.workflow, state.cause)
         elif ending.error is None:
             ending.error = state.aborted()
+
+
+def _follows_refusal(error: BaseException | None) -> bool:
+    """Reports whether an error is a call's refusal or failure, holds one, or was raised while one was handled."""
+    if error is None:
+        return False
+    members = error.exceptions if isinstance(error, BaseExceptionGroup) else ()
+    return isinstance(error, RefusedError | CallError) or any(map(_follows_refusal, [*members, error.__context__]))
 
 
 def _validate(id: str, options: Options) -> None:

@@ -21,7 +21,8 @@ from langgraph.pregel import Pregel
 from ._agent import choose_tools, current, transact
 from ._client import BaseClient
 from ._errors import CallError, Code, CommittedError, RefusedError, SluiceError
-from ._langchain_history import BufferedSaver
+from ._langchain_arguments import parse_strictly
+from ._langchain_history import BufferedSaver, sole_use
 from ._langchain_run import GraphRun, ModelRecord, last_ai_message
 from ._style import Awaiting, Blocking, Style, finish
 from ._types import Options
@@ -166,29 +167,36 @@ class SluiceMiddleware(AgentMiddleware[Any, Any, Any]):
     ) -> State:
         _refuse_unsafe(agent, input, config)
         ModelRecord.install()
+        parse_strictly()
         given = copy.deepcopy(dict(input))
 
         async def loop() -> tuple[tuple[State, BufferedSaver | None], State]:
             run, ending = _current(), _Ending()
-            saver = BufferedSaver(agent.checkpointer) if isinstance(agent.checkpointer, BaseCheckpointSaver) else None
+            saver = None
+            if isinstance(agent.checkpointer, BaseCheckpointSaver):
+                saver = BufferedSaver(agent.checkpointer, ensure_config(config), isinstance(style, Blocking))
+                await saver.open()
             graph = agent.copy({"checkpointer": saver or False})  # None would inherit an enclosing graph's
             watched = merge_configs(ensure_config(config), {"callbacks": [run]})
             await stream(graph, copy.deepcopy(given), watched, ending.take)
             if ending.interrupted:
                 run.refuse("the agent was interrupted, and half of its work must not commit. Use Sluice's approvals")
             run.require_finished_graph(ending.state)
+            if saver is not None:
+                await saver.require_unchanged()  # or else the next try starts from the newer history
             return (ending.state, saver), _answer(ending.state)
 
-        result, last = await transact(self._client, style, GraphRun, loop, id, _identify(given), options)
-        if last is None:
-            stored = dict(result.value)
-            return {"messages": [AIMessage(stored.pop("text"))], **stored, "sluice": result}
-        state, saver = last
-        try:
-            if saver is not None:
-                await saver.flush(blocking=isinstance(style, Blocking))
-        except Exception as error:
-            raise CommittedError(id, result, error) from error
+        with sole_use(agent.checkpointer, ensure_config(config)):
+            result, last = await transact(self._client, style, GraphRun, loop, id, _identify(given), options)
+            if last is None:
+                stored = dict(result.value)
+                return {"messages": [AIMessage(stored.pop("text"))], **stored, "sluice": result}
+            state, saver = last
+            try:
+                if saver is not None:
+                    await saver.flush()
+            except Exception as error:
+                raise CommittedError(id, result, error) from error
         return {**state, "sluice": result}
 
 
