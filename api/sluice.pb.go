@@ -1837,9 +1837,10 @@ type CommitRequest struct {
 	Try        uint32                 `protobuf:"varint,2,opt,name=try,proto3" json:"try,omitempty"`
 	ResultJson string                 `protobuf:"bytes,3,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"` // remembered with the outcome
 	Run        uint32                 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`                                // as in CallRequest
-	// How many the run made, which must be as many as the gateway has. When run is 0 it may be left out,
-	// unless the try was resumed. Give it anyway: it finds a call that was lost, or was sent twice.
-	Calls uint32      `protobuf:"varint,5,opt,name=calls,proto3" json:"calls,omitempty"`
+	// Required: how many calls the run made, which must be as many as the gateway has. That finds a call
+	// that was lost with a gateway, or was sent twice. When run is 0, count only the calls that got an
+	// answer (OK, HELD or REFUSED), and not those that got an error.
+	Calls *uint32     `protobuf:"varint,5,opt,name=calls,proto3,oneof" json:"calls,omitempty"`
 	Made  []*MadeCall `protobuf:"bytes,6,rep,name=made,proto3" json:"made,omitempty"`
 	// Not empty if the function has declined, by failing: the reason. Nothing is committed. If all that the
 	// run saw was true at one moment, the try aborts with Outcome.declined. Otherwise it is repaired.
@@ -1908,8 +1909,8 @@ func (x *CommitRequest) GetRun() uint32 {
 }
 
 func (x *CommitRequest) GetCalls() uint32 {
-	if x != nil {
-		return x.Calls
+	if x != nil && x.Calls != nil {
+		return *x.Calls
 	}
 	return 0
 }
@@ -5096,17 +5097,18 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_us\x18\x02 \x01(\rR\telapsedUs\x12\x1d\n" +
 	"\n" +
-	"service_us\x18\x03 \x01(\rR\tserviceUs\"\xf1\x01\n" +
+	"service_us\x18\x03 \x01(\rR\tserviceUs\"\x80\x02\n" +
 	"\rCommitRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\rR\x03try\x12\x1f\n" +
 	"\vresult_json\x18\x03 \x01(\tR\n" +
 	"resultJson\x12\x10\n" +
-	"\x03run\x18\x04 \x01(\rR\x03run\x12\x14\n" +
-	"\x05calls\x18\x05 \x01(\rR\x05calls\x12'\n" +
+	"\x03run\x18\x04 \x01(\rR\x03run\x12\x19\n" +
+	"\x05calls\x18\x05 \x01(\rH\x00R\x05calls\x88\x01\x01\x12'\n" +
 	"\x04made\x18\x06 \x03(\v2\x13.sluice.v1.MadeCallR\x04made\x12\x18\n" +
 	"\adecline\x18< \x01(\tR\adecline\x12&\n" +
-	"\x0fslowest_step_ms\x18\a \x01(\rR\rslowestStepMs\"i\n" +
+	"\x0fslowest_step_ms\x18\a \x01(\rR\rslowestStepMsB\b\n" +
+	"\x06_calls\"i\n" +
 	"\x0eCommitResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12)\n" +
 	"\x06repair\x18\x02 \x01(\v2\x11.sluice.v1.RepairR\x06repair\"\x91\x01\n" +
@@ -5626,6 +5628,7 @@ func file_api_sluice_proto_init() {
 		(*Response_Error)(nil),
 		(*Response_Outcome)(nil),
 	}
+	file_api_sluice_proto_msgTypes[16].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1360,8 +1360,8 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x32
 		}
 	}
-	if m.Calls != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Calls))
+	if m.Calls != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Calls))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -4714,8 +4714,8 @@ func (m *CommitRequest) SizeVT() (n int) {
 	if m.Run != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Run))
 	}
-	if m.Calls != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Calls))
+	if m.Calls != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Calls))
 	}
 	if len(m.Made) > 0 {
 		for _, e := range m.Made {
@@ -9048,7 +9048,7 @@ func (m *CommitRequest) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Calls", wireType)
 			}
-			m.Calls = 0
+			var v uint32
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9058,11 +9058,12 @@ func (m *CommitRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Calls |= uint32(b&0x7F) << shift
+				v |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.Calls = &v
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Made", wireType)

@@ -1074,7 +1074,6 @@ type Reply struct {
 	Jobs                 []*Job                       `protobuf:"bytes,8,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	Stale                *Stale                       `protobuf:"bytes,9,opt,name=stale,proto3" json:"stale,omitempty"`
 	Question             string                       `protobuf:"bytes,60,opt,name=question,proto3" json:"question,omitempty"` // to a Begin, the digest of the try's open question
-	Open                 bool                         `protobuf:"varint,200,opt,name=open,proto3" json:"open,omitempty"`       // to a Peek: the log knows of the try already
 	LostLeases           []uint64                     `protobuf:"varint,10,rep,packed,name=lost_leases,json=lostLeases,proto3" json:"lost_leases,omitempty"`
 	Strangers            []uint32                     `protobuf:"varint,30,rep,packed,name=strangers,proto3" json:"strangers,omitempty"` // the heartbeats of a Pulse, by index, that are not from their lease's owner
 	Lease                uint64                       `protobuf:"varint,11,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -1192,13 +1191,6 @@ func (x *Reply) GetQuestion() string {
 		return x.Question
 	}
 	return ""
-}
-
-func (x *Reply) GetOpen() bool {
-	if x != nil {
-		return x.Open
-	}
-	return false
 }
 
 func (x *Reply) GetLostLeases() []uint64 {
@@ -5285,7 +5277,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\vresolutions\x18\v \x01(\v2!.sluice.v1.ListResolutionsRequestH\x00R\vresolutions\x12J\n" +
 	"\rconfiguration\x18d \x01(\v2\".sluice.v1.GetConfigurationRequestH\x00R\rconfiguration\x12?\n" +
 	"\tapprovals\x18\x1e \x01(\v2\x1f.sluice.v1.ListApprovalsRequestH\x00R\tapprovalsB\x06\n" +
-	"\x04body\"\xc0\b\n" +
+	"\x04body\"\xab\b\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.sluice.v1.ErrorR\x05error\x12,\n" +
@@ -5296,8 +5288,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\bpostings\x18\a \x03(\v2\x14.sluice.wire.PostingR\bpostings\x12$\n" +
 	"\x04jobs\x18\b \x03(\v2\x10.sluice.wire.JobR\x04jobs\x12(\n" +
 	"\x05stale\x18\t \x01(\v2\x12.sluice.wire.StaleR\x05stale\x12\x1a\n" +
-	"\bquestion\x18< \x01(\tR\bquestion\x12\x13\n" +
-	"\x04open\x18\xc8\x01 \x01(\bR\x04open\x12\x1f\n" +
+	"\bquestion\x18< \x01(\tR\bquestion\x12\x1f\n" +
 	"\vlost_leases\x18\n" +
 	" \x03(\x04R\n" +
 	"lostLeases\x12\x1c\n" +
