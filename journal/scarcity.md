@@ -1,0 +1,108 @@
+# A record that sells out, and an account that runs dry
+
+**A record that sells out no longer makes a queue.** Workflows whose yes or no has changed are all repaired at once. Only a try that
+comes back a third time takes a claim, and that is an escrow on its answer, not a claim on the record. **An account that runs dry must make a queue**,
+because open workflows hold its last funds. That queue now costs the cluster little, and drains in 7 to 9 s. Two accounts that run dry together
+still take about a minute. All the figures are single runs on a busy machine, so they show orders of magnitude, and not whether a p99 is within twice another.
+
+## The cause
+
+At 70e1150 every stale seal claimed each record on which an answer had flipped, and a claim blocked every younger add. When the ferry of `sell-out.toml`
+filled, 6,000 open workflows had been told yes. They were repaired one at a time, while 1,300 more arrived each second, and in the end admission refused
+everybody. But without the claim, a slow workflow on a record that hovers at zero can be repaired for ever.
+
+## The rule for records
+
+`txn/escrow.go` has it.
+
+- **The first two repairs claim no yes or no.** Room that appears on a sold-out record is gone in milliseconds. Two repairs take a model from no to yes and back, and delay nobody.
+- **The third claims its answers.** A younger seal waits only if its commit would change one of them. Quantities add up, and pending intents count. The budget doubles as for any claim.
+- **Only a valid seal waits for an escrow.** If stale ones queued too, each cancellation would go to the head of that queue, and the rest might never find the record empty. We reasoned this, and did not build it.
+- **A predicate or a refused add changes nothing**, so it passes the claims of readers.
+
+The race used a copy of `sell-out-slow.toml` with 5,000 units and five slow models a second, at `--scale 0.25 --for 50s --seed 7`. The five ran side by side at a load
+average of about 100, where the bystanders' own p99 was 1.5 to 13 s. So only the counts and the medians mean much. Nothing failed in any.
+
+| a flipped answer is claimed | commit | rethinks of 222 models | median wait of `cancel`, ms | of `cross-or-drive` | of bystanders |
+| --- | --- | --- | --- | --- | --- |
+| never, which can starve | f0d8ee9 | 61 | 271 | 270 | 374 |
+| from the second repair, with the whole record | 51a43ef | 29 | 4,285 | 306 | 343 |
+| from the first repair, as an escrow | 4ca67ff | 216 | 3,428 | 951 | 460 |
+| from the second | ffbd94c | 96 | 1,543 | 434 | 461 |
+| **from the third** | f8430f9 | **68** | **417** | **321** | **392** |
+
+We expected an early escrow to save rethinks, and it cost the most. While a model holds room, every other no is untrue, so other models must think again.
+The claim on the whole record has the fewest rethinks, because it stops the record. The rule that we kept is close to never claiming, and starves nobody.
+
+**A deciding store brought the queue back.** A seal that waits for an intent takes a claim, and its repair kept it. The simulator's sell-outs found that: seed 27350 took 117 s.
+A repair now drops such claims. Of 281 sell-out seeds none fails, and the slowest takes 49 s. With the old claim put back (the mutant `sell-out-repairs-one-at-a-time`),
+all six of the first sell-outs of a record fail to settle in two minutes.
+
+## The rule for accounts
+
+A ledger takes a debit at the call. Once pending debits hold all the funds, another debit can be told neither yes nor no. Before, all such debits waited for the oldest holder,
+were all woken when it ended, and each took a claim after 250 ms. `txn/debit.go` gives each account a queue, in which a change wakes only the debits that it lets go.
+
+| on `scarce-account.toml` | commit | median wait of `spend`, s | p99, s | bystanders' p99, ms |
+| --- | --- | --- | --- | --- |
+| small top-ups commit at once (a quarter of the rate) | d0704b7 | 23 | 32 | 265 |
+| every debit joins the queue (full rate, seed 5) | 0caa4e2, with 1c61874 | 7.8 | 13 | 828 |
+| **top-ups wait for the queue, and newcomers ask the ledger** (the same) | 1c61874 | **1.3** | **7.4** | **105** |
+
+With a trickle of top-ups the committed balance is never short, so nobody can be told no. Hence the first row. In the second, the funds are spent by one batch at a time, and all wait for its slowest member.
+
+**One more herd.** A refused debit waits until its answer is [reconciled](accounts.md), and every answer woke all who waited. At full rate 47% of the bystanders failed. They are now woken by the end of the reconciliation.
+
+**Two accounts, in either order.** With the queue in ticket order, and the youngest losing each deadlock, refunds went to workflows that then deadlocked too, and 7,249 failed. Ordering the queue by when tries opened did not
+help. Nor did choosing the loser by the accounts' names, since deadlocks are found one holder at a time. Now a try that would wait against the order of the names aborts at once, and one that holds funds goes first.
+That drains, but in a median of 55 s where the ideal is about 15, and four workflows ran out of patience.
+
+## The figures
+
+One run each, at the full 2,000 workflows/s, with 0 violations. Other work kept the 32 cores at a load average of 30 to 60, and some runs were side by side (marked *). The same traffic with plenty in stock gave
+bystanders a p99 of 35, 80 and 703 ms in three runs, which shows the noise. `tidewater.toml --for 32s` had a p99 of 15.7 ms. Each file in `workloads/extra` starts with its ideal.
+A decline with no violation means that the stock really was short, but the final values were not read.
+
+| workload | failed | bystanders' p99, ms | worst p99 of the other shapes, ms |
+| --- | --- | --- | --- |
+| `sell-out --for 45s` | 0 | 72 | 78 |
+| the same with `--inventory postgres` * | 0 | 234 | 531 |
+| `sell-out-slow --for 50s` * | 0 | 130 | `cross` 131, `cancel` 1,615, `plan` 4,868, with 13 rethinks among 34 |
+| `scarce-in-turn` | 0 | 68 | 77 |
+| `scarce-two-things` | 0 | 34 | 35 |
+| `scarce-payment` | 0 | 30 | 34 |
+| the same at 70e1150 * | 0 | 144 | 28,210 |
+| `scarce-slow-holders` * | 0 | 488 | 501 |
+| `scarce-branches`, side by side and then alone | 0 and 0 | 5,091 and 56 | 7,870 and 61 |
+| `scarce-exact-reads` | 0 | 28 | 31 |
+| `scarce-comes-back` * | 0 | 92 | 120 |
+| `scarce-models` * | 0 | 83 | 3,022 |
+| `scarce-burst` | 0 | 140, and 35 with plenty | 177 |
+| `scarce-account` | 0 | 105 | 9,162 |
+| `scarce-two-accounts` * | 4 | 66 | 65,767 |
+| `beyond-code` | 16 overwrites | 27 | 17,856 |
+| `beyond-model` * | 148 of 217 overwrites | 84 | `top-up` 1,546 |
+| `beyond-service`, before the queue for accounts | 0 | 10 | 9,775 |
+
+The first version of the rule (db865b9) ran `sell-out-slow --for 50s` on a quieter machine: 32 ms for `ship`, `cross` and `cross-or-drive`, 26 for `cancel`, and 12 rethinks among 47 models.
+Side by side with `tidewater.toml`, which saturated the machine, `sell-out` had a p99 of 13 s and `tidewater` of 25 s. To repeat a row, with its stock and with plenty:
+
+    sluice bench workloads/sell-out.toml
+    sluice bench workloads/sell-out.toml --inventory postgres
+    sluice bench workloads/sell-out-slow.toml
+    sluice bench workloads/extra/scarce-payment.toml
+    sed '/# scarce/s/initial = [0-9_]*/initial = 1_000_000_000/' workloads/extra/scarce-payment.toml > plenty.toml
+    sluice bench plenty.toml
+    sluice sim --seed 150
+
+## What was deleted, and what was added
+
+The claim on a flipped record is gone. So are the wait of a `Read` for pending debits, its timer, and the claim with which it shut the account. But the code has grown, mostly by the queue for accounts.
+A gateway also leaves the tries that wait their turn on a resource out of the count that admission goes by.
+
+## Limits
+
+- If an account has a little left and every workflow that gets it aborts, the others can only take it in turn. After half of `idle`, new debits of it are refused by name.
+- While two accounts are dry, debits of tries that hold funds go first, and can keep the others waiting until their deadline.
+- On a database, intents that were pending when an escrow was claimed can flip it once more, and other programs ignore it.
+- A queue's tries still count towards `max_open`, which bounds memory.
