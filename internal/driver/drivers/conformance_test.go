@@ -308,7 +308,7 @@ func (c *cluster) results(calls []call, last func() error) (string, error) {
 		for _, call := range calls {
 			arguments, _ := json.Marshal(call.arguments)
 			arguments = bytes.ReplaceAll(arguments, []byte(placeholder.Marker), []byte(placeholder.Marker+prefix))
-			value, err := client.Call[json.RawMessage](ctx, tx, call.tool, json.RawMessage(arguments))
+			value, err := client.Call[json.RawMessage](client.Repeat(ctx), tx, call.tool, json.RawMessage(arguments))
 			if err != nil {
 				return "", err
 			}
