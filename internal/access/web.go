@@ -17,6 +17,10 @@ const (
 	// DefaultIdleTimeout is above the 90 s after which Go's HTTP client closes an idle connection itself.
 	DefaultIdleTimeout = 2 * time.Minute
 
+	// MaxHeaderBytes bounds what a caller can make a server hold before its token has been looked at.
+	// It leaves room for the cookies that a browser or a proxy adds.
+	MaxHeaderBytes = 16 << 10
+
 	headerTimeout = 10 * time.Second
 )
 
@@ -24,7 +28,10 @@ const (
 // request, for idleTimeout. Zero means [DefaultIdleTimeout]. A request may wait any time for its answer.
 func HTTPServer(handler http.Handler, idleTimeout time.Duration) *http.Server {
 	idleTimeout = cmp.Or(idleTimeout, DefaultIdleTimeout)
-	return &http.Server{Handler: handler, ReadHeaderTimeout: headerTimeout, ReadTimeout: idleTimeout, IdleTimeout: idleTimeout}
+	return &http.Server{
+		Handler: handler, MaxHeaderBytes: MaxHeaderBytes,
+		ReadHeaderTimeout: headerTimeout, ReadTimeout: idleTimeout, IdleTimeout: idleTimeout,
+	}
 }
 
 // OwnHostOnly keeps web pages away from a server that may need no token. It refuses a request whose

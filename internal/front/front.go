@@ -75,7 +75,7 @@ func Serve(stop context.Context, g *gateway.Gateway, turns *turnstile.Turnstile,
 	})()
 
 	rpc := grpc.NewServer(append(codec.ServerOptions(), pingCallers(g.Catalog().Runtime, s.IdleTimeout), grpc.InTapHandle(s.admitRPC),
-		grpc.ChainUnaryInterceptor(codec.StatusInterceptor, pacedCalls(turns.Yield)))...)
+		grpc.MaxHeaderListSize(access.MaxHeaderBytes), grpc.ChainUnaryInterceptor(codec.StatusInterceptor, pacedCalls(turns.Yield)))...)
 	s.register(rpc)
 	web := access.HTTPServer(s.routes(), s.IdleTimeout)
 

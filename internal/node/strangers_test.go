@@ -10,8 +10,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc/metadata"
 
+	"sluice/api"
 	"sluice/internal/replica"
+	"sluice/internal/workstream"
 )
 
 // ask sends a request with these headers, of which Host may be one, and returns its status.
@@ -47,6 +50,25 @@ func TestAPageThatRebindsItsNameCannotUseAGatewayWithoutTokens(t *testing.T) {
 			if got := c.ask(method, path, map[string]string{"Host": test.host, "Origin": test.origin}); got != test.want {
 				t.Errorf("%s with %+v got %d", path, test, got)
 			}
+		}
+	}
+}
+
+func TestAStrangerCannotMakeAGatewayHoldLargeHeaders(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	for size, tooLarge := range map[int]bool{8 << 10: false, 32 << 10: true} {
+		padding := strings.Repeat("x", size)
+		for _, path := range []string{workstream.Path, "/health"} {
+			status := c.ask("GET", path, map[string]string{"Padding": padding})
+			if (status == http.StatusRequestHeaderFieldsTooLarge) != tooLarge {
+				t.Errorf("%s with %d bytes of headers got %d", path, size, status)
+			}
+		}
+		ctx := metadata.AppendToOutgoingContext(t.Context(), "padding", padding)
+		_, err := api.NewSluiceClient(c.connect(c.gateways[0])).ListTools(ctx, &api.ListToolsRequest{})
+		if (err != nil) != tooLarge {
+			t.Errorf("gRPC with %d bytes of headers got %v", size, err)
 		}
 	}
 }
