@@ -168,7 +168,7 @@ func TestNobodyTouchesAnothersWorkflow(t *testing.T) {
 			if r := theirs.call("note", "{'key':'1'}"); r.Get("answer.kind").Exists() {
 				t.Errorf("a call on %s got %s", id, r.Raw)
 			}
-			theirs.commit()
+			theirs.send("Commit", w.count()) // so that a wrong count is not what stops it
 			theirs.send("Begin", "'hop':9") // would fence the owner
 			theirs.send("Abort", "")
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,6 +21,13 @@ func FuzzStream(f *testing.F) {
 		_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
 		f.Add(data)
 	}
+	// Begin, book, mail the booking's placeholder, and commit. Random bytes seldom get that far.
+	f.Add([]byte{
+		0, 0, 0, 0, 0, 0, 1,
+		0, 0, 0, 8, 10, 4, 0, 0, 0, 1,
+		0, 0, 0, 8, 11, 7, 0, 0, 0, 1,
+		0, 0, 0, 4, 0, 0, 1,
+	})
 	c := start(f, "max_calls = 16", "repair_budget = '5ms'", "record_memory = '1s'")
 	rounds := 0
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -29,7 +37,8 @@ func FuzzStream(f *testing.F) {
 		stream := c.lineTo(ctx, c.gateways[0])
 		must(t, stream.refusal)
 		rounds++
-		z := &fuzzer{t: t, stream: stream, data: data, round: rounds, responses: make(chan *api.Response, len(data)+8), pending: map[uint64]bool{}}
+		z := &fuzzer{t: t, stream: stream, data: data, round: rounds, responses: make(chan *api.Response, len(data)+8)}
+		z.pending, z.answered, z.placeholders = map[uint64]*api.Request{}, map[tryName]uint32{}, map[string][]string{}
 		go z.receive()
 		for len(z.data) > 0 {
 			// Most requests get the time to be answered, and the rest race.
@@ -57,16 +66,25 @@ type fuzzer struct {
 	round     int
 	sent      uint64
 	responses chan *api.Response
-	pending   map[uint64]bool
+	pending   map[uint64]*api.Request
 	decided   int // how many tries have been, which moves on to new workflows
 	tags      []uint64
 	receipts  [][]byte
+
+	// Without these nearly every commit, and every placeholder, would be refused at the first check.
+	answered     map[tryName]uint32  // how many calls have not failed
+	placeholders map[string][]string // by workflow, those that it has been given
+}
+
+type tryName struct {
+	workflow string
+	try      uint32
 }
 
 func (z *fuzzer) send(r *api.Request) {
 	z.sent++
 	if r.Id = z.sent; r.GetNote() == nil {
-		z.pending[r.Id] = true
+		z.pending[r.Id] = r
 	}
 	must(z.t, z.stream.Write(&api.WorkRequest{Requests: []*api.Request{r}}))
 }
@@ -83,12 +101,13 @@ func (z *fuzzer) await(limit time.Duration) (all bool) {
 	for timeout := time.After(limit); len(z.pending) > 0; {
 		select {
 		case r := <-z.responses:
-			if !z.pending[r.Id] || r.Body == nil {
+			request := z.pending[r.Id]
+			if request == nil || r.Body == nil {
 				z.t.Fatalf("%v is empty, or answers no open request", r)
 			}
 			delete(z.pending, r.Id)
 			if answer := r.GetCall().GetAnswer(); answer != nil {
-				z.tags, z.receipts = append(z.tags, answer.Tag), append(z.receipts, answer.Receipt)
+				z.remember(request.GetCall(), answer)
 			}
 			if cmp.Or(r.GetCommit().GetOutcome(), r.GetAbort()) != nil {
 				z.decided++
@@ -98,6 +117,16 @@ func (z *fuzzer) await(limit time.Duration) (all bool) {
 		}
 	}
 	return true
+}
+
+func (z *fuzzer) remember(call *api.CallRequest, answer *api.Answer) {
+	z.tags, z.receipts = append(z.tags, answer.Tag), append(z.receipts, answer.Receipt)
+	if answer.Kind != api.Answer_FAILED {
+		z.answered[tryName{call.Workflow, call.Try}]++
+	}
+	if answer.Kind == api.Answer_HELD {
+		z.placeholders[call.Workflow] = append(z.placeholders[call.Workflow], strings.Trim(answer.ValueJson, `"`))
+	}
 }
 
 func (z *fuzzer) choose(n int) int {
@@ -123,6 +152,9 @@ func (z *fuzzer) request() *api.Request {
 		return &api.Request{Body: &api.Request_Begin{Begin: r}}
 	case 4, 5:
 		r := &api.CommitRequest{Workflow: workflow, Try: try, Run: run, Made: z.made(), Calls: new(uint32(z.choose(4)))}
+		if run == 0 && z.sent%8 > 0 {
+			*r.Calls = z.answered[tryName{workflow, try}] + uint32(len(r.Made))
+		}
 		return &api.Request{Body: &api.Request_Commit{Commit: r}}
 	case 6:
 		return pick(z,
@@ -137,6 +169,12 @@ func (z *fuzzer) request() *api.Request {
 	}
 	tool, arguments := z.call()
 	r := &api.CallRequest{Workflow: workflow, Try: try, Tool: tool, ArgumentsJson: arguments, Run: run, Index: uint32(z.choose(3)), Made: z.made()}
+	if run == 0 && z.sent%8 > 0 {
+		r.Index = 0 // Without a run, only 0 and the next call's index are allowed.
+	}
+	if given := z.placeholders[workflow]; len(given) > 0 && strings.Contains(arguments, "{{sluice:1}}") {
+		r.Tool, r.ArgumentsJson = "mail", strings.Replace(arguments, "{{sluice:1}}", given[len(given)-1], 1)
+	}
 	return &api.Request{Body: &api.Request_Call{Call: r}}
 }
 

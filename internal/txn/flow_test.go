@@ -295,10 +295,23 @@ func (f *flow) balance(a arguments) {
 	f.readAccount(read, func() {
 		f.say("the committed balance of %s is %s", account, shown(f.bases[account].Value))
 		// An entry that was made during the wait may cover the debit, which the run would then have to post.
-		if _, refused := record.Apply(f.bases[account].Value, op); refused && !f.hasEntries() || op.Kind == wire.Op_GET {
+		if _, refused := record.Apply(f.valueOf(account), op); refused || op.Kind == wire.Op_GET {
 			f.use(account, op, true)
 		}
 	})
+}
+
+// valueOf returns what an account holds for this run, after its own entries.
+func (f *flow) valueOf(account string) []byte {
+	i := slices.IndexFunc(f.run.Records, func(a *wire.Access) bool { return a.Base.Resource == account })
+	if i < 0 {
+		return f.bases[account].Value
+	}
+	value := f.run.Records[i].Base.Value
+	for _, op := range f.run.Records[i].Ops {
+		value, _ = record.Apply(value, op)
+	}
+	return value
 }
 
 // readAccount asks the ledger whenever the log says so.

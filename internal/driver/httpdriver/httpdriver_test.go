@@ -51,6 +51,14 @@ max = inf
 request = { path = "/entries", body = { account = "{@record}", amount = "{@amount}" } }
 undo = { method = "DELETE", path = "/entries/{@result.id}" }
 
+[tools.by_status]
+service = "s"
+request = { path = "/", refused = { status = [422] } }
+
+[tools.by_body]
+service = "s"
+request = { path = "/", refused = { status = [422], has = ["why"] } }
+
 [tools.act]
 service = "s"
 dedupe = "lookup"
@@ -222,6 +230,19 @@ func TestOnlyListedStatusesMeanNoEffect(t *testing.T) {
 			r.reply(status, ``, "Retry-After", "7", "Location", "/elsewhere", "Big", strings.Repeat("x", 20_000))
 			if got := r.charge(); got.Kind != want || want == driver.Retry && got.RetryAfter != 7*time.Second {
 				r.Errorf("%d: got %+v", status, got)
+			}
+		}
+	})
+}
+
+// The courier lets a refusal settle an earlier copy of the request only if no proxy could have sent it.
+func TestARefusalThatRestsOnAStatusAloneSaysSo(t *testing.T) {
+	overEachProtocol(t, func(r *rig) {
+		r.reply(422, `{"why":"no"}`)
+		for tool, want := range map[string]bool{"act": true, "by_status": true, "by_body": false} {
+			call := &driver.Call{Tool: r.catalog.Tools[tool], Key: "k", Arguments: []byte(`{"id":"a","q":"x"}`)}
+			if got := r.Send(r.Context(), never, call); got.Kind != driver.Refused || got.StatusOnly != want {
+				r.Errorf("%s: got %+v", tool, got)
 			}
 		}
 	})

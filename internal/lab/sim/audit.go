@@ -101,7 +101,7 @@ func (a *audit) digest(before uint64, reply *wire.Reply) uint64 {
 func (a *audit) commit(e *pb.Entry) {
 	a.checkMajority(core.PositionOf(e))
 	a.traceEntry(e)
-	if a.world.plan.Deciding.InLane() {
+	if a.world.plan.Deciding.Store != "" {
 		a.noteIntents(e.Data)
 	}
 	var replies uint64
@@ -219,7 +219,7 @@ func (a *audit) expire(lease uint64) {
 	a.expired[lease] = true
 	for _, open := range a.open() {
 		if t := a.world.tries[open.Try-1]; t.lease == lease {
-			t.revoked = true
+			t.sealsAtExpiry = len(a.world.sealed)
 			a.revoked = append(a.revoked, t)
 		}
 	}

@@ -157,12 +157,30 @@ func (c caller) Decide(ctx context.Context, deadline time.Time, batch *driver.Ba
 		} else {
 			replies = append(replies, c.decideInLane(batch))
 		}
+		c.world.noteRefusals(batch, replies[len(replies)-1])
 		return driver.Answer{Kind: driver.Done, Version: uint64(len(replies) - 1)}
 	})
 	if answer.Kind != driver.Done {
 		return nil, answer
 	}
 	return replies[answer.Version], answer
+}
+
+// noteRefusals marks the tries that may be told REFUSED_AT_COMMIT, which ends a workflow for good.
+func (w *world) noteRefusals(batch *driver.Batch, verdicts []*wire.Verdict) {
+	for i, v := range verdicts {
+		if seal, logged := w.audit.intents[batch.Intents[i].ID]; logged && v.Kind == wire.Verdict_REFUSED {
+			w.sealed[seal].run.try.refused = true
+		}
+	}
+}
+
+// tryOf returns the try that made a call.
+func (w *world) tryOf(c *call) *try {
+	var flow, try int
+	_, err := fmt.Sscanf(c.Memo, "w%d.%d", &flow, &try)
+	must(err)
+	return w.tries[try-1]
 }
 
 func (s *service) decideByKey(intent driver.Intent) *wire.Verdict {
@@ -332,10 +350,7 @@ func (a *audit) awaitsVerdict(t *try) bool {
 
 // decidedEarly takes a deciding call that has just taken effect, before its workflow's commit.
 func (p *promises) decidedEarly(c *call) {
-	var flow, try int
-	_, err := fmt.Sscanf(c.Memo, "w%d.%d", &flow, &try)
-	must(err)
-	if !p.world.audit.awaitsVerdict(p.world.tries[try-1]) {
+	if !p.world.audit.awaitsVerdict(p.world.tryOf(c)) {
 		p.world.fail("%s %+v decides, but the log has no intent for it", c.tool.name, *c)
 	}
 	p.world.count("service: a call decided its commit")

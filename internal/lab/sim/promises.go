@@ -87,7 +87,7 @@ func (p *promises) committed(outcome *api.Outcome) {
 		w.fail("%v commits after its worker was told that it had not", r)
 	case hop < t.hop:
 		w.fail("%v commits from hop %d, after its worker was told that it is open at hop %d", r, hop, t.hop)
-	case w.audit.expired[t.lease] && !t.revoked:
+	case w.audit.expired[t.lease] && number >= t.sealsAtExpiry:
 		w.fail("%v commits under an expired lease", r)
 	case last >= 0 && outcome.Epoch <= p.commits[last].epoch:
 		w.fail("%v is decided after %v, and has no later epoch", r, p.commits[last].run)
@@ -252,6 +252,9 @@ func (p *promises) told(t *try, outcome *api.Outcome) {
 		if t.flow.denied = true; !t.flow.unwanted || winner != nil {
 			w.fail("%s.%d is told of a no, which nobody gave or which came after a commit", t.flow.id, t.number)
 		}
+	}
+	if outcome.Error.GetCode() == api.Error_REFUSED_AT_COMMIT && !t.refused {
+		w.fail("%s.%d is told that its decider refused it, which no decider did", t.flow.id, t.number)
 	}
 	if outcome.Declined {
 		p.declined(t.run)

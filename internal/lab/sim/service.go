@@ -153,7 +153,7 @@ func (s *service) store(writes []driver.Write) driver.Answer {
 func (c caller) Send(ctx context.Context, deadline time.Time, sent *driver.Call) driver.Answer {
 	w, sentAt := c.world, c.world.now
 	w.promises.releasing(sent)
-	return c.request(ctx, deadline, c.Dedupe == catalog.DedupeKey && c.RemembersRefusals, func() driver.Answer {
+	answer := c.request(ctx, deadline, c.Dedupe == catalog.DedupeKey && c.RemembersRefusals, func() driver.Answer {
 		first, known := c.recall(sent.Key, sentAt)
 		switch {
 		case sent.Tool.Tier == catalog.Read:
@@ -176,6 +176,12 @@ func (c caller) Send(ctx context.Context, deadline time.Time, sent *driver.Call)
 		}
 		return answer
 	})
+	if sent.Tool.Decides && answer.Kind == driver.Refused {
+		var deciding call
+		must(json.Unmarshal(sent.Arguments, &deciding))
+		w.tryOf(&deciding).refused = true
+	}
+	return answer
 }
 
 // recall goes by when a request was sent: no courier can help one that wanders for a key's whole lifetime.

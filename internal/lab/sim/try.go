@@ -41,7 +41,8 @@ type try struct {
 	prefix          string        // of its placeholders
 	commitsBefore   int
 	stocksBefore    int  // how many of the database's states were over when it began
-	revoked         bool // it had an intent when its lease expired
+	sealsAtExpiry   int  // if it had an intent when its lease expired: how many commit requests had been sent by then
+	refused         bool // by its decider
 	outsideBefore   [leaves]int
 	aborted         bool
 	consent         consent

@@ -1,0 +1,38 @@
+package txn
+
+import (
+	"maps"
+	"testing"
+)
+
+// The lost replicas may have had an intent applied, and have sent its workflow's mail. So neither
+// may go again, and the lane's numbers, which that history has used, must not be used again.
+func TestARestoreSendsNoPendingIntentAgainAndStartsANewLane(t *testing.T) {
+	w := newWorld(t)
+	play := func(lines ...string) {
+		for _, line := range lines {
+			w.step(line)
+		}
+	}
+	play("given db/x=0", "a: add db/x 1", "a: hold mail/a", "a: seal", "apply")
+	play("b: hold carrier/b is=deciding", "b: seal")
+	oldLane := w.db.couriers[1].Intents.Incarnation
+
+	w.twin.Restore(1, 2)
+	checkpoint(w.twin, w.twinStore)
+	w.machine, w.twin = Load(maps.Clone(w.twinStore)), Load(w.twinStore)
+	w.out.Reset()
+	play("pause-gateway 1", "start-gateway 1", "outcome a", "outcome b", "c: add db/x 1", "c: seal")
+
+	const want = `outcome of a: aborted, REQUESTED: the cluster was restored from a backup
+outcome of b: aborted, REQUESTED: the cluster was restored from a backup
+gateway 1 has intent 1, of c
+c: waits for a service, on (verdict of db)
+`
+	if got := w.out.String(); got != want {
+		t.Errorf("got\n%s", got)
+	}
+	if w.db.couriers[1].Intents.Incarnation <= oldLane {
+		t.Error("the lane is the old one")
+	}
+}
