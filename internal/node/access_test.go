@@ -169,7 +169,7 @@ func TestNobodyTouchesAnothersWorkflow(t *testing.T) {
 				t.Errorf("a call on %s got %s", id, r.Raw)
 			}
 			theirs.send("Commit", w.count()) // so that a wrong count is not what stops it
-			theirs.send("Begin", "'hop':9") // would fence the owner
+			theirs.send("Begin", "'hop':9")  // would fence the owner
 			theirs.send("Abort", "")
 		}
 		eve.curl("Abort", "{'workflow':'"+id+"','try':2}")

@@ -105,6 +105,9 @@ var mutants = []mutant{
 	{name: "ordering-keys-ignored", file: "internal/txn/commit.go", bench: true, edits: []edit{
 		{`if held.Lane != "" {`, "if false {"},
 	}},
+	{name: "stale-intent-is-refused", file: "internal/txn/intent.go", edits: []edit{
+		{"case v.Kind == wire.Verdict_REFUSED:", "case v.Kind == wire.Verdict_REFUSED || v.Kind == wire.Verdict_STALE:"},
+	}},
 	{name: "own-effects-unordered", file: "internal/txn/commit.go", edits: []edit{
 		{"chain = e.Id", "chain = 0"},
 	}},
