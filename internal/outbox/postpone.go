@@ -21,6 +21,7 @@ func (a dueEffect) before(b dueEffect) bool {
 // postpone takes back a job from its present courier.
 func (o *Outbox) postpone(e *wire.Effect, p *wire.Postponement) {
 	o.recall(e.Id)
+	o.earn(o.service(e.Service)) // so that effects which always fail cannot use up the pace
 	e.Failing = p.Failing
 	if p.NoEffect && e.Grants == 1 {
 		// A later refusal is then final. But the key's lifetime does not start again: a proxy may have sent the
@@ -67,10 +68,15 @@ func (o *Outbox) firstDue(service string) uint64 {
 }
 
 // next returns the effect that gets a service's next free slot, or 0. Postponed effects
-// and queued ones take turns, so that neither kind can keep the other waiting.
+// and queued ones take turns, so that neither kind can keep the other waiting. Both keep to the
+// pace: in a long outage any number are postponed, and all are due within seconds of its end.
 func (o *Outbox) next(s *service) uint64 {
 	due := o.firstDue(s.Name)
-	if due != 0 && s.Grants%2 == 0 || s.Head == s.Tail || !o.spend(s) {
+	queued := s.Head < s.Tail
+	if due == 0 && !queued || !o.spend(s) {
+		return 0
+	}
+	if due != 0 && (s.Grants%2 == 0 || !queued) {
 		return due
 	}
 	key := queueKey(s.Name, s.Head)
