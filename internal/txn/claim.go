@@ -93,9 +93,13 @@ func (m *Machine) claimScope(t *try, scope []string) {
 	}
 }
 
+func (t *try) claimsEverything() bool {
+	return slices.ContainsFunc(t.Scope, func(c *wire.Claim) bool { return c.Resource == "" })
+}
+
 // narrowScope shrinks a claim on everything to the footprint, now that it is known.
 func (m *Machine) narrowScope(t *try, seal *wire.Seal) {
-	if !slices.ContainsFunc(t.Scope, func(c *wire.Claim) bool { return c.Resource == "" }) {
+	if !t.claimsEverything() {
 		return
 	}
 	m.releaseScope(t)

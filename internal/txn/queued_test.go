@@ -26,6 +26,8 @@ func TestAGatewayIsToldHowManyOfItsTriesWaitTheirTurn(t *testing.T) {
 	expect(1, 2, "d: entry bank/1 -1 again")
 	expect(2, 0, "start-gateway 2")
 	expect(1, 0, "a: abort; c: seal")
+	// Every newcomer would wait behind a claim on everything, so admission must count those who do.
+	expect(1, 0, "e: begin everything; f: add stock/2 1; f: seal")
 }
 
 func TestAnAnswerDoesNotWakeTheReadsThatWaitForAReconciliation(t *testing.T) {

@@ -129,6 +129,7 @@ func (m *Machine) advance(t *try, w *wire.Wait, waited, mayRepair bool) (*wire.R
 func (m *Machine) block(t *try, w *wire.Wait, o *obstacle) {
 	w.Resource, w.AtGate, w.InLine = o.resource, o.atGate, o.inLine
 	w.Need, w.Behind, w.Urgent, w.Reconciliation = o.need, o.behind, o.urgent, o.reconciliation
+	w.ForEverything = o.atGate && o.holder != nil && o.holder.claimsEverything()
 	if m.mayFollow(t, w) {
 		m.indexWait(t, w)
 		return
@@ -188,11 +189,13 @@ func (m *Machine) unindexWait(t *try, w *wire.Wait) {
 		m.holdWaits--
 	}
 	w.Holder, w.Resource, w.AtGate, w.InLine = 0, "", false, false
-	w.Need, w.Behind, w.Urgent, w.Reconciliation = nil, false, false, 0
+	w.Need, w.Behind, w.Urgent, w.Reconciliation, w.ForEverything = nil, false, false, 0, false
 }
 
+// countQueued counts the waits that admission leaves out, because newcomers who need other resources can pass them.
+// Nobody can pass a claim on everything. If those waits were left out, claims = "begin" would refuse no flood.
 func (m *Machine) countQueued(w *wire.Wait, n int) {
-	if !w.AtGate && w.Need == nil {
+	if !w.AtGate && w.Need == nil || w.ForEverything {
 		return
 	}
 	m.queued[w.Gateway] += n

@@ -980,13 +980,14 @@ type Wait struct {
 	Command        *Command               `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	SinceUs        int64                  `protobuf:"varint,3,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
 	Resource       string                 `protobuf:"bytes,4,opt,name=resource,proto3" json:"resource,omitempty"`
-	Holder         uint64                 `protobuf:"varint,5,opt,name=holder,proto3" json:"holder,omitempty"`                   // when the try that it waits for was born; 0 if it waits for a service
-	AtGate         bool                   `protobuf:"varint,6,opt,name=at_gate,json=atGate,proto3" json:"at_gate,omitempty"`     // for the holder's claim, and not for its reversible effect
-	InLine         bool                   `protobuf:"varint,7,opt,name=in_line,json=inLine,proto3" json:"in_line,omitempty"`     // for room at the service that resource names
-	Need           *int64                 `protobuf:"zigzag64,120,opt,name=need,proto3,oneof" json:"need,omitempty"`             // in the queue of the account that resource names: the balance that covers its debit
-	Behind         bool                   `protobuf:"varint,121,opt,name=behind,proto3" json:"behind,omitempty"`                 // and it waits for an older debit there, so it names no holder
-	Urgent         bool                   `protobuf:"varint,122,opt,name=urgent,proto3" json:"urgent,omitempty"`                 // and its try holds funds that others wait for
-	Reconciliation uint64                 `protobuf:"varint,123,opt,name=reconciliation,proto3" json:"reconciliation,omitempty"` // it waits only for the end of the one that started at this position
+	Holder         uint64                 `protobuf:"varint,5,opt,name=holder,proto3" json:"holder,omitempty"`                                      // when the try that it waits for was born; 0 if it waits for a service
+	AtGate         bool                   `protobuf:"varint,6,opt,name=at_gate,json=atGate,proto3" json:"at_gate,omitempty"`                        // for the holder's claim, and not for its reversible effect
+	InLine         bool                   `protobuf:"varint,7,opt,name=in_line,json=inLine,proto3" json:"in_line,omitempty"`                        // for room at the service that resource names
+	Need           *int64                 `protobuf:"zigzag64,120,opt,name=need,proto3,oneof" json:"need,omitempty"`                                // in the queue of the account that resource names: the balance that covers its debit
+	Behind         bool                   `protobuf:"varint,121,opt,name=behind,proto3" json:"behind,omitempty"`                                    // and it waits for an older debit there, so it names no holder
+	Urgent         bool                   `protobuf:"varint,122,opt,name=urgent,proto3" json:"urgent,omitempty"`                                    // and its try holds funds that others wait for
+	Reconciliation uint64                 `protobuf:"varint,123,opt,name=reconciliation,proto3" json:"reconciliation,omitempty"`                    // it waits only for the end of the one that started at this position
+	ForEverything  bool                   `protobuf:"varint,240,opt,name=for_everything,json=forEverything,proto3" json:"for_everything,omitempty"` // it is at the gate, and its holder has claimed every resource
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1096,6 +1097,13 @@ func (x *Wait) GetReconciliation() uint64 {
 		return x.Reconciliation
 	}
 	return 0
+}
+
+func (x *Wait) GetForEverything() bool {
+	if x != nil {
+		return x.ForEverything
+	}
+	return false
 }
 
 type ResourceRow struct {
@@ -2290,7 +2298,7 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x05Claim\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12)\n" +
-	"\aanswers\x18x \x03(\v2\x0f.sluice.wire.OpR\aanswers\"\xcb\x02\n" +
+	"\aanswers\x18x \x03(\v2\x0f.sluice.wire.OpR\aanswers\"\xf3\x02\n" +
 	"\x04Wait\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x12.\n" +
 	"\acommand\x18\x02 \x01(\v2\x14.sluice.wire.CommandR\acommand\x12\x19\n" +
@@ -2302,7 +2310,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x04need\x18x \x01(\x12H\x00R\x04need\x88\x01\x01\x12\x16\n" +
 	"\x06behind\x18y \x01(\bR\x06behind\x12\x16\n" +
 	"\x06urgent\x18z \x01(\bR\x06urgent\x12&\n" +
-	"\x0ereconciliation\x18{ \x01(\x04R\x0ereconciliationB\a\n" +
+	"\x0ereconciliation\x18{ \x01(\x04R\x0ereconciliation\x12&\n" +
+	"\x0efor_everything\x18\xf0\x01 \x01(\bR\rforEverythingB\a\n" +
 	"\x05_need\"\xf5\x02\n" +
 	"\vResourceRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

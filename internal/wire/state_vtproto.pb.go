@@ -985,6 +985,18 @@ func (m *Wait) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForEverything {
+		i--
+		if m.ForEverything {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Reconciliation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reconciliation))
 		i--
@@ -2476,6 +2488,9 @@ func (m *Wait) SizeVT() (n int) {
 	}
 	if m.Reconciliation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Reconciliation))
+	}
+	if m.ForEverything {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5553,6 +5568,26 @@ func (m *Wait) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForEverything", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForEverything = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
