@@ -101,7 +101,7 @@ func (a *audit) digest(before uint64, reply *wire.Reply) uint64 {
 func (a *audit) commit(e *pb.Entry) {
 	a.checkMajority(core.PositionOf(e))
 	a.traceEntry(e)
-	if a.world.plan.Deciding.Store != "" {
+	if a.world.plan.Deciding.InLane() {
 		a.noteIntents(e.Data)
 	}
 	var replies uint64
@@ -149,6 +149,7 @@ func (a *audit) observe(gateway uint64, reply *wire.Reply) {
 	if reply.Outcome.GetState() == api.Outcome_COMMITTED {
 		w.promises.committed(reply.Outcome)
 	}
+	w.noteStoreIntents(reply.Jobs)
 	if reply.Error != nil {
 		w.count("log: a command failed with " + reply.Error.Code.String())
 	}

@@ -13,6 +13,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/catalog"
+	"sluice/internal/courier"
 	"sluice/internal/driver"
 	operations "sluice/internal/record"
 	"sluice/internal/wire"
@@ -66,6 +67,7 @@ type database struct {
 	applied, appliedID, grant uint64
 	stored                    map[uint64]*wire.Verdict
 	byKey                     map[string]*wire.Verdict
+	workflows                 map[string]*workflow // by the keys of their intents
 
 	// history is the stock after each transaction. Its rows are committed before the log knows.
 	history [][leaves]record
@@ -83,6 +85,7 @@ func (w *world) buildDatabase() {
 	plan := w.plan.Deciding
 	w.actual.rounds = plan.InLane()
 	w.db = database{stored: map[uint64]*wire.Verdict{}, byKey: map[string]*wire.Verdict{}, history: [][leaves]record{w.actual.stock}}
+	w.db.workflows = map[string]*workflow{}
 	w.db.most = w.db.load(&w.actual, plan.Store) + plan.Headroom
 	if plan.OtherEvery > 0 {
 		w.every(nil, plan.OtherEvery, w.otherWrites)
@@ -166,11 +169,27 @@ func (c caller) Decide(ctx context.Context, deadline time.Time, batch *driver.Ba
 	return replies[answer.Version], answer
 }
 
-// noteRefusals marks the tries that may be told REFUSED_AT_COMMIT, which ends a workflow for good.
+// noteRefusals marks the workflows that may be told REFUSED_AT_COMMIT, which ends them for good.
 func (w *world) noteRefusals(batch *driver.Batch, verdicts []*wire.Verdict) {
 	for i, v := range verdicts {
-		if seal, logged := w.audit.intents[batch.Intents[i].ID]; logged && v.Kind == wire.Verdict_REFUSED {
-			w.sealed[seal].run.try.refused = true
+		switch intent := batch.Intents[i]; {
+		case v.Kind != wire.Verdict_REFUSED:
+		case batch.Lane == "":
+			w.db.workflows[intent.Key].refused = true
+		default:
+			w.sealed[w.audit.intents[intent.ID]].run.try.flow.refused = true
+		}
+	}
+}
+
+// noteStoreIntents remembers whose intents a store is given, since its requests do not say.
+func (w *world) noteStoreIntents(jobs []*wire.Job) {
+	for _, job := range jobs {
+		for _, e := range job.Effects {
+			if len(e.Steps) > 0 {
+				i := slices.IndexFunc(w.workflows, func(flow *workflow) bool { return flow.id == e.Workflow })
+				w.db.workflows[courier.Key("sim", e)] = w.workflows[i]
+			}
 		}
 	}
 }

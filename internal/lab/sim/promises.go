@@ -253,7 +253,7 @@ func (p *promises) told(t *try, outcome *api.Outcome) {
 			w.fail("%s.%d is told of a no, which nobody gave or which came after a commit", t.flow.id, t.number)
 		}
 	}
-	if outcome.Error.GetCode() == api.Error_REFUSED_AT_COMMIT && !t.refused {
+	if outcome.Error.GetCode() == api.Error_REFUSED_AT_COMMIT && !t.flow.refused {
 		w.fail("%s.%d is told that its decider refused it, which no decider did", t.flow.id, t.number)
 	}
 	if outcome.Declined {

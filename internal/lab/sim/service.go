@@ -179,7 +179,7 @@ func (c caller) Send(ctx context.Context, deadline time.Time, sent *driver.Call)
 	if sent.Tool.Decides && answer.Kind == driver.Refused {
 		var deciding call
 		must(json.Unmarshal(sent.Arguments, &deciding))
-		w.tryOf(&deciding).refused = true
+		w.tryOf(&deciding).flow.refused = true
 	}
 	return answer
 }

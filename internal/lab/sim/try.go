@@ -40,9 +40,8 @@ type try struct {
 	sentAt, begunAt time.Duration // when its Begin was first sent, and first answered
 	prefix          string        // of its placeholders
 	commitsBefore   int
-	stocksBefore    int  // how many of the database's states were over when it began
-	sealsAtExpiry   int  // if it had an intent when its lease expired: how many commit requests had been sent by then
-	refused         bool // by its decider
+	stocksBefore    int // how many of the database's states were over when it began
+	sealsAtExpiry   int // if it had an intent when its lease expired: how many commit requests had been sent by then
 	outsideBefore   [leaves]int
 	aborted         bool
 	consent         consent

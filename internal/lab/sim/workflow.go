@@ -26,6 +26,7 @@ type workflow struct {
 	impatient bool // its first tries abort at any moment, or have a short deadline
 	quitting  bool // it aborts instead of committing
 	rival     bool // another follows it, for as long as there are workflows to starve
+	refused   bool // by its decider, in some try
 
 	judged, unwanted, ghost bool // a person has seen it, and says no, or leaves it waiting
 	denied                  bool // a worker has been told of that no
