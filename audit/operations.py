@@ -283,8 +283,8 @@ class Operations(Probes):
         version = (await ops.insist("GetConfiguration"))["version"]
         try:
             await ops.ask(0, "Configure", text=text.replace(old, new), replaces=version, strand=strand)
-        except Rejected:
-            return "refused"
+        except Rejected as error:
+            return "refused" if "still owed" in error.args[0]["message"] else error.args[0]
         await sleep(1)
         return "applied"
 
@@ -364,7 +364,7 @@ class Operations(Probes):
 
     async def probe_a_backup_is_taken_while_effects_are_owed(self):
         """Sets the scene for the next probe. No record write is owed, but the backup remembers a record's old value."""
-        await self.configure('record_memory = "2s"', 'record_memory = "10m"')
+        assert await self.configure('record_memory = "2s"', 'record_memory = "10m"') == "applied"
         await self.tidy()
         await self.once("put", key="backup", value=0)
         await self.stored("backup", 0)

@@ -42,7 +42,8 @@ async def prepare(cluster, plan):
         await cluster.boot(["sluice.toml", "approval.toml"], [("[runtime]\n", "[runtime]\nmax_approvals = 3\n")])
         return ApprovalProbes(cluster).run()
     if plan == "shortcuts":
-        patient = [(f'/{name}"\ntimeout = "600ms"', f'/{name}"\ntimeout = "3s"') for name in ("shop", "bank")]
+        patient = [(f'/{name}"\ndone = "2xx"\ntimeout = "600ms"', f'/{name}"\ndone = "2xx"\ntimeout = "3s"')
+                   for name in ("shop", "bank")]
         await cluster.boot(["sluice.toml"], [FORGETFUL, gather("300ms"), *patient])
         return ShortcutProbes(cluster).run()
     await cluster.boot(["sluice.toml"], EDITS.get(plan, []), joined=plan == "machines", listed=plan == "moves")
