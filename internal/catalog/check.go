@@ -59,6 +59,9 @@ func (c *Catalog) Warnings() (warnings []string) {
 		if tool.op != nil && tool.op.entry && tool.op.min == nil {
 			warn("another program can spend this credit before its workflow commits, and nothing can then take it back")
 		}
+		if tool.op != nil && tool.op.entry && tool.op.min == nil && (tool.op.fee.argument != "" || tool.op.fee.constant > 0) {
+			warn("if its undo keeps the fee, an account that cannot pay that fee has the undo refused and parked")
+		}
 		if tool.Records != nil && tool.Records.Account && tool.Tier == Read {
 			warn("another program can take money out between this read and the commit; to be sure of the money, debit it")
 		}

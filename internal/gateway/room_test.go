@@ -33,13 +33,63 @@ func TestACreditDoesNotCommitOnTheRoomThatAPendingDebitMade(t *testing.T) {
 		r.move("ann", 100)
 		a, b := r.begin("a"), r.begin("b")
 		a.call("charge", "ann", 80)
-		r.want("the credit", b.call("fill", "ann", 50), "null")
-		r.want("its commit", b.commit(), "REPAIR")
-		r.want("the credit again", b.call("fill", "ann", 50), "REFUSED")
-		r.want("the next commit", b.commit(), "COMMITTED")
+		credit := b.startCall("fill", "ann", 50)
+		r.want("the credit waits", credit.waits(), true)
 		a.abort()
+		r.want("the credit", credit.result(), "REFUSED")
+		r.want("its commit", b.commit(), "COMMITTED")
 		r.want("parked", len(r.parked()), 0)
 		r.want("the balance", r.balances["ann"], 100)
+	})
+}
+
+func TestACreditIsValidatedAgainstItsCeiling(t *testing.T) {
+	onRig(t, fillTool, func(r *rig) {
+		a, b := r.begin("a"), r.begin("b")
+		a.call("fill", "ann", 60)
+		r.want("the second credit", b.call("fill", "ann", 60), "null")
+		r.want("the first commit", a.commit(), "COMMITTED")
+		r.want("the second commit", b.commit(), "REPAIR")
+		r.want("the credit again", b.call("fill", "ann", 60), "REFUSED")
+		r.want("the next commit", b.commit(), "COMMITTED")
+		r.want("the balance", r.balances["ann"], 60)
+	})
+}
+
+// If b's entry were made at once, the ledger would refuse the undos of a's entries.
+func TestAnAbortIsWhollyUndoneBetweenAFloorAndACeiling(t *testing.T) {
+	for tool, want := range map[string]int{"charge": 25, "fill": 75} {
+		onRig(t, fillTool, func(r *rig) {
+			r.ceiling, r.noOverdrafts = 100, true
+			r.move("ann", 50)
+			a, b := r.begin("a"), r.begin("b")
+			a.call("charge", "ann", 50)
+			a.call("fill", "ann", 95)
+			a.call("charge", "ann", 30)
+			entry := b.startCall(tool, "ann", 25)
+			r.want("the entry waits", entry.waits(), true)
+			a.abort()
+			r.want("the entry", entry.result(), "null")
+			r.want("its commit", b.commit(), "COMMITTED")
+			r.want("parked", len(r.parked()), 0)
+			r.want("the balance", r.balances["ann"], want)
+		})
+	}
+}
+
+func TestACreditThatWasSpentOutsideDoesNotWaitForARefundThatCannotFit(t *testing.T) {
+	onRig(t, fillTool, func(r *rig) {
+		r.ceiling, r.noOverdrafts = 100, true
+		r.move("ann", 50)
+		a := r.begin("a")
+		a.call("charge", "ann", 50)
+		a.call("fill", "ann", 95)
+		r.move("ann", -25)
+		a.abort()
+		r.want("parked", len(r.parked()), 1)
+		r.move("ann", 25)
+		r.want("the balance", r.committed("b", "balance", "ann", 0), 50)
+		r.want("parked afterwards", len(r.parked()), 0)
 	})
 }
 
@@ -65,7 +115,7 @@ func TestARefundIsSentAgainWhenThePendingCreditInItsPlaceIsUndone(t *testing.T) 
 			r.move("ann", 100)
 			a, b := r.begin("a"), r.begin("b")
 			a.call("charge", "ann", 80)
-			b.call("fill", "ann", 80)
+			b.call("credit", "ann", 80) // which declares no ceiling, and so does not wait
 			a.abort()
 			r.want("parked", len(r.parked()), 1)
 			b.abort()

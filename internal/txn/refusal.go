@@ -35,7 +35,7 @@ func (m *Machine) admitEntry(t *try, p *wire.Posting) *obstacle {
 		return &obstacle{resource: r.Name} // or new debits could spend the credit again each time
 	}
 	if !p.Exclusive {
-		return nil
+		return m.awaitOppositeEntries(t, p, r)
 	}
 	o := &obstacle{resource: r.Name}
 	for other := range r.holders {
@@ -111,6 +111,9 @@ func (m *Machine) reissueUndo(e *wire.Effect) bool {
 	mayChange := r.debits < 0 || r.OwedDebits < 0 || r.Changed > e.Links.SentAt
 	if !forWantOfFunds || spentOutside || !mayChange {
 		return false
+	}
+	if !r.refundsFit(refusal) {
+		return false // A refund would be parked, and this undo would stay behind it even when there was room.
 	}
 	again := m.effect(&try{TryRow: wire.TryRow{Id: &wire.Try{Workflow: e.Workflow}}}, 0, e.Service)
 	again.Undo, again.Payload, again.Quotes, again.ConfigurationVersion = true, e.Payload, e.Quotes, e.ConfigurationVersion

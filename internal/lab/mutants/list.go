@@ -208,6 +208,9 @@ var mutants = []mutant{
 	{name: "shared-refusal-believed", file: "internal/txn/refusal.go", edits: []edit{
 		{"if o.holder == nil && r.Owed == 0 {", "if true {"},
 	}},
+	{name: "opposite-entries-share-a-ceiling", file: "internal/txn/ceiling.go", edits: []edit{
+		{"if o.holder == nil && oppositeUndos == 0 {", "if true {"},
+	}},
 	{name: "spent-credit-is-parked", file: "internal/txn/refusal.go", edits: []edit{
 		{"if !forWantOfFunds || spentOutside || !mayChange {", "if true || !forWantOfFunds || spentOutside || !mayChange {"},
 	}},
