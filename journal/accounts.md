@@ -77,6 +77,10 @@ Believing it would be as wrong, since it may come from a copy that lags. It is n
 A credit now needs a `max`, which is validated like a debit's `min`. I considered trusting no declaration, and having every entry wait for the pending entries
 of the other sign. That never ends on the revenue account, and was not built. So a false bound still breaks the rule. A refused undo is sent again when an answer shows room.
 
+**Under a ceiling, opposite entries take turns.** Validation kept commits right, but not aborts. With bounds of 0 and 200 and a balance of 100, A debited 100 and credited 190, and B debited 50.
+When both aborted, A's refund went ahead of its refused credit undo and was parked, and the balance stayed at 190. Sending refused undos in another order cannot mend every case,
+since both orders may be refused (`txn/ceiling.go` has an example). So on an account with a finite `max`, an entry does wait for other tries' entries of the other sign. Accounts with `max = inf` are unchanged.
+
 **After a yes.** Refusals and opaque reads are made again after every yes. Simply repeating a read would undo the calls made on top of it, which then get new ids and need
 a new yes, without end. Such a read is instead compared with one from just before the question (`gateway/reread.go`).
 

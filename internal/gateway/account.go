@@ -88,6 +88,9 @@ func (t *Try) evaluateRefusedEntry(c *Call) (*api.Answer, need) {
 
 // followsUncoveredDebit fails an entry if the service accepted an earlier debit of the run only because
 // of a credit that is not committed. That debit is in the service's balance, so a refusal would prove nothing.
+//
+// The failure is not retryable, so that an SDK declines and is sent a repair, in which the earlier debit is refused.
+// A new try would spend the same pending credit again.
 func (t *Try) followsUncoveredDebit(c *Call, b *base) *api.Answer {
 	if b == nil || !b.firm {
 		return nil
@@ -100,7 +103,10 @@ func (t *Try) followsUncoveredDebit(c *Call, b *base) *api.Answer {
 		var uncovered bool
 		value, uncovered = record.Apply(value, earlier.Op)
 		if uncovered && earlier.reversible != nil {
-			return failed(api.Errorf(api.Error_SERVICE_FAILED, "%s follows call %d, which the committed balance does not cover", c.Tool.Name, earlier.index))
+			reason := api.Errorf(api.Error_SERVICE_FAILED, "%s follows call %d, which the committed balance does not cover; "+
+				"commit or decline to have the run repaired", c.Tool.Name, earlier.index)
+			reason.Retryable = false
+			return failed(reason)
 		}
 	}
 	return nil

@@ -116,3 +116,20 @@ func TestADeclineDoesNotSeeAnotherProgramsLaterWriteWithoutItsEarlierEntry(t *te
 		})
 	}
 }
+
+// An SDK does not decline for a retryable error. It would use up its tries on the same pending credit.
+func TestAFailureAfterADebitThatSpentAPendingCreditEndsInARepair(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		r.move("ann", 4)
+		a, b := r.begin("a"), r.begin("b")
+		a.call("credit", "ann", 1)
+		b.call("charge", "ann", 5)
+		r.want("the second charge", b.call("charge", "ann", 1), "FAILED SERVICE_FAILED")
+		answer, _ := b.try.evaluate(b.try.calls[1])
+		r.want("retryable", answer.Error.Retryable, false)
+		r.want("the decline", b.decline(), "REPAIR")
+		r.want("the first charge", b.call("charge", "ann", 5), "REFUSED")
+		r.want("the second charge", b.call("charge", "ann", 1), "null")
+		r.want("the commit", b.commit(), "COMMITTED")
+	})
+}
