@@ -27,6 +27,18 @@ func TestACreditMustDeclareItsCeiling(t *testing.T) {
 	}
 }
 
+func TestACreditWithAFeeIsWarnedOf(t *testing.T) {
+	for fee, want := range map[string]bool{"fee = 0": false, "fee = 2": true} {
+		c, err := catalog.Parse("sluice.toml", []byte(firmConfig+strings.Replace(fillTool, "fee = 0", fee, 1)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := strings.Contains(strings.Join(c.Warnings(), "\n"), "if its undo keeps the fee"); got != want {
+			t.Errorf("with %s, the warning is given: %t", fee, got)
+		}
+	}
+}
+
 func TestACreditDoesNotCommitOnTheRoomThatAPendingDebitMade(t *testing.T) {
 	onRig(t, fillTool, func(r *rig) {
 		r.ceiling = 100
