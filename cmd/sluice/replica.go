@@ -51,7 +51,7 @@ func replicaCommand() *cobra.Command {
 }
 
 func backupCommand() *cobra.Command {
-	return nodeCommand("backup HOST:PORT FILE", "Copy a running replica's last checkpoint to a file", 2,
+	return nodeCommand("backup HOST:PORT FILE", "Copy a running replica's state to a file", 2,
 		func(cmd *cobra.Command, secure *tls.Config, args []string) error {
 			return replaceFile(args[1], func(file *os.File) error { return replica.Backup(cmd.Context(), args[0], secure, file) })
 		})

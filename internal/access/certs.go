@@ -60,6 +60,9 @@ func Issue(dir string, hosts ...string) (nodeDir string, err error) {
 func openAuthority(dir string) (tls.Certificate, error) {
 	certificate := filepath.Join(dir, AuthorityFile)
 	if _, err := os.Stat(certificate); errors.Is(err, fs.ErrNotExist) {
+		if err := checkNoAuthority(dir); err != nil {
+			return tls.Certificate{}, err
+		}
 		authority := template("Sluice authority", authorityLife)
 		authority.IsCA, authority.MaxPathLenZero, authority.KeyUsage = true, true, x509.KeyUsageCertSign
 		if err := sign(authority, nil, dir, AuthorityFile, authorityKeyFile); err != nil {
@@ -67,6 +70,20 @@ func openAuthority(dir string) (tls.Certificate, error) {
 		}
 	}
 	return tls.LoadX509KeyPair(certificate, filepath.Join(dir, authorityKeyFile))
+}
+
+// checkNoAuthority refuses a directory that has had an authority. A new one
+// would overwrite its key, and issue certificates that the running nodes refuse.
+func checkNoAuthority(dir string) error {
+	traces, err := fs.Glob(os.DirFS(dir), "*/"+nodeFile)
+	if _, err := os.Stat(filepath.Join(dir, authorityKeyFile)); err == nil {
+		traces = append(traces, authorityKeyFile)
+	}
+	if len(traces) > 0 {
+		return fmt.Errorf("%s has %s and no %s: put that back, or make a new authority in an empty directory",
+			dir, traces[0], AuthorityFile)
+	}
+	return err
 }
 
 func template(name string, life time.Duration) *x509.Certificate {
@@ -112,6 +129,10 @@ func NodeTLS(dir string) (*tls.Config, error) {
 	node, err := tls.LoadX509KeyPair(filepath.Join(dir, nodeFile), filepath.Join(dir, nodeKeyFile))
 	if err != nil {
 		return nil, err
+	}
+	if end := node.Leaf.NotAfter; time.Now().After(end) {
+		return nil, fmt.Errorf("%s expired at %s: run `sluice certs` again, and copy the new one here",
+			filepath.Join(dir, nodeFile), end.UTC().Format(time.RFC3339))
 	}
 	config.Certificates, config.MinVersion = []tls.Certificate{node}, tls.VersionTLS13
 	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, config.RootCAs

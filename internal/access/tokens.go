@@ -178,10 +178,20 @@ func AddToken(path string, c Caller) (token string, err error) {
 	if err = errors.Join(err, c.check()); err != nil {
 		return "", err
 	}
+	if _, err := LoadTokens(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return "", err // no gateway would start with this file
+	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return "", err
 	}
+	before, err := file.Stat()
+	if err != nil {
+		return "", errors.Join(err, file.Close())
+	}
 	_, err = fmt.Fprintf(file, "\n%s", entry)
+	if err != nil { // as on a full disk, where half an entry would stop every gateway at its next start
+		err = errors.Join(err, file.Truncate(before.Size()))
+	}
 	return token, errors.Join(err, file.Close())
 }

@@ -58,3 +58,13 @@ func TestAFileOfTokensFailsClosed(t *testing.T) {
 		}
 	}
 }
+
+func TestNoTokenIsAddedToAFileThatIsCutShort(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tokens.toml")
+	if err := os.WriteFile(path, []byte("[[token]]\nname = 'an"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := access.AddToken(path, access.Caller{Name: "ops", Role: access.Operator}); err == nil {
+		t.Error("it made a token that no gateway can load")
+	}
+}

@@ -23,8 +23,8 @@ const backupText = "sluice backup %d, taken at %d\n"
 // maxCheckpointAge is a generous bound on how old the checkpoint of a replica that has caught up can be.
 const maxCheckpointAge = time.Minute
 
-// Backup copies the last checkpoint of the replica at addr. That must have a leader and
-// have caught up, so that the copy is little older than Limits.CheckpointTime.
+// Backup copies a checkpoint of the replica at addr, which must have a leader and have caught up.
+// It waits for a checkpoint with all that the replica's log has now, which takes about Limits.CheckpointTime.
 func Backup(ctx context.Context, addr string, secure *tls.Config, to io.Writer) error {
 	conn, status, err := link.Dial(ctx, addr, secure, link.Greeting{Role: link.Backup})
 	if err != nil {
@@ -70,12 +70,13 @@ func BackupTime(from *bufio.Reader) (time.Time, error) {
 }
 
 func (s *server) sendBackup(conn *link.Conn) error {
-	if !s.check(func() bool { s.tellStatus(conn); return true }) {
+	var last uint64
+	if !s.check(func() bool { s.tellStatus(conn); last = s.node.LastIndex(); return true }) {
 		return nil
 	}
 	drained := make(chan struct{})
 	go func() { conn.Drain(); close(drained) }()
-	err := s.disk.store.Export(func(core.Position) bool { return true }, s.paced(conn))
+	err := s.exportAfter(last, conn)
 	if errors.Is(err, store.ErrInterrupted) {
 		return nil
 	} else if err != nil {
@@ -84,6 +85,30 @@ func (s *server) sendBackup(conn *link.Conn) error {
 	_ = conn.Write(link.End, link.Bytes(nil)) // the other side notices a failure
 	<-drained
 	return nil
+}
+
+// exportAfter sends the first checkpoint that includes an entry. An earlier one would lack workflows
+// that were confirmed before the backup began, and after a restore their ids would repeat their effects.
+func (s *server) exportAfter(index uint64, conn *link.Conn) error {
+	ctx, cancel := context.WithTimeout(s.ctx, maxCheckpointAge)
+	defer cancel()
+	for ctx.Err() == nil {
+		tooOld := false
+		err := s.disk.store.Export(func(at core.Position) bool {
+			tooOld = at.Index < index
+			return !tooOld
+		}, s.paced(conn))
+		if !tooOld {
+			return err
+		}
+		select {
+		case <-conn.Done():
+			cancel()
+		default:
+			pause(ctx, core.TickEvery)
+		}
+	}
+	return store.ErrInterrupted
 }
 
 // Restore makes a backup the data of replica cfg.ID, in a new cluster that replicas
@@ -143,8 +168,11 @@ func (d disk) restore(from *bufio.Reader, amend func(Store, time.Time) Machine) 
 	if err != nil {
 		return err
 	}
-	if whole, err := receiveRows(func() (link.Kind, []byte, error) { return link.ReadFrame(from) }, incoming, start); !whole || err != nil {
-		return errors.Join(errors.New("the backup is cut short or damaged"), err, incoming.Discard())
+	switch whole, err := receiveRows(func() (link.Kind, []byte, error) { return link.ReadFrame(from) }, incoming, start); {
+	case err != nil:
+		return errors.Join(fmt.Errorf("cannot store the backup's data: %w", err), incoming.Discard())
+	case !whole:
+		return errors.Join(errors.New("the backup is cut short or damaged"), incoming.Discard())
 	}
 	if _, err := d.store.Install(); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -34,6 +35,21 @@ func bindMembership(cfg Config, d disk) error {
 	case err == nil && stored != given+"\n":
 		return fmt.Errorf("%s belongs to %.*s, and this is started as %s: correct --cluster, --replicas or --data",
 			cfg.Dir, max(0, len(stored)-1), stored, given)
+	}
+	return err
+}
+
+// checkIDs refuses a list of replicas other than the disk's. Recovery asks each one whether
+// it runs, so a list that left out a healthy majority would let it split their cluster.
+func checkIDs(cfg Config) error {
+	stored, err := readFile(cfg, "data", "MEMBERS")
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // it was restored, and has not been started
+	}
+	given := slices.Compact(cfg.membership().Replicas)
+	if err == nil && !strings.HasSuffix(stored, fmt.Sprintln(given)) {
+		return fmt.Errorf("%s belongs to %s, and --replicas lists %v: list them all, dead or alive",
+			cfg.Dir, strings.TrimSpace(stored), given)
 	}
 	return err
 }

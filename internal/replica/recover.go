@@ -47,6 +47,9 @@ func (s *Survivor) checkAlone(ctx context.Context) error {
 	if cluster == 0 || isIncomplete(s.cfg) {
 		return fmt.Errorf("%s is empty or was never filled, so it is not the survivor", s.cfg.Dir)
 	}
+	if err := checkIDs(s.cfg); err != nil {
+		return err
+	}
 	for id := range s.cfg.Peers {
 		status, err := Ask(ctx, s.cfg.Locate(id), s.cfg.TLS)
 		switch {

@@ -92,6 +92,7 @@ func newServer(cfg Config, d disk) (*server, error) {
 		ID:         cfg.ID,
 		Voters:     append(slices.Collect(maps.Keys(cfg.Peers)), cfg.ID),
 		Found:      cfg.Found && !wasDamaged(cfg),
+		Damaged:    wasDamaged(cfg),
 		TrustDisk:  cfg.TrustDisk,
 		Incomplete: isIncomplete(cfg),
 		Limits:     cfg.Limits,

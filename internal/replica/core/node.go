@@ -26,6 +26,7 @@ type Config struct {
 	ID         uint64
 	Voters     []uint64 // every replica; an odd number
 	Found      bool     // may found a cluster if every replica's disk is empty
+	Damaged    bool     // its data was found damaged, and was set aside
 	TrustDisk  bool     // need not wait for a silent minority
 	Incomplete bool     // the disk was empty at an earlier start, and has not caught up since
 	Limits     Limits
@@ -411,6 +412,9 @@ func (n *Node) Status() Status {
 		Waiting:  n.waiting,
 	}
 }
+
+// LastIndex returns where the log ends, committed or not.
+func (n *Node) LastIndex() uint64 { return n.log.last().Index }
 
 // Room reports whether the leader can take more commands. There is room for
 // urgent ones well after there is none for the rest.

@@ -181,6 +181,9 @@ func (n *Node) Complete() bool {
 // advance returns what the replica is waiting for.
 func (n *Node) advance() string {
 	if n.blank && n.majorityLostData() {
+		if n.peersDisagree() {
+			return "for the others to be of one cluster: after `sluice recover`, empty every disk but the recovered one"
+		}
 		return "for `sluice recover`: most replicas have lost their data, so commits may have been lost too"
 	}
 	if !n.joined {
@@ -220,6 +223,18 @@ func (n *Node) majorityLostData() bool {
 	return hasHistory && blanks > len(n.cfg.Voters)/2
 }
 
+// peersDisagree reports whether two peers have the data of different clusters.
+func (n *Node) peersDisagree() bool {
+	var cluster uint64
+	for _, p := range n.peers {
+		if cluster != 0 && p.cluster != 0 && p.cluster != cluster {
+			return true
+		}
+		cluster = max(cluster, p.cluster)
+	}
+	return false
+}
+
 // counts is false for a silent peer that the operator has said not to wait for, unless another
 // peer still hears it. Then it is not dead, and may be making a majority with the original of this disk.
 func (n *Node) counts(p *peer) bool {
@@ -249,6 +264,10 @@ func (n *Node) join() (waiting string) {
 		return "to hear from a majority"
 	}
 	if promise.Cluster == 0 {
+		if n.cfg.Damaged {
+			return "for a replica that has the data, as its own was damaged and is set aside in damaged/; " +
+				"if none has it, restore a backup"
+		}
 		if heard < len(n.cfg.Voters) || !n.isFounder() {
 			return "for a cluster to be founded, as its disk is empty"
 		}
