@@ -1052,10 +1052,13 @@ func (*Response_Outcome) isResponse_Body() {}
 // A lease that has expired gets LEASE_LOST: its open tries have aborted, and the
 // worker takes a new one.
 type Heartbeat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lease         uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`                    // 0 takes a new lease
-	Worker        string                 `protobuf:"bytes,2,opt,name=worker,proto3" json:"worker,omitempty"`                   // a name for operators, needed when lease is 0
-	ClockUs       int64                  `protobuf:"varint,3,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"` // the newest Lease.clock_us seen, which dates this heartbeat
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Lease   uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`                    // 0 takes a new lease
+	Worker  string                 `protobuf:"bytes,2,opt,name=worker,proto3" json:"worker,omitempty"`                   // a name for operators, needed when lease is 0
+	ClockUs int64                  `protobuf:"varint,3,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"` // the newest Lease.clock_us seen, which dates this heartbeat
+	// The first Lease.cluster seen. A gateway of a cluster with another name ends the stream,
+	// since a workflow that has committed in one cluster would commit again in the other.
+	Cluster       string `protobuf:"bytes,240,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1111,6 +1114,13 @@ func (x *Heartbeat) GetClockUs() int64 {
 	return 0
 }
 
+func (x *Heartbeat) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
 type Lease struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1119,7 +1129,8 @@ type Lease struct {
 	Backlogged bool                   `protobuf:"varint,4,opt,name=backlogged,proto3" json:"backlogged,omitempty"` // some service refuses new effects, so take no Shortcut
 	// The gateway is overloaded, so give it twice as long to answer a heartbeat.
 	// Workers that left it would resume their tries, which is more work still.
-	Busy          bool `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
+	Busy          bool   `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
+	Cluster       string `protobuf:"bytes,240,opt,name=cluster,proto3" json:"cluster,omitempty"` // set on a new lease: the cluster's name, in quotes so that it is never empty
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1187,6 +1198,13 @@ func (x *Lease) GetBusy() bool {
 		return x.Busy
 	}
 	return false
+}
+
+func (x *Lease) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 // BeginRequest starts one try of a workflow, or resumes it on another stream.
@@ -5025,11 +5043,12 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05abort\x18\x06 \x01(\v2\x12.sluice.v1.OutcomeH\x00R\x05abort\x12(\n" +
 	"\x05error\x18\a \x01(\v2\x10.sluice.v1.ErrorH\x00R\x05error\x12.\n" +
 	"\aoutcome\x18\b \x01(\v2\x12.sluice.v1.OutcomeH\x00R\aoutcomeB\x06\n" +
-	"\x04body\"T\n" +
+	"\x04body\"o\n" +
 	"\tHeartbeat\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x19\n" +
-	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\"~\n" +
+	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\x12\x19\n" +
+	"\acluster\x18\xf0\x01 \x01(\tR\acluster\"\x99\x01\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12\x16\n" +
@@ -5037,7 +5056,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"backlogged\x18\x04 \x01(\bR\n" +
 	"backlogged\x12\x12\n" +
-	"\x04busy\x18\x05 \x01(\bR\x04busy\"\xf6\x01\n" +
+	"\x04busy\x18\x05 \x01(\bR\x04busy\x12\x19\n" +
+	"\acluster\x18\xf0\x01 \x01(\tR\acluster\"\xf6\x01\n" +
 	"\fBeginRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\rR\x03try\x12\x1d\n" +

@@ -66,6 +66,7 @@ type Client struct {
 	cancel   context.CancelCauseFunc
 	stopped  chan struct{} // closed when stayConnected has returned
 	link     atomic.Pointer[link]
+	cluster  string  // the first Lease.cluster; only stayConnected's goroutine uses it
 	clockUs  int64   // the newest Lease.clock_us; only stayConnected's goroutine uses it
 	retiring *stream // the last one that it left open for its tries; likewise
 

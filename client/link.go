@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -172,7 +173,7 @@ type beat struct {
 }
 
 func (c *Client) heartbeat(s *stream) {
-	heartbeat := &api.Heartbeat{Lease: c.Lease(), ClockUs: c.clockUs}
+	heartbeat := &api.Heartbeat{Lease: c.Lease(), ClockUs: c.clockUs, Cluster: c.cluster}
 	if heartbeat.Lease == 0 {
 		heartbeat.Worker = c.config.Name
 	}
@@ -186,7 +187,7 @@ func (c *Client) confirm(s *stream, b beat) bool {
 	case b.lease != c.Lease(): // about a lease that is already given up
 	case lease != nil:
 		s.backlogged.Store(lease.Backlogged)
-		c.clockUs = max(c.clockUs, lease.ClockUs)
+		c.clockUs, c.cluster = max(c.clockUs, lease.ClockUs), cmp.Or(c.cluster, lease.Cluster)
 		if b.lease != 0 && c.link.Load().stream != s {
 			c.heartbeat(s) // the one just answered was dated before the outage
 		}

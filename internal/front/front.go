@@ -39,6 +39,8 @@ type Config struct {
 	IdleTimeout time.Duration
 	// CheckCatalog refuses an operator's new configuration, though it parses.
 	CheckCatalog func(*catalog.Catalog) error
+	// Identity is the value of api.Lease.Cluster.
+	Identity string
 }
 
 type server struct {

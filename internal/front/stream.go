@@ -2,6 +2,7 @@ package front
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -62,6 +63,21 @@ func (st *stream) write(message workstream.Message) {
 	}
 }
 
+func (st *stream) heartbeat(id uint64, h *api.Heartbeat) {
+	if h.Cluster != "" && h.Cluster != st.Identity {
+		slog.Warn("refusing a worker of another cluster: check its list of gateways", "its", h.Cluster, "this", st.Identity)
+		st.hangUp()
+		return
+	}
+	isNew := h.Lease == 0
+	st.pulse.add(st.ctx, h, st.caller.Owner(), func(lease *api.Lease, err error) {
+		if isNew && err == nil {
+			lease.Cluster = st.Identity
+		}
+		st.post(&api.Response{Id: id, Body: &api.Response_Lease{Lease: lease}}, err)
+	})
+}
+
 // serve does not wait for a request to be answered, so a heartbeat never queues behind one.
 func (st *stream) serve(request *api.Request) {
 	if st.turnsAway(request) {
@@ -70,9 +86,7 @@ func (st *stream) serve(request *api.Request) {
 	id := request.Id
 	switch body := request.Body.(type) {
 	case *api.Request_Heartbeat:
-		st.pulse.add(st.ctx, body.Heartbeat, st.caller.Owner(), func(lease *api.Lease, err error) {
-			st.post(&api.Response{Id: id, Body: &api.Response_Lease{Lease: lease}}, err)
-		})
+		st.heartbeat(id, body.Heartbeat)
 	case *api.Request_Call:
 		answer, instant := st.accept(body.Call, func(response *api.CallResponse, err error) {
 			st.respond(&api.Response{Id: id, Body: &api.Response_Call{Call: response}}, err)

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -80,7 +81,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 			return err
 		}
 	}
-	config.CheckCatalog = checkCatalog
+	config.CheckCatalog, config.Identity = checkCatalog, strconv.Quote(config.Cluster)
 	var services drivers.Set
 	defer services.Close()
 	id, jobs := binary.BigEndian.Uint64(random(8))|1, newJobFeed()

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"sluice/client"
 	"sluice/internal/node"
 	"sluice/internal/replica"
 	"sluice/internal/replica/core"
@@ -141,4 +143,31 @@ func TestAForcedChangeOfACollectionLeavesNoOldValueToBeRead(t *testing.T) {
 	w.call("get", "{'key':'b'}").fails(http.StatusConflict, "FOREIGN_WRITE", "stock/b")
 	c.curl("Resolve", "{'round':1,'action':'GIVE_UP','effect':"+c.firstParked(1).Get("effect").Raw+"}")
 	c.begin("settled").call("get", "{'key':'b'}").has("answer.kind", "OK", "answer.value", "")
+}
+
+// The other cluster knows none of the worker's ids, so it would commit them again.
+func TestAWorkerDoesNotMoveToAnotherCluster(t *testing.T) {
+	t.Parallel()
+	prod, staging := start(t), prepare(t)
+	staging.config.Cluster = "staging"
+	staging.launch(replica.Config{Found: true, Cluster: "staging"}, vfs.NewMem())
+	prod.gateways[1] = staging.gateways[0]
+	address, switchOver := prod.switchboard()
+	worker := prod.dial(address)
+	run := func(ctx context.Context) error {
+		_, err := client.Run(ctx, worker, client.Workflow{ID: "w"}, func(ctx context.Context, tx *client.Tx) (any, error) {
+			return client.Call[any](ctx, tx, "mail", client.Args{"key": "1"})
+		})
+		return err
+	}
+	must(t, run(t.Context()))
+	staging.once("ready", "mail", "{'key':'2'}")
+
+	switchOver()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	if run(ctx) == nil {
+		t.Error("the other cluster served it")
+	}
+	staging.delivered("mail 2")
 }

@@ -39,6 +39,7 @@ export class Link {
   lease = 0n; // 0 while there is none
   #retiring?: Stream; // the one that was left open for its tries
   #clockUs = 0n;
+  #cluster = ""; // from the first lease, so that another cluster's gateway refuses this worker
   #lastError = "";
   #silent = 0;
   #patience = silentBeats;
@@ -202,7 +203,7 @@ export class Link {
   #heartbeat(stream: Stream): void {
     const { lease } = this;
     const worker = lease === 0n ? (this.config.name ?? `${hostname()}/${process.pid}`) : "";
-    stream.sendHeartbeat({ lease, worker, clockUs: this.#clockUs }, (answer) => {
+    stream.sendHeartbeat({ lease, worker, clockUs: this.#clockUs, cluster: this.#cluster }, (answer) => {
       const lost = answer.case === "error" && answer.value.code === pb.Error_Code.LEASE_LOST;
       if ((answer.case !== "lease" && !lost) || stream === this.#retiring) return;
       this.#silent = 0;
@@ -215,6 +216,7 @@ export class Link {
 
   #renew(stream: Stream, lease: pb.Lease): void {
     if (lease.clockUs > this.#clockUs) this.#clockUs = lease.clockUs;
+    this.#cluster ||= lease.cluster;
     if (this.lease !== 0n && this.stream !== stream) this.#heartbeat(stream); // the one just answered was dated before the outage
     this.#relink(stream, lease.id);
   }

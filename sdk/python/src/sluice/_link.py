@@ -60,6 +60,7 @@ class Link:
         self._retiring: threading.Thread | None = None  # tends the last stream that was left open for its tries
         self._process = os.getpid()
         self._clock_us = 0
+        self._cluster = ""  # from the first lease, so that another cluster's gateway refuses this worker
         self._beats_left = 0
         # Each worker has its own order, so those that leave a gateway spread over the rest,
         # and it returns to the first, so that they spread out again after a restart.
@@ -182,7 +183,8 @@ class Link:
 
     def _heartbeat(self, stream: Stream) -> None:
         lease = self.lease
-        heartbeat = pb.Heartbeat(lease=lease, clock_us=self._clock_us, worker="" if lease else self._name)
+        worker = "" if lease else self._name
+        heartbeat = pb.Heartbeat(lease=lease, clock_us=self._clock_us, worker=worker, cluster=self._cluster)
         stream.send_heartbeat(heartbeat, lambda response: self._confirm(stream, lease, response))
 
     def _confirm(self, stream: Stream, renewed: int, response: pb.Response) -> None:
@@ -198,6 +200,7 @@ class Link:
             self._heartbeat(stream)
             return
         self._clock_us = max(self._clock_us, response.lease.clock_us)
+        self._cluster = self._cluster or response.lease.cluster
         if renewed and self.stream is not stream:
             self._heartbeat(stream)  # the one just answered was dated before the outage
         self._relink(stream, response.lease.id)

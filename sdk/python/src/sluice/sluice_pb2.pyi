@@ -94,28 +94,32 @@ class Response(_message.Message):
     def __init__(self, id: _Optional[int] = ..., lease: _Optional[_Union[Lease, _Mapping]] = ..., begin: _Optional[_Union[BeginResponse, _Mapping]] = ..., call: _Optional[_Union[CallResponse, _Mapping]] = ..., commit: _Optional[_Union[CommitResponse, _Mapping]] = ..., abort: _Optional[_Union[Outcome, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ...) -> None: ...
 
 class Heartbeat(_message.Message):
-    __slots__ = ("lease", "worker", "clock_us")
+    __slots__ = ("lease", "worker", "clock_us", "cluster")
     LEASE_FIELD_NUMBER: _ClassVar[int]
     WORKER_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
     lease: int
     worker: str
     clock_us: int
-    def __init__(self, lease: _Optional[int] = ..., worker: _Optional[str] = ..., clock_us: _Optional[int] = ...) -> None: ...
+    cluster: str
+    def __init__(self, lease: _Optional[int] = ..., worker: _Optional[str] = ..., clock_us: _Optional[int] = ..., cluster: _Optional[str] = ...) -> None: ...
 
 class Lease(_message.Message):
-    __slots__ = ("id", "clock_us", "worker", "backlogged", "busy")
+    __slots__ = ("id", "clock_us", "worker", "backlogged", "busy", "cluster")
     ID_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
     WORKER_FIELD_NUMBER: _ClassVar[int]
     BACKLOGGED_FIELD_NUMBER: _ClassVar[int]
     BUSY_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
     id: int
     clock_us: int
     worker: str
     backlogged: bool
     busy: bool
-    def __init__(self, id: _Optional[int] = ..., clock_us: _Optional[int] = ..., worker: _Optional[str] = ..., backlogged: bool = ..., busy: bool = ...) -> None: ...
+    cluster: str
+    def __init__(self, id: _Optional[int] = ..., clock_us: _Optional[int] = ..., worker: _Optional[str] = ..., backlogged: bool = ..., busy: bool = ..., cluster: _Optional[str] = ...) -> None: ...
 
 class BeginRequest(_message.Message):
     __slots__ = ("workflow", "input_json", "scope", "timeout_ms", "lease", "hop", "receipts", "traceparent")
