@@ -198,3 +198,9 @@ def test_tls_and_a_token(order):
     assert not raised.value.retryable
     with pytest.raises(sluice.SluiceError, match="no answer"):
         sluice.Client(gateway, tls=sluice.TLS(), token="sesame", connect_timeout=0.5)
+
+
+def test_a_token_with_a_line_break_is_refused_and_not_shown():
+    with pytest.raises(ValueError, match="line break") as refusal:
+        sluice.Client(os.environ["SLUICE_GATEWAYS"], token="sesame\n", connect_timeout=1)
+    assert "sesame" not in str(refusal.value)

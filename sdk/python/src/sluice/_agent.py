@@ -48,6 +48,8 @@ _CALL_ENDINGS = {"tool_calls", "tool_call", "tool_use", "function_call"}
 # How long a call waits for the one that the model wrote before it, which the framework may never make.
 ORDER_SECONDS = 1
 
+HOW_TO_REPEAT = 'invoke the tool with the config {"configurable": {"sluice_repeat": True}}'
+
 
 def is_own_ending(ending: object, has_calls: bool) -> bool:
     """Reports whether a provider's reason for stopping, if it gave one, fits a whole response.
@@ -83,6 +85,14 @@ class Steps:
         self._lock = threading.Lock()
         self._results: defaultdict[Hashable, list[Any]] = defaultdict(list)
         self._used: Counter[Hashable] = Counter()  # in this run
+        self._settings: dict[int, tuple[object, str]] = {}  # by id(); holding the model keeps its id from being reused
+
+    def settings_of(self, model: object) -> str:
+        """Describes a model as it was when the try first used it, since a model may count its own requests."""
+        with self._lock:
+            if id(model) not in self._settings:
+                self._settings[id(model)] = model, repr((type(model), vars(model)))
+            return self._settings[id(model)][1]
 
     def rewind(self) -> None:
         self._used = Counter()
@@ -151,12 +161,12 @@ class AgentRun:
         """Reports whether a requested call reached Sluice. It is true of tools that are not Sluice's."""
         return all(request.call is not None for request in self._requests.get((id, tool), []))
 
-    async def call(self, style: Style, id: str, tool: str, arguments: Any) -> str:
+    async def call(self, style: Style, id: str, tool: str, arguments: Any, repeat: bool = False) -> str:
         """Makes a call, and returns what to tell the model. Raises `RefusedError` or `CallError` as `Tx.call` does."""
         with unwinding():
             if tool == ABORT_TOOL.name:
                 self.tx.abort(str(arguments.get("reason")))
-            call = await self._start(style, id, tool, arguments)
+            call = await self._start(style, id, tool, arguments, repeat)
             try:
                 return _describe(await call._result(style))
             except CallError as error:
@@ -169,12 +179,15 @@ class AgentRun:
         self.unseen_refusal = str(error)
         return f"{error}. The call changed nothing."
 
-    async def _start(self, style: Style, id: str, tool: str, arguments: Any) -> BaseCall:
+    async def _start(self, style: Style, id: str, tool: str, arguments: Any, repeat: bool) -> BaseCall:
         """Makes each requested call once, and a turn's calls in the model's order.
 
         A framework that retries a failed node runs that node's other tools again too, with the same ids. And it
         starts a turn's calls on threads of their own. If a repair started them in another order, their placeholders
         would change, and every later model request would miss the record.
+
+        A call that no model requested comes from code, whose own retries the framework does not see. It may make
+        the same change again only if it says so.
         """
         arguments_json, requests = encode(arguments), self._requests.get((id, tool), [])
         if requests and requests[-1].previous:
@@ -183,7 +196,7 @@ class AgentRun:
             unmade = [request for request in requests if request.call is None]
             if requests and not unmade and requests[-1].arguments_json == arguments_json:
                 return cast(BaseCall, requests[-1].call)
-            call = BaseCall(self.tx._state, self.tx._start(tool, arguments, repeat=True))
+            call = BaseCall(self.tx._state, self.tx._start(tool, arguments, repeat or bool(requests), HOW_TO_REPEAT))
             if requests:
                 request = (unmade or requests)[-1]
                 request.arguments_json, request.call = arguments_json, call

@@ -48,6 +48,8 @@ class BaseClient:
         addresses = [address.strip() for address in (gateways.split(",") if isinstance(gateways, str) else gateways)]
         if not addresses or not all(address.rpartition(":")[2].isdigit() for address in addresses):
             raise ValueError(f"gateways must be one or more host:port addresses, not {gateways!r}")
+        if token and not (token.isascii() and token.isprintable()):  # the handshake's own error would quote it
+            raise ValueError("the token has a line break or another character that HTTP cannot carry: strip() it")
         self._link = Link(addresses, name or f"{socket.gethostname()}/{os.getpid()}", tls, token)
         try:
             stream = finish(self._await_stream(Blocking(), time.monotonic() + connect_timeout, connect_timeout))

@@ -14,6 +14,7 @@ from uuid import UUID
 from langchain_core.caches import BaseCache
 from langchain_core.callbacks import BaseCallbackHandler
 from langchain_core.globals import get_llm_cache, set_llm_cache
+from langchain_core.language_models import BaseChatModel
 from langchain_core.messages import AIMessage, BaseMessage, ToolCall, ToolMessage, convert_to_messages
 from langchain_core.outputs import Generation, LLMResult
 from langgraph.errors import ParentCommand
@@ -254,20 +255,23 @@ class ModelRecord(BaseCache):
         cache = get_llm_cache()
         if not isinstance(cache, cls):
             set_llm_cache(cls(cache))
+        setattr(BaseChatModel, "_get_llm_string", _describe_request)  # noqa: B010
 
     def lookup(self, prompt: str, llm_string: str) -> Sequence[Generation] | None:
         run = running()
         if run is None:
             return self._replaced.lookup(prompt, llm_string) if self._replaced else None
-        generations: Sequence[Generation] | None = run.steps.recall(_key(prompt, llm_string))[1]
+        key = _key(prompt, llm_string)
+        generations: Sequence[Generation] | None = run.steps.recall(key)[1] if key else None
         return generations
 
     def update(self, prompt: str, llm_string: str, return_val: Sequence[Generation]) -> None:
         run = running()
-        if run is not None:
-            run.steps.store(_key(prompt, llm_string), return_val)
-        elif self._replaced:
-            self._replaced.update(prompt, llm_string, return_val)
+        if run is None:
+            if self._replaced:
+                self._replaced.update(prompt, llm_string, return_val)
+        elif key := _key(prompt, llm_string):
+            run.steps.store(key, return_val)
 
     async def alookup(self, prompt: str, llm_string: str) -> Sequence[Generation] | None:
         if self._replaced and running() is None:
@@ -284,12 +288,30 @@ class ModelRecord(BaseCache):
             self._replaced.clear(**options)
 
 
-def _key(prompt: str, llm_string: str) -> tuple[str, str]:
-    """Leaves out the messages' token counts, which LangChain alters in a replay. It has removed their ids."""
+_get_llm_string = BaseChatModel._get_llm_string
+
+
+def _describe_request(model: BaseChatModel, stop: list[str] | None = None, **options: Any) -> str:
+    """Adds the model's settings to the key of a request. Outside a workflow it changes nothing.
+
+    For a model that it cannot serialize, such as ChatOllama, LangChain's key may lack even the model's name.
+    A repair that chose another model would then get the first one's answer.
+    """
+    described, run = _get_llm_string(model, stop, **options), running()
+    if run is None or model.is_lc_serializable():
+        return described
+    return repr((described, model._get_ls_params(stop, **options), run.steps.settings_of(model)))
+
+
+def _key(prompt: str, llm_string: str) -> tuple[str, str] | None:
+    """Leaves out the messages' token counts, which LangChain alters in a replay. It has removed their ids.
+
+    A request to a model of plain text has no key and is not recorded, because nothing says which model was asked.
+    """
     try:
         messages = json.loads(prompt)
         for message in messages:
             message["kwargs"].pop("usage_metadata", None)
-    except (ValueError, TypeError, KeyError):  # a model of plain text
-        return prompt, llm_string
+    except (ValueError, TypeError, KeyError):
+        return None
     return json.dumps(messages, sort_keys=True), llm_string

@@ -131,19 +131,19 @@ class BaseTx:
             self._state.cancel(reason)
         raise self._state.aborted()
 
-    def _start(self, tool: str, arguments: Arguments, repeat: bool) -> Entry:
+    def _start(self, tool: str, arguments: Arguments, repeat: bool, how_to_repeat: str = "pass repeat=True") -> Entry:
         arguments_json = encode({} if arguments is None else arguments)
         self._state.link.check_process()
         with self._state.link.lock:
             self.check()
             if not repeat:
-                self._refuse_repeat(tool, arguments_json)
+                self._refuse_repeat(tool, arguments_json, how_to_repeat)
             entry = self._run.add(tool, arguments_json, self._tools.get(tool))
             if entry.answer is None:
                 self._state.advance()
         return entry
 
-    def _refuse_repeat(self, tool: str, arguments_json: str) -> None:
+    def _refuse_repeat(self, tool: str, arguments_json: str, how_to_repeat: str) -> None:
         """Aborts at a change that the run has made already.
 
         `asyncio.wait` times out without cancelling a charge, and the function charges again. The SDK sees just
@@ -152,7 +152,7 @@ class BaseTx:
         if tool in self._tools and self._tools[tool].tier != "read" and self._run.has_made(tool, arguments_json):
             message = (
                 f"{tool} was called twice with the same arguments, and both calls would take effect. "
-                "If that is meant, pass repeat=True. To limit a call's time, use asyncio.timeout or the try's timeout"
+                f"If that is meant, {how_to_repeat}. To limit a call's time, use asyncio.timeout or the try's timeout"
             )
             self.abort(SluiceError(message, Code.INVALID))
 

@@ -61,8 +61,9 @@ class _CatalogTool(BaseTool):
     async def _call(self, style: Style, arguments: State) -> str:
         run, id = _current(), _call_id.get()
         run.check()
+        repeat = ensure_config().get("configurable", {}).get("sluice_repeat") is True
         try:
-            told = await run.call(style, id, self.name, arguments)
+            told = await run.call(style, id, self.name, arguments, repeat)
         except (RefusedError, CallError) as error:
             if not id:
                 raise  # to the graph's own code, which would not read a message
