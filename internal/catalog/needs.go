@@ -39,3 +39,25 @@ func (t *Tool) CheckResults(undo bool, hold, result []byte) error {
 	}
 	return nil
 }
+
+// CheckHold returns an error if the call's request cannot be made with this result of its hold,
+// as when the hold's id has a slash and must fill one segment of a path.
+func (c *Call) CheckHold(hold []byte) error {
+	if err := c.Tool.CheckResults(false, hold, nil); err != nil {
+		return err
+	}
+	request := c.Tool.Request
+	values := &template.Values{Arguments: c.Arguments, Hold: hold, Key: "key"} // the real key fits wherever this does
+	err := request.check(values)
+	switch {
+	case err != nil, request.Upstream != nil, request.Statement != nil:
+	case request.Mail != nil:
+		_, err = request.Mail.Render(values)
+	default:
+		_, err = request.Path.Path(values, nil)
+	}
+	if err != nil {
+		return fmt.Errorf("tool %s cannot use its hold's result: %w", c.Tool.Name, err)
+	}
+	return nil
+}

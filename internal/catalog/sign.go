@@ -48,8 +48,18 @@ func (signs Signs) Match(status int, body []byte) *Sign {
 	return nil
 }
 
+// NeedsBody reports whether an answer with this status could show done or refused by its body.
+func (e *Evidence) NeedsBody(status int) bool {
+	needs := func(s Sign) bool { return s.ReadsBody() && s.allows(status) }
+	return slices.ContainsFunc(e.Done, needs) || slices.ContainsFunc(e.Refused, needs)
+}
+
+func (s *Sign) allows(status int) bool {
+	return len(s.statuses) == 0 && status/100 == 2 || slices.Contains(s.statuses, status)
+}
+
 func (s *Sign) matches(status int, body []byte) bool {
-	if len(s.statuses) == 0 && status/100 != 2 || len(s.statuses) > 0 && !slices.Contains(s.statuses, status) {
+	if !s.allows(status) {
 		return false
 	}
 	if len(s.equals)+len(s.has) > 0 && !gjson.ValidBytes(body) {

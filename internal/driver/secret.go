@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"html"
 	"net"
 	"net/url"
 	"os/exec"
@@ -67,7 +68,7 @@ func NewRedactor(secrets []string) *Redactor {
 }
 
 // spellingsOf returns the usual ways in which a secret appears in compact JSON: in a string, in JSON
-// within a string, and in a URL. Libraries differ in whether they escape a slash, and in how they escape a space.
+// within a string, in a URL and in HTML. Libraries differ in whether they escape a slash, and how they escape a space.
 func spellingsOf(secret string) []string {
 	inString := func(text string) string {
 		quoted := template.AppendString(nil, text)
@@ -78,6 +79,7 @@ func spellingsOf(secret string) []string {
 	spellings := []string{
 		once, inString(once), inString(strings.ReplaceAll(once, "/", `\/`)),
 		inQuery, inURL, strings.ReplaceAll(inURL, "%2F", "/"), url.PathEscape(secret),
+		inString(html.EscapeString(secret)),
 	}
 	slices.Sort(spellings)
 	return slices.Compact(spellings)

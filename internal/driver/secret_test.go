@@ -13,3 +13,10 @@ func TestASecretIsFoundHoweverItIsEscaped(t *testing.T) {
 		}
 	}
 }
+
+func TestASecretIsFoundInAWebPage(t *testing.T) {
+	r := NewRedactor([]string{`s3cret&token`})
+	if got := r.Hide([]byte(`"<p>s3cret&amp;token</p>"`)); string(got) != `"<p>[secret]</p>"` {
+		t.Errorf("got %s", got)
+	}
+}

@@ -170,7 +170,7 @@ func (t *Try) evaluateHeld(c *Call) (*api.Answer, need) {
 			return answer, n
 		}
 		// Now the workflow can still be told. After the commit the effect could only be parked.
-		if err := c.Tool.CheckResults(false, t.posting(c).Result.Value, nil); err != nil {
+		if err := c.CheckHold(t.posting(c).Result.Value); err != nil {
 			return failed(api.Errorf(api.Error_SERVICE_FAILED, "%v", err)), needNothing
 		}
 		answer.Tag = uint64(okTag)

@@ -128,3 +128,17 @@ func TestMailsToAMistypedDomainDoNotStopOtherMail(t *testing.T) {
 		t.Errorf("got %v", parked)
 	}
 }
+
+func TestAMailServersOwnTroubleIsNotBlamedOnTheMail(t *testing.T) {
+	t.Parallel()
+	server := smtptest.Start(t, smtptest.Options{})
+	tools, d := open(t, mailConfig("smtp://"+server.Address, "plaintext = true"))
+	for to, blamed := range map[string]bool{"busy": true, "outage": false} {
+		arguments := fmt.Appendf(nil, `{"to":"%s@example.com","subject":"x","text":"x"}`, to)
+		call := &driver.Call{Tool: tools.Tools["mail"], Arguments: arguments, Key: "k"}
+		answer := d.Send(t.Context(), time.Now().Add(patience), call)
+		if answer.Kind != driver.Retry || answer.Particular != blamed {
+			t.Errorf("%s: got %+v", to, answer)
+		}
+	}
+}

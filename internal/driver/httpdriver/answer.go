@@ -22,12 +22,18 @@ import (
 
 var null = []byte("null")
 
+// byteOrderMark is put before JSON by some servers, and is no part of it.
+var byteOrderMark = []byte("\ufeff")
+
 // classify reads a request's fate from the signs that its answer shows.
 func (d *Driver) classify(evidence *catalog.Evidence, r response) driver.Answer {
 	answer := driver.Answer{ServiceTime: serviceTime(r.serverTiming)}
-	done, refusal := evidence.Done.Match(r.status, r.body) != nil, evidence.Refused.Match(r.status, r.body)
-	absent := evidence.Absent.Match(r.status, r.body) != nil
+	success, refusal := evidence.Done.Match(r.status, r.body), evidence.Refused.Match(r.status, r.body)
+	done, absent := success != nil, evidence.Absent.Match(r.status, r.body) != nil
+	bodyShowsSign := done && success.ReadsBody() || refusal != nil && refusal.ReadsBody()
 	switch {
+	case !bodyShowsSign && evidence.NeedsBody(r.status) && isDamaged(r): // a 200 may have said {"ok":false}
+		answer.Particular = isFromService(r)
 	case done && (refusal != nil || absent): // the signs contradict each other
 		answer.Particular = true
 	case absent:
@@ -42,7 +48,7 @@ func (d *Driver) classify(evidence *catalog.Evidence, r response) driver.Answer 
 	case evidence.Refused == nil && slices.Contains(d.service.HTTP.Refuse, r.status):
 		answer.Kind, answer.StatusOnly = driver.Refused, true
 	default:
-		answer.Particular = r.status < 500
+		answer.Particular = isFromService(r)
 	}
 	answer.RetryAfter = retryAfter(r)
 	answer.Reason = fmt.Sprintf("service %s answered %d", d.service.Name, r.status)
@@ -50,6 +56,24 @@ func (d *Driver) classify(evidence *catalog.Evidence, r response) driver.Answer 
 		answer.Reason += fmt.Sprintf(": %.200s", d.shown(r))
 	}
 	return answer
+}
+
+// isDamaged reports whether a body may hide a sign, because it is too long, cut short, or neither text nor JSON,
+// as when it is compressed.
+func isDamaged(r response) bool {
+	return r.tooLong || isCutShort(r.body) || !utf8.Valid(r.body) && !gjson.ValidBytes(r.body)
+}
+
+// isFromService reports whether an answer that shows no sign is evidence that the service is up. A maintenance page,
+// a bare redirect or an ingress's 404 comes for every request of an outage, and would have the whole backlog parked.
+func isFromService(r response) bool {
+	switch {
+	case r.status >= 500, r.status == http.StatusProxyAuthRequired:
+		return false
+	case r.status/100 == 3, r.status == http.StatusNotFound:
+		return gjson.ValidBytes(r.body)
+	}
+	return !strings.HasPrefix(http.DetectContentType(r.body), "text/html")
 }
 
 // isWhole reports whether a body could have shown a sign. One that is too long, or cut short, may have been a refusal.

@@ -76,7 +76,7 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 	wellFormed := response.status == http.StatusOK && !response.tooLong && json.Unmarshal(response.body, &v) == nil
 	kind, known := verdictKinds[v.Verdict]
 	if !wellFormed || !known || v.Key != intent.Key {
-		answer.Kind, answer.StatusOnly, answer.Particular = driver.NoAnswer, false, true
+		answer.Kind, answer.StatusOnly, answer.Particular = driver.NoAnswer, false, isFromService(response)
 		answer.Reason = fmt.Sprintf("service %s answered %d, which is not a verdict under the request's key: %.200s",
 			d.service.Name, response.status, d.shown(response))
 		return nil, answer

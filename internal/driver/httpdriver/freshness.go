@@ -2,7 +2,6 @@ package httpdriver
 
 import (
 	"slices"
-	"strconv"
 	"strings"
 
 	"sluice/internal/catalog"
@@ -22,10 +21,5 @@ func needsFreshAnswer(pattern *catalog.Request) bool {
 }
 
 // isCached reports whether a cache says that it has kept the response. An Age of 0 is also sent with one that it has just fetched.
-func isCached(r response) bool {
-	if r.age == "" {
-		return false
-	}
-	seconds, _ := strconv.ParseUint(r.age, 10, 64)
-	return seconds > 0
-}
+// Each cache on the way may add an Age of its own, so any digit other than 0 counts.
+func isCached(r response) bool { return strings.ContainsAny(r.age, "123456789") }

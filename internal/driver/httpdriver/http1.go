@@ -2,6 +2,7 @@ package httpdriver
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -284,7 +285,7 @@ func readResponse(reader *bufio.Reader, maxBody int) (got response, reusable boo
 	got.status = parsed.StatusCode()
 	got.serverTiming = string(parsed.Header.Peek("Server-Timing"))
 	got.retryAfter, got.date = string(parsed.Header.Peek("Retry-After")), string(parsed.Header.Peek("Date"))
-	got.age = string(parsed.Header.Peek("Age"))
+	got.age = string(bytes.Join(parsed.Header.PeekAll("Age"), []byte(",")))
 	if !got.tooLong {
 		got.body = slices.Clone(parsed.Body())
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -69,7 +70,7 @@ func (t *http2) roundTrip(ctx context.Context, deadline time.Time, r *request) (
 		serverTiming: incoming.Header.Get("Server-Timing"),
 		retryAfter:   incoming.Header.Get("Retry-After"),
 		date:         incoming.Header.Get("Date"),
-		age:          incoming.Header.Get("Age"),
+		age:          strings.Join(incoming.Header.Values("Age"), ","),
 	}
 	if got.body, err = io.ReadAll(io.LimitReader(incoming.Body, int64(t.maxBody)+1)); len(got.body) > t.maxBody {
 		got.body, got.tooLong = nil, true

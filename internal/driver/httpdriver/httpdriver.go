@@ -3,6 +3,7 @@
 package httpdriver
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/base64"
@@ -41,7 +42,7 @@ func New(service *catalog.Service) *Driver {
 	d := &Driver{
 		service: service,
 		prefix:  strings.TrimSuffix(service.HTTP.URL.EscapedPath(), "/"),
-		headers: []header{{"User-Agent", "sluice"}, {"Accept", "application/json"}},
+		headers: []header{{"User-Agent", "sluice"}, {"Accept", "application/json"}, {"Accept-Encoding", "identity"}},
 	}
 	var login []string
 	if user := service.HTTP.URL.User; user != nil {
@@ -91,6 +92,8 @@ func (d *Driver) Load(ctx context.Context, deadline time.Time, records *catalog.
 	case answer.Kind != driver.Done:
 	case response.tooLong:
 		answer.Kind, answer.Reason = driver.Refused, fmt.Sprintf("it is longer than max_answer, %d bytes", d.service.MaxAnswer)
+	case !gjson.ValidBytes(response.body): // perhaps a maintenance page
+		answer.Kind, answer.Reason = driver.NoAnswer, "its answer is not JSON"
 	case !readRecord(&answer, records, response.body):
 		answer.Kind, answer.Reason = driver.Refused, fmt.Sprintf("the answer lacks %q or an integer %q", records.ValuePath, records.VersionPath)
 	}
@@ -164,7 +167,7 @@ func (d *Driver) Lookup(ctx context.Context, deadline time.Time, call *driver.Ca
 		}
 		answer.Value = d.result(response)
 	case driver.Refused: // by a status alone, perhaps an ingress's during a deployment: ask again
-		answer.Kind, answer.Particular = driver.NoAnswer, true
+		answer.Kind, answer.Particular = driver.NoAnswer, isFromService(response)
 	}
 	return answer
 }
@@ -187,6 +190,7 @@ func (d *Driver) exchange(ctx context.Context, deadline time.Time, pattern *cata
 		reason := fmt.Sprintf("a cache answered for service %s, in spite of Cache-Control: no-cache", d.service.Name)
 		return driver.Answer{Reason: reason}, response{}
 	}
+	got.body = bytes.TrimPrefix(got.body, byteOrderMark)
 	return d.classify(&pattern.Evidence, got), got
 }
 

@@ -131,12 +131,18 @@ func begin(client *smtp.Client, message *catalog.Message, content []byte) (*smtp
 
 const closingDown, authenticationRequired = 421, 530
 
+// mailSystem is the subject of an enhanced status code (RFC 3463) that reports the server's own trouble,
+// such as 4.3.1 for a full disk. Every message gets that reply during the outage.
+const mailSystem = 3
+
 // failed takes the fate from the server's reply, and is told what silence would mean.
 func (d *Driver) failed(ctx context.Context, err error, silence driver.Kind) driver.Answer {
 	answer := driver.Answer{Kind: silence, Reason: d.reason(ctx, err)}
 	switch reply, ok := errors.AsType[*smtp.SMTPError](err); {
 	case !ok:
 	case reply.Code == closingDown, reply.Code == authenticationRequired:
+		answer.Kind = driver.Retry
+	case reply.Code/100 == 4 && reply.EnhancedCode[1] == mailSystem:
 		answer.Kind = driver.Retry
 	case reply.Code/100 == 4: // the server has let us in, and turns this message away
 		answer.Kind, answer.Particular = driver.Retry, true

@@ -1,7 +1,7 @@
 // Package smtptest runs a real SMTP server for a test, and keeps its mailbox.
 //
 // It turns down for good any recipient whose name starts with "unknown", and for
-// now any whose name starts with "busy".
+// now any whose name starts with "busy" or, as its own failure, "outage".
 package smtptest
 
 import (
@@ -98,6 +98,8 @@ func (s *session) Rcpt(to string, _ *smtp.RcptOptions) error {
 		return &smtp.SMTPError{Code: 550, Message: "no such user: " + to}
 	case strings.HasPrefix(to, "busy"):
 		return &smtp.SMTPError{Code: 451, Message: "try again later"}
+	case strings.HasPrefix(to, "outage"):
+		return &smtp.SMTPError{Code: 451, EnhancedCode: smtp.EnhancedCode{4, 3, 0}, Message: "temporary lookup failure"}
 	}
 	s.to = append(s.to, to)
 	return nil
