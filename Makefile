@@ -27,7 +27,7 @@ chromium:
 		$$sudo env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends chromium fonts-dejavu-core; }
 
 # Breaks the system on purpose, and fails unless a test notices: see journal/mutants.md. For example,
-# make mutants ARGS="-only no-fsync,gate-skipped"
+# make mutants ARGS="-only no-fsync,gate-skipped", or ARGS=-quick
 mutants:
 	go run ./internal/lab/mutants $(ARGS)
 

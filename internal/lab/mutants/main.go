@@ -18,6 +18,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+var quick = flag.Bool("quick", false, "stop at the first suite that notices each break, and leave out the bench")
+
 func main() {
 	only := flag.String("only", "", "the `names` of the mutants to try, between commas (default: all)")
 	parallel := flag.Int("parallel", 2, "how many to try at once")
@@ -81,12 +83,18 @@ func (m mutant) try(ctx context.Context, dir string) error {
 	}
 	defer os.Remove(t.binary())
 	row, verdicts := "| "+m.name+" |", map[string]verdict{}
+	noticed := false
 	for _, s := range suites {
+		if *quick && (noticed || s.name == benchSuite) {
+			row += " |"
+			continue
+		}
 		v, output := s.run(ctx, t)
 		if err := errors.Join(ctx.Err(), os.WriteFile(t.path(s.name+".log"), output, 0o666)); err != nil {
 			return err
 		}
 		row, verdicts[s.name] = row+" "+v.text+" |", v
+		noticed = noticed || v.caught
 	}
 	fmt.Println(row)
 	return m.judge(verdicts)
@@ -105,7 +113,7 @@ func (m mutant) judge(verdicts map[string]verdict) error {
 		return nil
 	case !noticed:
 		return errors.New("it survived, so a test is missing")
-	case m.bench && !verdicts[benchSuite].caught:
+	case m.bench && !*quick && !verdicts[benchSuite].caught:
 		return errors.New("the checker missed it")
 	}
 	return nil
