@@ -66,3 +66,25 @@ The simulator got a database with a constraint over all its rows, rounding, lock
 a deciding call. They found no fault in the protocol in 12,000 seeds. Two of its checks had to change, because the promise did.
 A try may outlive its lease, but only while the log shows it waiting for a verdict. And a refusal on a database's row is held
 against the database's history, which is ahead of the log's.
+
+## What it costs
+
+Three pairs of 60 s runs at 3b041d9, on a 32-core VM that ran nothing else. Every run kept up with 3,000 workflows a second, with no
+violation and none failed. The constraint declined 34 to 35% of `put-away`. Times are added waits in milliseconds.
+
+| | `tidewater.toml` at 70e1150 | `tidewater.toml` at 3b041d9 | `postgres.toml` at 3b041d9 |
+| --- | --- | --- | --- |
+| median | 14.6, 13.7, 13.8 | 14.8, 14.0, 13.5 | 27.0, 24.1, 25.1 |
+| p99 | 31.8, 24.8, 47.4 | 28.1, 26.0, 25.5 | 68.3, 47.0, 52.7 |
+| `ship`'s p99 | 27.5, 22.3, 34.0 | 24.1, 23.5, 21.7 | 44.7, 38.1, 40.0 |
+| `recount-hot`'s median, which overwrites the hot record | 9.6, 8.8, 9.0 | 9.6, 9.1, 8.8 | 35.1, 25.5, 28.5 |
+| CPU for a workflow, runtime and workers, without PostgreSQL's own | 3.80, 3.68, 3.69 | 4.01, 3.84, 3.65 | 4.79, 4.26, 4.38 |
+
+The two `tidewater.toml` columns were timed alternately with the same seeds. They include all the other safety work of that time, which
+together cost about 4% of CPU and no wait. On PostgreSQL `ship`'s p99 is 1.6 to 1.9 times what it is on the stubs, whose time is subtracted
+while the database's is not.
+
+**A busy machine hurts PostgreSQL runs far more than stub runs.** With other work keeping the load average between 33 and 110, two full runs of
+`postgres.toml` had a `ship` p99 of 17 and 27 s, and 210 workflows and 1 workflow failed as overloaded. At a similar load `tidewater.toml` had 153 ms.
+One run of `postgres-faults.toml` at a load average above 100 had one such failure. None had a violation. The likely cause, which we have not shown, is
+that a lane is one chain of round trips, about seven for a full batch, and each waits for a core twice.
