@@ -95,6 +95,34 @@ Side by side with `tidewater.toml`, which saturated the machine, `sell-out` had 
     sluice bench plenty.toml
     sluice sim --seed 150
 
+## On separate machines
+
+At 6ae88d4 each workload had three VMs of its own, about 2 ms apart: 6 cores for the replicas, 8 for two gateways, and 8 for the workers and
+the stubs. It ran three times with its stock and three times with plenty, alternately and with the same fresh seeds, and once on 70e1150.
+No run had a violation, and on the new code none but the last row had a failed workflow. Times are the p99 of the added wait, in milliseconds.
+
+| workload | bystanders | with plenty | ratio of the medians | the other shapes, at worst | bystanders at 70e1150 | the other shapes at 70e1150 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `scarce-account` | 357, 117, 174 | 294, 66, 57 | 2.6 | 12,505 | 20,565 | 288 failed |
+| `scarce-branches` | 111, 131, 359 | 222, 332, 202 | 0.6 | 322 | infinite | 1,089 failed |
+| `scarce-burst` | 502, 500, 639 | 557, 592, 1732 | 0.8 | 612 | 16,953 | 83,587 |
+| `scarce-comes-back` | 72, 98, 255 | 89, 206, 119 | 0.8 | 340 | infinite | 6,130 failed |
+| `scarce-exact-reads` | 81, 89, 192 | 103, 128, 161 | 0.7 | 263 | 523 | 46,307 |
+| `scarce-in-turn` | 92, 84, 123 | 76, 110, 91 | 1.0 | 122 | 15,018 | 33,044 |
+| `scarce-models` | 59, 240, 83 | 67, 130, 109 | 0.8 | 2,937 | 204 | 119,231 |
+| `scarce-payment` | 169, 171, 98 | 107, 292, 114 | 1.5 | 165 | 129 | 28,075 |
+| `scarce-slow-holders` | 44, 71, 76 | 90, 116, 157 | 0.6 | 80 | 389 | 31,889 |
+| `scarce-two-things` | 184, 69, 55 | 366, 74, 90 | 0.8 | 185 | 419 | 65,466 |
+| `scarce-two-accounts`, one run | 134 | 60 | 2.2 | **1,653 failed** | infinite | 21,308 failed |
+
+**Every workload on records keeps its bystanders within 1.5 times what they get with plenty, by the medians. The two on accounts do not.**
+Single pairs are noisy, from a third to twice. Even with plenty these machines give a p99 several times that of one machine, so a
+cost of a few milliseconds would not show here.
+
+`sell-out.toml` ran at d8f7731 on six VMs 3 ms apart: three replicas of 4 cores, two gateways of 8, and the load on 8. None failed, and p99 was 132 ms
+overall, 135 for `ship` and 138 for `cross`. It then ran at 0.6 of its rate while one replica lost power, all three did, and a replica and a gateway
+were cut off for 7 s. There was no violation, none failed, and p99 was 3.2 s.
+
 ## What was deleted, and what was added
 
 The claim on a flipped record is gone. So are the wait of a `Read` for pending debits, its timer, and the claim with which it shut the account. But the code has grown, mostly by the queue for accounts.
