@@ -28,6 +28,8 @@ func (m *Machine) read(t *try, read *wire.Read) (*wire.Reply, *obstacle) {
 		return &wire.Reply{Error: foreign(r)}, nil
 	case base.State == wire.Base_UNSETTLED:
 		return nil, &obstacle{resource: r.Name}
+	case read.Account:
+		t.LastBalance = m.base(read.Base)
 	}
 	return &wire.Reply{Bases: []*wire.Base{base}}, nil
 }

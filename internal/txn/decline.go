@@ -20,7 +20,7 @@ import (
 
 // decline aborts a try whose declining run is valid, and otherwise sends it back for repair.
 func (m *Machine) decline(t *try, seal *wire.Seal) (*wire.Reply, *obstacle) {
-	if !t.sawOnlyItsSnapshot(seal) {
+	if !t.sawOnlyItsSnapshot(seal) && !m.heldAtLastBalance(t, seal) {
 		if o := m.unsettled(t, seal); o != nil {
 			return nil, o
 		}
@@ -61,4 +61,35 @@ func (t *try) sawOnlyItsSnapshot(seal *wire.Seal) bool {
 // rehearsed reports whether a database has made all of a declining run's steps, up to the one that rolls them back.
 func rehearsed(seal *wire.Seal, v *wire.Verdict) bool {
 	return seal.Decline != nil && v.Kind == wire.Verdict_STALE && v.Step != 0 && v.Step == seal.Decider.Stop
+}
+
+// heldAtLastBalance reports whether a declining run was valid at the moment when its try was last told a balance.
+//
+// When a dry account's queue is told no, the credits that have waited for that commit at once. Without this rule
+// every one of those declines would be stale by its seal, and thousands would queue again for a few units.
+func (m *Machine) heldAtLastBalance(t *try, seal *wire.Seal) bool {
+	told := t.LastBalance
+	if told == nil || len(seal.Looks)+len(seal.Postings)+len(seal.Refusals) > 0 {
+		return false
+	}
+	for _, a := range seal.Records {
+		then := told
+		if !a.Account || a.Base.Resource != told.Resource {
+			then = m.valueSince(a, told.Position)
+		}
+		if then == nil || !holds(a, then) {
+			return false
+		}
+	}
+	return true
+}
+
+// valueSince returns the value that a record has had ever since a position, or nil if that is not certain.
+// It is certain only of a record that is not remembered, since that has not changed after the horizon.
+func (m *Machine) valueSince(a *wire.Access, position uint64) *wire.Base {
+	name := a.Base.Resource
+	if a.Account || a.Decided || m.cluster.Horizon >= position || m.resources.Get(name) != nil || m.shelf.get(name).known {
+		return nil
+	}
+	return m.base(a.Base)
 }

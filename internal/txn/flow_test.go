@@ -65,6 +65,8 @@ func (f *flow) step(verb string, a arguments) {
 		f.entry(a.words[0], f.number(a.words[1]), slices.Contains(a.words, "again"))
 	case "balance":
 		f.balance(a)
+	case "is-told-no": // by the balance that it has already
+		f.use(a.words[0], entryOp(f.number(a.words[1])), true)
 	case "call":
 		p := &wire.Posting{Tool: a.words[0], Resources: a.words[1:], Commutes: strings.Fields(a.named["commutes"])}
 		p.FreshForMs = f.duration(a.named["fresh"]).Milliseconds()

@@ -46,7 +46,7 @@ func (m *Machine) post(t *try, gateway, command uint64, post *wire.Post, waited 
 	}
 	if gateway == t.RefusedGateway && command <= t.RefusedCommand {
 		// It may be the second copy of one that was turned down, and then nobody waits for its job.
-		if post.Informed && p.Account {
+		if r, _ := m.debited(t, post); r != nil || post.Informed && p.Account {
 			return &wire.Reply{Bases: []*wire.Base{m.askService(p.Resources[0])}}, nil
 		}
 		return failure(api.Error_OVERLOADED, "workflow %q has just had a reversible call turned down", t.Id.Workflow), nil
@@ -63,7 +63,11 @@ func (m *Machine) post(t *try, gateway, command uint64, post *wire.Post, waited 
 		return reply, nil
 	}
 	if o := m.queueDebit(t, post, waited); o != nil {
-		return nil, o
+		if post.Informed || t.decided {
+			return nil, o
+		}
+		t.RefusedGateway, t.RefusedCommand = gateway, command
+		return &wire.Reply{Bases: []*wire.Base{m.askService(o.resource)}}, nil
 	}
 	if !m.outbox.MayCall(p.Service) {
 		return nil, &obstacle{resource: p.Service, inLine: true}

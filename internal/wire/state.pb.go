@@ -265,6 +265,7 @@ type TryRow struct {
 	UnexplainedFalls   uint32                 `protobuf:"varint,221,opt,name=unexplained_falls,json=unexplainedFalls,proto3" json:"unexplained_falls,omitempty"`         // its repairs that an undeclared fee would explain
 	Readings           []*Reading             `protobuf:"bytes,60,rep,name=readings,proto3" json:"readings,omitempty"`
 	SnapshotAt         uint64                 `protobuf:"varint,63,opt,name=snapshot_at,json=snapshotAt,proto3" json:"snapshot_at,omitempty"`    // the position of the values with which its last decline was sent back
+	LastBalance        *Base                  `protobuf:"bytes,255,opt,name=last_balance,json=lastBalance,proto3" json:"last_balance,omitempty"` // the committed balance that it was last told, of any account
 	Unchanged          []*Unchanged           `protobuf:"bytes,61,rep,name=unchanged,proto3" json:"unchanged,omitempty"`                         // for the opaque reads of the seal that put its last question
 	UnchangedUs        int64                  `protobuf:"varint,62,opt,name=unchanged_us,json=unchangedUs,proto3" json:"unchanged_us,omitempty"` // when those were last renewed
 	Id                 *Try                   `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -369,6 +370,13 @@ func (x *TryRow) GetSnapshotAt() uint64 {
 		return x.SnapshotAt
 	}
 	return 0
+}
+
+func (x *TryRow) GetLastBalance() *Base {
+	if x != nil {
+		return x.LastBalance
+	}
+	return nil
 }
 
 func (x *TryRow) GetUnchanged() []*Unchanged {
@@ -2221,7 +2229,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xee\t\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xa5\n" +
+	"\n" +
 	"\x06TryRow\x12 \n" +
 	"\vapproved_at\x18\xdc\x01 \x01(\x04R\n" +
 	"approvedAt\x12\x1d\n" +
@@ -2230,7 +2239,8 @@ const file_internal_wire_state_proto_rawDesc = "" +
 	"\x11unexplained_falls\x18\xdd\x01 \x01(\rR\x10unexplainedFalls\x120\n" +
 	"\breadings\x18< \x03(\v2\x14.sluice.wire.ReadingR\breadings\x12\x1f\n" +
 	"\vsnapshot_at\x18? \x01(\x04R\n" +
-	"snapshotAt\x124\n" +
+	"snapshotAt\x125\n" +
+	"\flast_balance\x18\xff\x01 \x01(\v2\x11.sluice.wire.BaseR\vlastBalance\x124\n" +
 	"\tunchanged\x18= \x03(\v2\x16.sluice.wire.UnchangedR\tunchanged\x12!\n" +
 	"\funchanged_us\x18> \x01(\x03R\vunchangedUs\x12 \n" +
 	"\x02id\x18\x01 \x01(\v2\x10.sluice.wire.TryR\x02id\x12\x12\n" +
@@ -2464,13 +2474,14 @@ var file_internal_wire_state_proto_goTypes = []any{
 	(*Settings)(nil),       // 23: sluice.wire.Settings
 	(*api.Resolution)(nil), // 24: sluice.v1.Resolution
 	(*api.Verdict)(nil),    // 25: sluice.v1.Verdict
-	(*Try)(nil),            // 26: sluice.wire.Try
-	(*Posting)(nil),        // 27: sluice.wire.Posting
-	(*api.Error)(nil),      // 28: sluice.v1.Error
-	(*Ask)(nil),            // 29: sluice.wire.Ask
-	(*Op)(nil),             // 30: sluice.wire.Op
-	(*Command)(nil),        // 31: sluice.wire.Command
-	(*api.Outcome)(nil),    // 32: sluice.v1.Outcome
+	(*Base)(nil),           // 26: sluice.wire.Base
+	(*Try)(nil),            // 27: sluice.wire.Try
+	(*Posting)(nil),        // 28: sluice.wire.Posting
+	(*api.Error)(nil),      // 29: sluice.v1.Error
+	(*Ask)(nil),            // 30: sluice.wire.Ask
+	(*Op)(nil),             // 31: sluice.wire.Op
+	(*Command)(nil),        // 32: sluice.wire.Command
+	(*api.Outcome)(nil),    // 33: sluice.v1.Outcome
 }
 var file_internal_wire_state_proto_depIdxs = []int32{
 	22, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
@@ -2478,29 +2489,30 @@ var file_internal_wire_state_proto_depIdxs = []int32{
 	24, // 2: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
 	25, // 3: sluice.wire.ClusterRow.verdicts:type_name -> sluice.v1.Verdict
 	14, // 4: sluice.wire.TryRow.readings:type_name -> sluice.wire.Reading
-	13, // 5: sluice.wire.TryRow.unchanged:type_name -> sluice.wire.Unchanged
-	26, // 6: sluice.wire.TryRow.id:type_name -> sluice.wire.Try
-	7,  // 7: sluice.wire.TryRow.scope:type_name -> sluice.wire.Claim
-	7,  // 8: sluice.wire.TryRow.claims:type_name -> sluice.wire.Claim
-	27, // 9: sluice.wire.TryRow.postings:type_name -> sluice.wire.Posting
-	8,  // 10: sluice.wire.TryRow.waits:type_name -> sluice.wire.Wait
-	6,  // 11: sluice.wire.TryRow.question:type_name -> sluice.wire.Question
-	25, // 12: sluice.wire.TryRow.yes:type_name -> sluice.v1.Verdict
-	3,  // 13: sluice.wire.TryRow.intent:type_name -> sluice.wire.Pending
-	28, // 14: sluice.wire.Pending.revoked:type_name -> sluice.v1.Error
-	8,  // 15: sluice.wire.Pending.deferred:type_name -> sluice.wire.Wait
-	29, // 16: sluice.wire.Question.ask:type_name -> sluice.wire.Ask
-	30, // 17: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	31, // 18: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	11, // 19: sluice.wire.ResourceRow.reckoning:type_name -> sluice.wire.Reckoning
-	12, // 20: sluice.wire.Reckoning.running:type_name -> sluice.wire.Reconciliation
-	32, // 21: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	5,  // 22: sluice.wire.OutcomeRow.setback:type_name -> sluice.wire.Setback
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	26, // 5: sluice.wire.TryRow.last_balance:type_name -> sluice.wire.Base
+	13, // 6: sluice.wire.TryRow.unchanged:type_name -> sluice.wire.Unchanged
+	27, // 7: sluice.wire.TryRow.id:type_name -> sluice.wire.Try
+	7,  // 8: sluice.wire.TryRow.scope:type_name -> sluice.wire.Claim
+	7,  // 9: sluice.wire.TryRow.claims:type_name -> sluice.wire.Claim
+	28, // 10: sluice.wire.TryRow.postings:type_name -> sluice.wire.Posting
+	8,  // 11: sluice.wire.TryRow.waits:type_name -> sluice.wire.Wait
+	6,  // 12: sluice.wire.TryRow.question:type_name -> sluice.wire.Question
+	25, // 13: sluice.wire.TryRow.yes:type_name -> sluice.v1.Verdict
+	3,  // 14: sluice.wire.TryRow.intent:type_name -> sluice.wire.Pending
+	29, // 15: sluice.wire.Pending.revoked:type_name -> sluice.v1.Error
+	8,  // 16: sluice.wire.Pending.deferred:type_name -> sluice.wire.Wait
+	30, // 17: sluice.wire.Question.ask:type_name -> sluice.wire.Ask
+	31, // 18: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	32, // 19: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	11, // 20: sluice.wire.ResourceRow.reckoning:type_name -> sluice.wire.Reckoning
+	12, // 21: sluice.wire.Reckoning.running:type_name -> sluice.wire.Reconciliation
+	33, // 22: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	5,  // 23: sluice.wire.OutcomeRow.setback:type_name -> sluice.wire.Setback
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_state_proto_init() }

@@ -286,6 +286,18 @@ func (m *TryRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastBalance != nil {
+		size, err := m.LastBalance.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xfa
+	}
 	if m.YesesBeforeRepeats != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.YesesBeforeRepeats))
 		i--
@@ -2294,6 +2306,10 @@ func (m *TryRow) SizeVT() (n int) {
 	}
 	if m.YesesBeforeRepeats != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.YesesBeforeRepeats))
+	}
+	if m.LastBalance != nil {
+		l = m.LastBalance.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4411,6 +4427,42 @@ func (m *TryRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 255:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastBalance", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LastBalance == nil {
+				m.LastBalance = &Base{}
+			}
+			if err := m.LastBalance.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

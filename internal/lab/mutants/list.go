@@ -203,7 +203,7 @@ var mutants = []mutant{
 		{"return at != 0 && r.Reckoning.GetReconciledAt() >= at", "return at != 0 && r.Known"},
 	}},
 	{name: "decline-not-validated", file: "internal/txn/decline.go", edits: []edit{
-		{"if !t.sawOnlyItsSnapshot(seal) {", "if false {"},
+		{"if !t.sawOnlyItsSnapshot(seal) && !m.heldAtLastBalance(t, seal) {", "if false {"},
 	}},
 	{name: "shared-refusal-believed", file: "internal/txn/refusal.go", edits: []edit{
 		{"if o.holder == nil && r.Owed == 0 {", "if true {"},
