@@ -16,8 +16,9 @@ import (
 //   - The committed balance falls short of it, and it is told no.
 //   - It is first in the queue, and enough has been freed. Its posting is logged in the same step.
 //
-// A debit joins the queue only once its try has read the balance, so that the whole queue can be told no in one step.
-// One that still had to ask the service would come back after the credits that were waiting, and queue again.
+// A debit reads the balance before it joins, so that the whole queue can be told no in one step. One that still had
+// to ask the service would come back after the credits that were waiting, and queue again. Only a debit that has
+// already waited for something else joins as it is, because others may be waiting for the end of its turn.
 //
 // The queue is in the order in which the tries opened, but a debit is urgent, and goes first, if others wait for funds
 // that its try holds. Those that hold nothing might only take this account's funds and then need the other's.
@@ -28,8 +29,8 @@ import (
 // debitQueue is an index of the waits for one account's funds.
 type debitQueue struct {
 	byAge  *btree.BTreeG[caller]
-	byNeed *btree.BTreeG[caller]
-	wanted int64 // the sum of all their amounts
+	byNeed *btree.BTreeG[caller] // only those that can be told no without asking the service
+	wanted int64                 // the sum of all their amounts
 }
 
 func (q *debitQueue) first() caller {
@@ -99,8 +100,8 @@ func (m *Machine) refuseDebit(t *try, post *wire.Post) *wire.Reply {
 // A debit that the service has not refused yet may pass the queue. If all waited, the funds would be spent by one batch
 // of tries at a time, and everybody would wait for the slowest of the batch. But newcomers that abort could then keep
 // the funds from the queue for ever, and so could a stream of debits that are on their way to be refused. So they all
-// join it once its first member is held up by nobody but newcomers. A try that has lost a deadlock never passes, or it
-// would take back the refund that it was aborted for, and close the same cycle again.
+// join it once its first member is held up by nobody but newcomers. A try that has lost a deadlock over funds never
+// passes, or it would take back the refund that it was aborted for, and close the same cycle again.
 func (m *Machine) queueDebit(t *try, post *wire.Post, waited bool) *obstacle {
 	r, need := m.debited(t, post)
 	if r == nil {
@@ -110,7 +111,8 @@ func (m *Machine) queueDebit(t *try, post *wire.Post, waited bool) *obstacle {
 	q := m.debits[r.Name]
 	urgent := m.contended(t) != ""
 	behind := q != nil && q.precedes(t, urgent) && !m.awaited(t)
-	newcomer := !post.Informed && !waited && t.Since == 0
+	lostFunds := q != nil && t.Since != 0 && t.Contested == "" // the loser of any other deadlock waits for its turn
+	newcomer := !post.Informed && !waited && !lostFunds
 	if newcomer && !(behind && m.overtaken(q.first())) || !behind && !t.crowded(r, need) {
 		return nil
 	}
@@ -240,7 +242,9 @@ func (m *Machine) joinDebits(t *try, w *wire.Wait) {
 	}
 	q := m.debits[w.Resource]
 	q.byAge.ReplaceOrInsert(caller{t, w})
-	q.byNeed.ReplaceOrInsert(caller{t, w})
+	if w.Command.GetPost().Informed {
+		q.byNeed.ReplaceOrInsert(caller{t, w})
+	}
 	q.wanted -= w.Command.GetPost().Posting.Delta
 }
 
@@ -281,11 +285,11 @@ func (m *Machine) movable(account string) *try {
 		return nil
 	}
 	first := q.first()
-	neediest, _ := q.byNeed.Min()
+	neediest, informed := q.byNeed.Min()
 	switch {
 	case r == nil || !r.Known || r.Foreign:
 		return first.try
-	case *neediest.wait.Need > r.balance():
+	case informed && *neediest.wait.Need > r.balance():
 		return neediest.try
 	case first.wait.Behind || !first.try.crowded(r, *first.wait.Need):
 		return first.try

@@ -63,7 +63,7 @@ func (m *Machine) post(t *try, gateway, command uint64, post *wire.Post, waited 
 		return reply, nil
 	}
 	if o := m.queueDebit(t, post, waited); o != nil {
-		if post.Informed || t.decided {
+		if post.Informed || waited || t.decided {
 			return nil, o
 		}
 		t.RefusedGateway, t.RefusedCommand = gateway, command
