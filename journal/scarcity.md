@@ -3,7 +3,7 @@
 **A record that sells out no longer makes a queue.** Workflows whose yes or no has changed are all repaired at once. Only a try that
 comes back a third time takes a claim, and that is an escrow on its answer, not a claim on the record. **An account that runs dry must make a queue**,
 because open workflows hold its last funds. That queue now costs the cluster little, and drains in 7 to 9 s. Two accounts that run dry together
-still take about a minute. All the figures are single runs on a busy machine, so they show orders of magnitude, and not whether a p99 is within twice another.
+took about a minute, and [now take about 15 s](#two-accounts-where-the-minute-went) at half the rate. All the figures are single runs on a busy machine, so they show orders of magnitude, and not whether a p99 is within twice another.
 
 ## The cause
 
@@ -122,6 +122,38 @@ cost of a few milliseconds would not show here.
 `sell-out.toml` ran at d8f7731 on six VMs 3 ms apart: three replicas of 4 cores, two gateways of 8, and the load on 8. None failed, and p99 was 132 ms
 overall, 135 for `ship` and 138 for `cross`. It then ran at 0.6 of its rate while one replica lost power, all three did, and a replica and a gateway
 were cut off for 7 s. There was no violation, none failed, and p99 was 3.2 s.
+
+## Two accounts: where the minute went
+
+**The queue had to drain three times, because a no did not last.** The waits now have a median of 5 to 7 s and a p99 of 13 to 17 s, at up to half the rate. The figures for two accounts elsewhere in this file are from before this change.
+We blamed the deadlocks, but a trace of both queues, once a second, showed three causes.
+
+1. **Declines went stale.** The credits that have waited commit in the step that tells the queue no. So thousands of declines found a few hundred units at their seal, were repaired, and queued again.
+   A decline now stands if it was valid when its try was last told the balance (`heldAtLastBalance`). That needs a run with no posting or opaque read, whose other records have not been written within `record_memory`. Any other is repaired as before.
+2. **Up to three waiters in four could not be told no.** They had joined without reading the balance, and came back from the ledger after the credits. A debit now reads the balance before it joins.
+3. **The losers took their refunds back.** A retry passed the queue as a newcomer, and may wait in either order. That closed the cycle again, and it stood for about 7 s, because the first in a queue names only the oldest holder. Such a retry now joins the queue.
+
+Each row is one run of `scarce-two-accounts.toml` with 9,600 units, at `--scale 0.4 --seed 1`, side by side with others on a busy machine. None had a failure or a violation.
+
+| rules | median wait of `fuel-first` and `tolls-first`, s | worse p99, s |
+| --- | --- | --- |
+| as before | 22 and 27 | 40 |
+| a retry also aborts rather than wait against the order of the names | 19 and 21 | 36 |
+| that and 1 | 5.8 and 14 | 30 |
+| that, 1 and 2 | 7.9 and 8.2 | 16 |
+| 1 and 3 | 7.3 and 28 | 47 |
+| 1, 2 and 3 | 6.9 and 7.0 | 13 |
+| and the first in a queue names a holder that itself waits for funds | 2.9 and 3.2 | 11 |
+| **kept: 1, 2 and 3, narrowed as below** | **4.8 and 5.0** | **13** |
+
+Aborting retries would break the promise that an id wins in the end. Naming a waiting holder looks better, but it was run only once, and it may abort tries that a refund would have served.
+With 12,000 units at `--scale 0.5 --seed 3`, the kept rules gave 6.5 and 6.7 s, and a p99 of 17 s. They have not been run at the full rate, or on separate machines.
+On `scarce-account.toml` with 9,600 units (`--scale 0.4 --seed 2`), the median of `spend` went from 1.8 s to 0.8 and its p99 from 7.2 s to 6.4. It committed 1,854 times instead of 1,987. The final balance was not read.
+
+**Rules 2 and 3 were too wide at first.** They also sent back a debit that had waited for its turn on a contested account, and a retry that met no queue. Seed 585077320448, which settles with under a second to spare, was then late.
+With both left alone, its trace is the same as without the change. Then 5,000 fresh seeds passed. A sweep of an earlier version found 799069182503 late, which has the same trace with and without the change, and is still late.
+
+**What is left.** A cycle that retries close is still found only through the oldest holder. And the last few units pass through one workflow at a time, which takes some seconds of each round.
 
 ## What was deleted, and what was added
 
