@@ -3,7 +3,7 @@
 **A record that sells out no longer makes a queue.** Workflows whose yes or no has changed are all repaired at once. Only a try that
 comes back a third time takes a claim, and that is an escrow on its answer, not a claim on the record. **An account that runs dry must make a queue**,
 because open workflows hold its last funds. That queue now costs the cluster little, and drains in 7 to 9 s. Two accounts that run dry together
-took about a minute, and [now take about 15 s](#two-accounts-where-the-minute-went) at half the rate. All the figures are single runs on a busy machine, so they show orders of magnitude, and not whether a p99 is within twice another.
+took about a minute, and [now take up to 24 s](#two-accounts-where-the-minute-went). All the figures are single runs on a busy machine, so they show orders of magnitude, and not whether a p99 is within twice another.
 
 ## The cause
 
@@ -125,7 +125,7 @@ were cut off for 7 s. There was no violation, none failed, and p99 was 3.2 s.
 
 ## Two accounts: where the minute went
 
-**The queue had to drain three times, because a no did not last.** The waits now have a median of 5 to 7 s and a p99 of 13 to 17 s, at up to half the rate. The figures for two accounts elsewhere in this file are from before this change.
+**The queue had to drain three times, because a no did not last.** At the full rate the waits now have a median of 8.6 s instead of 55, and a p99 of 24 s, and nothing fails. The figures for two accounts elsewhere in this file are from before this change.
 We blamed the deadlocks, but a trace of both queues, once a second, showed three causes.
 
 1. **Declines went stale.** The credits that have waited commit in the step that tells the queue no. So thousands of declines found a few hundred units at their seal, were repaired, and queued again.
@@ -147,7 +147,7 @@ Each row is one run of `scarce-two-accounts.toml` with 9,600 units, at `--scale 
 | **kept: 1, 2 and 3, narrowed as below** | **4.8 and 5.0** | **13** |
 
 Aborting retries would break the promise that an id wins in the end. Naming a waiting holder looks better, but it was run only once, and it may abort tries that a refund would have served.
-With 12,000 units at `--scale 0.5 --seed 3`, the kept rules gave 6.5 and 6.7 s, and a p99 of 17 s. They have not been run at the full rate, or on separate machines.
+With 12,000 units at `--scale 0.5 --seed 3`, the kept rules gave 6.5 and 6.7 s, and a p99 of 17 s. The file as it is (`--seed 3`) gave 8.4 and 8.6 s and a p99 of 24 s, with 109 ms for the bystanders. They have not been run on separate machines.
 On `scarce-account.toml` with 9,600 units (`--scale 0.4 --seed 2`), the median of `spend` went from 1.8 s to 0.8 and its p99 from 7.2 s to 6.4. It committed 1,854 times instead of 1,987. The final balance was not read.
 
 **Rules 2 and 3 were too wide at first.** They also sent back a debit that had waited for its turn on a contested account, and a retry that met no queue. Seed 585077320448, which settles with under a second to spare, was then late.
