@@ -40,6 +40,11 @@ The two whole runs before it failed. One met [a real bug](bugs.md#a-drain-moved-
 - **A false catch.** In one run the machine ran out of ports, and two breaks were "caught" by tests that have nothing to do
   with them. Now a test counts only if it then passes without the break, and fails with it again.
 
+## A quick run
+
+With 85 breaks and ten suites, the full table takes hours. `make mutants ARGS=-quick` stops at the first suite that notices each break, and
+leaves out the bench. On the code of 76c0705, all 85 were noticed and the control passed. Breaks that were added later have not been through it.
+
 ## Fuzzing
 
 `make fuzz` runs every target for 60 s. One run of each, with one worker on a busy machine, found no failing input:

@@ -108,3 +108,16 @@ func TestAProxysPageIsNoEvidenceThatTheServiceIsUp(t *testing.T) {
 		}
 	})
 }
+
+func TestALoadThatAnswersWithAnotherRecordFails(t *testing.T) {
+	overEachProtocol(t, func(r *rig) {
+		rows := r.catalog.Records["rows"]
+		r.reply(200, `{"key":"b","value":7,"version":1}`)
+		if answer := r.Load(r.Context(), never, rows, "a"); answer.Kind != driver.Refused {
+			r.Errorf("got %+v", answer)
+		}
+		if answer := r.Load(r.Context(), never, rows, "b"); answer.Kind != driver.Done {
+			r.Errorf("got %+v", answer)
+		}
+	})
+}

@@ -94,10 +94,19 @@ func (d *Driver) Load(ctx context.Context, deadline time.Time, records *catalog.
 		answer.Kind, answer.Reason = driver.Refused, fmt.Sprintf("it is longer than max_answer, %d bytes", d.service.MaxAnswer)
 	case !gjson.ValidBytes(response.body): // perhaps a maintenance page
 		answer.Kind, answer.Reason = driver.NoAnswer, "its answer is not JSON"
+	case namesAnother(records, response.body, key):
+		answer.Kind = driver.Refused
+		answer.Reason = fmt.Sprintf("the answer's %q names another record, or spells this one's key differently", records.KeyPath)
 	case !readRecord(&answer, records, response.body):
 		answer.Kind, answer.Reason = driver.Refused, fmt.Sprintf("the answer lacks %q or an integer %q", records.ValuePath, records.VersionPath)
 	}
 	return answer
+}
+
+// namesAnother reports whether the answer to a load has a key, and not the one that was asked for.
+func namesAnother(records *catalog.Records, body []byte, key string) bool {
+	found := gjson.GetBytes(body, records.KeyPath).String()
+	return records.KeyPath != "" && found != "" && found != key
 }
 
 // Store implements driver.Driver.
