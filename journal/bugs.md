@@ -578,6 +578,43 @@ Found by seed 766169473082, one in 30,000. A request was answered "no effect" wh
 behind a proxy that retries. The outbox then treated the effect as never sent, and counted its key's lifetime anew at each try.
 The last try came after the service had forgotten the key, and the undo was made twice. The lifetime now runs from the first grant.
 
+## Failed effects ignored the drain rate
+
+Found by the audit (F24). An effect that keeps failing gives up its slot, and the next one starts. So an outage moves a backlog from the paced queue to the
+postponed effects, which were not paced, and which all fall due within seconds of its end. Both now keep to the pace. A failed try gets its share back,
+or effects that always fail would slow the others. The script is `failed_backlog_drains_at_its_pace`.
+
+## With claims at Begin, a flood was not refused
+
+Found by the audit (F25). Admission leaves out the tries that wait their turn on a record, since other work can pass them. It also left out those
+that waited for a claim on everything, which nobody can pass: up to all 300 of the flood's. Those count again. `TestAGatewayIsToldHowManyOfItsTriesWaitTheirTurn`.
+
+## A review of the tests that had changed
+
+Five had become laxer since commit 70e1150, and three rules had lost their test. All are mended. No time limit was raised, and no seed was dropped.
+
+| laxer | now |
+| --- | --- |
+| The simulator believed any `REFUSED_AT_COMMIT`, so a runtime that called a stale intent refused passed `TestSeedsWithADatabase`. It also let a try that outlived its lease commit any request | A decider must have refused that workflow (mutant `stale-intent-is-refused`). The request must be older than the expiry |
+| The node fuzzer's commits had fallen from 52 to 22, and its valid placeholders from 1 to 0, as the API now refuses wrong counts, indexes and prefixes | 54 and 5 |
+| The scripts' `balance` dropped a refused debit if the run had any entry | It does so only if the run's own entries cover the debit |
+| The intruder in `TestNobodyTouchesAnothersWorkflow` committed with a wrong count of calls, which fails whoever sends it | It has the right count |
+| The audit's `bump` no longer commuted, and `shortcuts` did not start | Both are as before. A refused configuration must also give the right reason |
+| `Hello` had 4 KiB, but a stranger could send 1 MiB of headers | 16 KiB, over HTTP and gRPC: `TestAStrangerCannotMakeAGatewayHoldLargeHeaders` |
+| The courier's tests took `StatusOnly` on trust, and nothing tested that a driver sets it | `TestARefusalThatRestsOnAStatusAloneSaysSo` |
+| With `terms_test.go` gone, nothing restored a log with a pending intent | `TestARestoreSendsNoPendingIntentAgainAndStartsANewLane`. This promise is weaker than before: the try is aborted and nothing is parked, though its rows may be there |
+
+The others are as strict as their promises. These verdicts come from reading, unless a break is named.
+
+- **The same check.** The conformance tests' mark, which must still strike. `TestAPeerThatNeverReadsIsHungUpOn`, the Host in `presence_test.go`, `load_test.go`,
+  the couriers' harmless attempts, the audit's stream client, and the checker on the old workloads. The three re-anchored mutants are still caught, and `forgotten_row_hides_its_page` still fails without its rule.
+- **Stricter.** `outcome_expiry`, the audit's first shortcut probe, and the simulator's declines, ledger habits and `sole_writer`. Its declines check the database and the rest
+  each at a moment of its own. Its new habits give old seeds other workloads, so those may no longer retrace the bugs that they found.
+- **The promise changed.** `two_lost_disks.txt` waits for `sluice recover`. A configuration sends a seal that waits for approval back (`configuration_changes_behind_a_gateway`).
+  The audit's three configuration probes use `Configure`. The simulator holds a refusal against the database's history, since that commits first. A refusal that keeps changing the effects ends after four yeses.
+- **The mechanism is gone.** `AskAside`, and atomic lanes with their script and the simulator's check. `wholeOrParked` became `refusedWorkflow`, `foreignWrite` `otherWriter`, `foreignRace` `uncommittedWriter`,
+  `lateJobs` `lateCourier` and `firstVerdict`, `normalised` and `deleted` `readsAsStored`, and the test of two histories `otherHistory`. `statementIsForeign` tested versions, which rows no longer have.
+
 ## Known, and not fixed
 
 None of these is known to lose data or to give a wrong answer.
