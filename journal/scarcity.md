@@ -116,6 +116,8 @@ No run had a violation, and on the new code none but the last row had a failed w
 | `scarce-two-accounts`, one run | 134 | 60 | 2.2 | **1,653 failed** | infinite | 21,308 failed |
 
 **Every workload on records keeps its bystanders within 1.5 times what they get with plenty, by the medians. The two on accounts do not.**
+After the rules for two accounts that are described below, `scarce-two-accounts` ran three more times on such VMs, at d134baf. None failed.
+Bystanders had a p99 of 204, 225 and 309 ms, and the purchases 21, 36 and 30 s.
 Single pairs are noisy, from a third to twice. Even with plenty these machines give a p99 several times that of one machine, so a
 cost of a few milliseconds would not show here.
 

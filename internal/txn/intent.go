@@ -233,6 +233,7 @@ func (m *Machine) intentAnswered(e *wire.Effect, result *wire.Result) {
 }
 
 // discardIntents forgets every intent, so that a restore can abort its try. The lanes start afresh.
+// The decider may have applied an intent, and nothing else would show that, so each leaves a parked effect.
 func (m *Machine) discardIntents() {
 	for _, t := range slices.SortedFunc(m.tries.All(), byBirth) {
 		intent := t.Intent
@@ -244,6 +245,10 @@ func (m *Machine) discardIntents() {
 		t.Intent = nil
 		m.unpin(intent)
 		m.outbox.Cancel(intent.Effect)
+		notice := m.effect(t, 0, t.seal().Decider.Service)
+		notice.Links.Intent = t.Born
+		m.outbox.Park(notice, &wire.Result{Kind: wire.Result_IN_DOUBT, Reason: "its commit was with this service, which may " +
+			"have applied it; look before the workflow is run again, and resolve this in any way, as nothing will be sent"})
 	}
 	for _, l := range m.allLanes() {
 		m.restartLane(l)

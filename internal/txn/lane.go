@@ -224,9 +224,10 @@ func (m *Machine) stopLane(l *lane) {
 
 // retryStopped takes an operator's word that a parked intent of a lane was not applied, and
 // reports whether e is one. Its seal goes back to the gateway, which sends it again.
+// After a restore there is no such seal, and the effect just ends.
 func (m *Machine) retryStopped(e *wire.Effect) bool {
 	t := m.tries.Get(e.Links.Intent)
-	if t == nil || t.Intent.GetNumber() == 0 {
+	if e.Links.Intent == 0 || t != nil && t.Intent.GetNumber() == 0 {
 		return false
 	}
 	m.outbox.Settle(e.Id, &wire.Result{Verdict: &wire.Verdict{Kind: wire.Verdict_BUSY, Reason: "an operator asked for a retry"}})

@@ -35,4 +35,14 @@ c: waits for a service, on (verdict of db)
 	if w.db.couriers[1].Intents.Incarnation <= oldLane {
 		t.Error("the lane is the old one")
 	}
+
+	// Either decider may have applied its intent, and an operator has to be told so.
+	w.out.Reset()
+	play("parked", "resolve e2 RETRY", "resolve e3 DONE", "parked")
+	const parked = `e2 of a is parked, IN_DOUBT, with 0 behind it
+e3 of b is parked, IN_DOUBT, with 0 behind it
+`
+	if got := w.out.String(); got != parked {
+		t.Errorf("got\n%s", got)
+	}
 }
