@@ -617,8 +617,14 @@ The others are as strict as their promises. These verdicts come from reading, un
 
 ## Known, and not fixed
 
-None of these is known to lose data or to give a wrong answer.
+None of these is known to lose data or to commit a wrong answer. [../docs/audit.md](../docs/audit.md) lists what its passes have left open.
 
+- **A refusal that follows a workflow's own write to a database rests on the value as it was written, and not as it would be stored.** Seed 659913933889 fails at c23ea77
+  for this, one in 12,000: a put of 3, which that database rounds to 2, then a granted reservation of 3, and then a refused check for 1. The database checks a commit or
+  a decline, so such a run is repaired. But a caller that uses `Abort` on that refusal is not corrected. The simulator's check has been left as it is. The cure is to have
+  the database say at the call what it would store.
+- **Seeds 659913942423 (at c23ea77), 799069182503, 123375265706 and 24791 settled too late.** The first has `max_approvals` of 2, and looks like the unfair refusals below.
+  The last two wait for approvals again and again. Each was seen on one commit only.
 - **A dead HTTP client can still cost an `idle` for each queued try** if its gateway dies with it, or a proxy hides its death. A paused one costs a fraction of a second for each. [leases.md](leases.md#what-is-not-covered)
 - **A few seeds of the simulator in 100,000 settle too late**, and so fail. The limit of 120 s has been left alone. All that we know have people approving work under very small limits.
   - 988493584132 failed at d1292be too. Two dozen workflows make reversible calls on one key, and need a yes within 1 s from a person who takes up to 3. Each request costs a run and its undoing, in series.

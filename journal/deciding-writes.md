@@ -88,3 +88,10 @@ while the database's is not.
 `postgres.toml` had a `ship` p99 of 17 and 27 s, and 210 workflows and 1 workflow failed as overloaded. At a similar load `tidewater.toml` had 153 ms.
 One run of `postgres-faults.toml` at a load average above 100 had one such failure. None had a violation. The likely cause, which we have not shown, is
 that a lane is one chain of round trips, about seven for a full batch, and each waits for a core twice.
+
+**Exact overwrites of one row stop at about 80 a second.** One run of `hot-exact.toml` on PostgreSQL, at 76c0705, offered 150 a second for 40 s. The row
+took 80 a second, and those workflows had a median wait of 11 s, though none failed. `ship`, beside them, had a p99 of 33 ms. A turn is now two consensus rounds,
+a SQL transaction and a repair, which makes 12 ms. We accept that, because only showing values that may never commit would shorten it. Bounded adds take no turns.
+
+On the same quiet VM and commit, one run of `postgres-faults.toml` had no violation, nothing in doubt and none failed. The slowest lease expired in 3.0 s.
+One run of `sell-out.toml` on PostgreSQL had none failed, but a p99 of 450 ms, and 249 ms for `ship`. We have not found out why that is ten times `postgres.toml`'s.

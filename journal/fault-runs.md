@@ -109,3 +109,16 @@ One run each, at full rate and, but for `growth`, full length. All had 0 violati
 | `extra/rolling` | EPYC | 1312946099 | 0 | 16 / 1,190 | |
 
 `disaster` was first started on the EPYC, and cut off with no report by our own limit of 170 s, having waited 597 s for the host's CPUs.
+
+## After deciding writes and the rules of evidence
+
+One run each at 76c0705, at the full rate, on a 32-core VM that ran nothing else. None had a violation, an effect in doubt or a failed workflow.
+
+| workload | p99 of the added wait, ms | slowest lease expiry, ms | slowest recovery, ms |
+| --- | --- | --- | --- |
+| `stalls.toml` | 61 | 3,151 | |
+| `failover.toml`, while the VM waited 239 s for its host's cores | 947 | | 733 |
+| `disaster.toml` | 10,331 | 3,052 | 670 |
+| `postgres-faults.toml` | 8,897 | 2,953 | 693 |
+
+**The ten-minute outage at the full rate has no verdict.** A time limit of our own ended it after 1,200 s, with 12,500 effects still to drain, so it was never checked.
