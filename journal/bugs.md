@@ -623,6 +623,8 @@ None of these is known to lose data or to commit a wrong answer. [../docs/audit.
   for this, one in 12,000: a put of 3, which that database rounds to 2, then a granted reservation of 3, and then a refused check for 1. The database checks a commit or
   a decline, so such a run is repaired. But a caller that uses `Abort` on that refusal is not corrected. The simulator's check has been left as it is. The cure is to have
   the database say at the call what it would store.
+- **The scenario `lease-loss` failed once for the synchronous Python SDK, at c23ea77.** Its runner exited without a word after it was paused and resumed. The shell that had
+  started the tests ended at that moment, which can send SIGHUP to a stopped process, but we have not shown that this was the cause.
 - **Seeds 659913942423 (at c23ea77), 799069182503, 123375265706 and 24791 settled too late.** The first has `max_approvals` of 2, and looks like the unfair refusals below.
   The last two wait for approvals again and again. Each was seen on one commit only.
 - **A dead HTTP client can still cost an `idle` for each queued try** if its gateway dies with it, or a proxy hides its death. A paused one costs a fraction of a second for each. [leases.md](leases.md#what-is-not-covered)

@@ -95,6 +95,19 @@ Side by side with `tidewater.toml`, which saturated the machine, `sell-out` had 
     sluice bench plenty.toml
     sluice sim --seed 150
 
+## On a quiet machine
+
+At c23ea77, on a 32-core VM that ran nothing else, with no violation and none failed. Two short runs of `tidewater.toml` had a p99 of 27 and 37 ms.
+Each sell-out ran once, at its full length.
+
+| workload | p99 of each shape, ms |
+| --- | --- |
+| `sell-out` | `ship` 25, `cross` 26, `cross-or-drive` 27, `any-room` 21, `cancel` 19 |
+| `sell-out-slow` | `ship` 24, `cross` 24 with a median of 9, `cross-or-drive` 25, `any-room` 19, `cancel` 1,568, `plan` 7,082 with 23 rethinks among 55 |
+
+Against 70e1150, in two pairs each of 30 s, timed alternately, `hot-exact` had a p99 of 27 and 21 ms for 23 and 21, and `model-heavy` 29 and 20 for 33 and 56.
+The first pair of each was disturbed by the host. In the other two the runtime used 6 and 9% more CPU, which includes all the safety work since 70e1150.
+
 ## On separate machines
 
 At 6ae88d4 each workload had three VMs of its own, about 2 ms apart: 6 cores for the replicas, 8 for two gateways, and 8 for the workers and

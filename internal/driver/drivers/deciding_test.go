@@ -32,6 +32,7 @@ func seated(name string, seat int) call {
 func (c *cluster) wantRefusal(want string, calls ...call) {
 	c.t.Helper()
 	c.wantError(want, calls...)
+	c.Drain(c.t) // a reversible call that names no resources does not wait for the first run's undo
 	if err := c.run(calls, nil); codeOf(err) != api.Error_REFUSED_AT_COMMIT {
 		c.t.Fatal(err)
 	}
