@@ -15,7 +15,7 @@ import (
 )
 
 // previousRelease is a commit that knows only the level before this one. The test needs a clone that has it.
-const previousRelease = "8968a4e4d7b95621de09550af81f4e437973c684"
+const previousRelease = "1ecd375e0281c6110e34ce47b727f1a4f60433b8"
 
 func TestALoadedClusterIsUpgradedNodeByNode(t *testing.T) {
 	dir := t.TempDir()

@@ -47,7 +47,7 @@ func (m *Machine) claimAnswers(t *attempts.Attempt, a *wire.Access) {
 //	A read a counter, and was told no by a budget     a top-up commits, and others hold it at once
 //	A's repair claims the counter, and waits for those funds     their holders wait at the gate for A's claim
 func (m *Machine) mustDebitFirst(t *attempts.Attempt, seal *wire.Seal) bool {
-	return m.log.Level() >= 2 && t.Repairs <= unclaimedRepairs && slices.ContainsFunc(seal.Records, func(a *wire.Access) bool {
+	return t.Repairs <= unclaimedRepairs && slices.ContainsFunc(seal.Records, func(a *wire.Access) bool {
 		if !a.Account {
 			return false
 		}

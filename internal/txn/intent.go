@@ -119,12 +119,12 @@ func (m *Machine) conclude(t *attempts.Attempt, v *wire.Verdict, result []byte) 
 }
 
 // refuse aborts an attempt that its decider has refused for good. A worker that hears this fails its submission.
-// A detached attempt has no worker, so from protocol level 2 its submission fails here (W5). Otherwise:
+// A detached attempt has no worker, so its submission fails here (W5). Otherwise:
 //
 //	a submitted workflow charges, asks, and leaves its worker     a person says yes, and the database refuses it
 //	it is refunded, and starts again                              it charges, asks and is refused again, for ever
 func (m *Machine) refuse(t *attempts.Attempt, reason *api.Error) {
-	alone := detached(t) && m.log.Level() >= 2
+	alone := detached(t)
 	m.abort(t, reason)
 	if row := m.submissions.Get(t.Id.Workflow); alone && row != nil {
 		m.fail(row, api.Errorf(api.Error_FAILED, "%s", reason.Message))

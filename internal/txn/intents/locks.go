@@ -207,12 +207,12 @@ func (in *Table) Blocker(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
 }
 
 // readerOfEarlierBalance returns an intent that read an account before another program changed it.
-// From protocol level 2 a seal that has read the new balance waits for that intent, which must get the earlier epoch:
+// A seal that has read the new balance waits for that intent, which must get the earlier epoch:
 //
 //	A reads 145, and awaits its verdict     another program pays in 18
 //	B reads 163, and commits                A commits after B, having seen less
 func (in *Table) readerOfEarlierBalance(a *wire.Access) *attempts.Attempt {
-	if !a.Account || escrowed(a) || in.log.Level() < 2 {
+	if !a.Account || escrowed(a) {
 		return nil // covers sees to adds and checks
 	}
 	for timestamp := range in.locks.Older(frontier.Claim{Timestamp: frontier.Newest, Resource: a.Base.Resource, Mode: frontier.Read}) {
