@@ -1,5 +1,5 @@
 # `make test` is all that CI runs.
-.PHONY: build test prerequisites postgres chromium spin lint generate peers mutants fuzz generated vulnerabilities
+.PHONY: build test test-repro prerequisites postgres chromium spin lint generate peers mutants fuzz generated vulnerabilities
 
 install = GOBIN=$(CURDIR)/bin go install
 
@@ -11,6 +11,12 @@ test: lint generated vulnerabilities prerequisites
 	go test -race -tags integration -timeout 30m ./...
 	go -C peers test ./...
 	$(MAKE) --no-print-directory fuzz FUZZTIME=300x
+
+# The tests of bugs that need real processes: see internal/lab/repro.
+test: test-repro
+test-repro: postgres sdk/python/.venv/installed typescript
+	go vet -tags repro ./internal/lab/repro
+	go test -count 1 -timeout 30m -tags repro -parallel $$(( $$(getconf _NPROCESSORS_ONLN) / 4 + 1 )) ./internal/lab/repro $(ARGS)
 
 prerequisites: postgres chromium spin examples/memory/node_modules
 

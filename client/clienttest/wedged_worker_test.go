@@ -1,0 +1,77 @@
+package clienttest_test
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"sluice/client"
+	"sluice/internal/catalog"
+	"sluice/internal/lab/knownbug"
+	"sluice/internal/node"
+	"sluice/internal/replica"
+)
+
+// A function hangs in one worker, which still sends its heartbeats. A call with a key
+// must then be run by the healthy worker, though that is connected to another gateway.
+func TestACallThatHangsInOneGatewaysWorkerGoesToAnother(t *testing.T) {
+	if knownbug.Open(t, "wedged-worker") {
+		return
+	}
+	tools, err := catalog.Parse("config", nil)
+	must(t, err)
+	var listeners [3]net.Listener
+	for i := range listeners {
+		listeners[i], err = net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+	}
+	replicas := map[uint64]string{1: listeners[2].Addr().String()}
+	serve := func(run func(context.Context) error) {
+		ctx, stop := context.WithCancel(context.Background())
+		var running sync.WaitGroup
+		running.Go(func() { _ = run(ctx) })
+		t.Cleanup(func() { stop(); running.Wait() })
+	}
+	serve(func(ctx context.Context) error {
+		return node.RunReplica(ctx, replica.Config{
+			ID: 1, Peers: replicas, Listener: listeners[2], Found: true, FS: vfs.NewMem(), Dir: "replica", Logger: slog.New(slog.DiscardHandler),
+		})
+	})
+
+	type letter struct {
+		To string `json:"to"`
+	}
+	var wedged, hangs atomic.Int32 // the worker that is first given the call is the one in which it hangs
+	sent := make(chan struct{}, 100)
+	var send client.Function[letter, client.Placeholder]
+	for i := range int32(2) {
+		serve(func(ctx context.Context) error {
+			return node.RunGateway(ctx, node.GatewayConfig{Catalog: tools, Replicas: replicas, Listener: listeners[i]})
+		})
+		app := new(client.App)
+		send = client.Irreversible(app, client.Tool{Name: "send", Keyed: true, Timeout: time.Second}, func(context.Context, letter) (bool, error) {
+			if wedged.CompareAndSwap(0, i+1); wedged.Load() == i+1 {
+				hangs.Add(1)
+				<-t.Context().Done()
+			}
+			sent <- struct{}{}
+			return true, nil
+		})
+		worker, err := app.Start(t.Context(), client.Config{Gateways: []string{listeners[i].Addr().String()}})
+		must(t, err)
+		t.Cleanup(worker.Close)
+	}
+	_, err = send.Call(t.Context(), nil, letter{"ada"})
+	must(t, err)
+	select {
+	case <-sent:
+	case <-time.After(45 * time.Second):
+		t.Fatalf("the call was given %d times to the worker in which it hangs, and never to the healthy one", hangs.Load())
+	}
+}

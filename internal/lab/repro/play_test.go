@@ -1,0 +1,58 @@
+//go:build repro
+
+package repro
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const checkout = "../../.."
+
+// TestMain builds the binary that the scripts find in $SLUICE, unless one is given there.
+func TestMain(m *testing.M) {
+	if os.Getenv("SLUICE") == "" {
+		dir, err := os.MkdirTemp("", "repro")
+		check(err)
+		defer os.RemoveAll(dir)
+		check(os.Setenv("SLUICE", filepath.Join(dir, "sluice")))
+		build := exec.Command("go", "build", "-C", checkout, "-o", os.Getenv("SLUICE"), "./cmd/sluice")
+		build.Stderr = os.Stderr
+		check(build.Run())
+	}
+	scripts, err := filepath.Abs("scripts")
+	check(err)
+	check(os.Setenv("SCRIPTS", scripts))
+	check(os.Setenv("PYTHONDONTWRITEBYTECODE", "1"))
+	m.Run()
+}
+
+func check(err error) {
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+// play runs shell commands at the root of the checkout, one after another, and fails for each that does.
+func play(t *testing.T, commands ...string) {
+	t.Parallel()
+	for _, command := range commands {
+		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
+		shell := exec.CommandContext(ctx, "sh", "-c", command)
+		shell.Dir = checkout
+		shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+		shell.Cancel = func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) }
+		shell.WaitDelay = 10 * time.Second
+		if output, err := shell.CombinedOutput(); err != nil {
+			t.Errorf("%s: %v\n%s", command, err, output)
+		}
+		cancel()
+	}
+}

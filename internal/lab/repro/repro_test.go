@@ -1,0 +1,355 @@
+//go:build repro
+
+package repro
+
+import (
+	"testing"
+
+	"sluice/internal/lab/knownbug"
+)
+
+func TestRefusalAfterCommit(t *testing.T) {
+	if knownbug.Open(t, "refusal-after-commit") {
+		return
+	}
+	play(t, "python3 $SCRIPTS/store_refusal_half_applies.py $SLUICE")
+}
+
+func TestRepairNeverEnds(t *testing.T) {
+	if knownbug.Open(t, "repair-never-ends") {
+		return
+	}
+	play(t, "$SCRIPTS/with_sdk.sh $SCRIPTS/repair_never_ends.py $SLUICE")
+}
+
+func TestClockStep(t *testing.T) {
+	if knownbug.Open(t, "clock-step") {
+		return
+	}
+	play(t,
+		"python3 $SCRIPTS/clock_step.py . duplicate",
+		"python3 $SCRIPTS/clock_step.py . hold",
+		"python3 $SCRIPTS/clock_step.py . stuck",
+		"python3 $SCRIPTS/clock_step.py . early",
+		"python3 $SCRIPTS/clock_step.py . parks",
+		"python3 $SCRIPTS/clock_step.py . history",
+	)
+}
+
+func TestVerdictsTooLarge(t *testing.T) {
+	if knownbug.Open(t, "verdicts-too-large") {
+		return
+	}
+	play(t,
+		"python3 $SCRIPTS/recalled_verdicts_crash.py $SLUICE",
+		"python3 $SCRIPTS/stale_verdicts_crash.py $SLUICE",
+	)
+}
+
+func TestOldRelayAfterResolve(t *testing.T) {
+	if knownbug.Open(t, "old-relay-after-resolve") {
+		return
+	}
+	play(t,
+		"python3 $SCRIPTS/lane_wakes_after_stop.py $SLUICE give-up",
+		"python3 $SCRIPTS/lane_wakes_after_stop.py $SLUICE retry",
+	)
+}
+
+func TestRewindNotStopped(t *testing.T) {
+	if knownbug.Open(t, "rewind-not-stopped") {
+		return
+	}
+	play(t, "python3 $SCRIPTS/old_disks.py $SLUICE a-gateway-knows")
+}
+
+func TestStaleStep(t *testing.T) {
+	if knownbug.Open(t, "stale-step") {
+		return
+	}
+	play(t,
+		"$SCRIPTS/run.sh $SLUICE py_steps.py step_reads_a_global tx_step_reads_a_closure recorded_reads_a_global",
+		"$SCRIPTS/run.sh $SLUICE py_steps.py captured_choice_among_captured captured_class captured_library_function",
+		"$SCRIPTS/run.sh $SLUICE py_steps.py answer_arrives_during_a_step",
+		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs step_reads_a_closure",
+	)
+}
+
+func TestHalfAFunction(t *testing.T) {
+	if knownbug.Open(t, "half-a-function") {
+		return
+	}
+	play(t,
+		"$SCRIPTS/run.sh $SLUICE py_records.py half_of_a_nested_function",
+		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs half_of_a_nested_function function_returns_during_its_read",
+	)
+}
+
+func TestValuesChange(t *testing.T) {
+	if knownbug.Open(t, "values-change") {
+		return
+	}
+	play(t,
+		"$SCRIPTS/run.sh $SLUICE py_records.py record_with_init_false record_with_aliases record_of_a_union record_with_a_validator record_with_integer_keys argument_of_a_union",
+		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs record_with_a_transform date_becomes_a_string",
+	)
+}
+
+func TestUnfinishedFunctions(t *testing.T) {
+	if knownbug.Open(t, "unfinished-functions") {
+		return
+	}
+	play(t,
+		"$SCRIPTS/run.sh $SLUICE py_functions.py task_between_two_functions task_whose_refusal_nobody_saw",
+		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs unhandled_refusal_of_a_transactional_function",
+	)
+}
+
+func TestApprovalLosesHistory(t *testing.T) {
+	if knownbug.Open(t, "approval-loses-history") {
+		return
+	}
+	play(t,
+		"$SCRIPTS/run.sh $SLUICE py_agents.py history_is_lost_after_an_approval after_commit_and_stream_after_an_approval",
+		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs after_commit_after_an_approval",
+	)
+}
+
+func TestSkippedWrite(t *testing.T) {
+	if knownbug.Open(t, "skipped-write") {
+		return
+	}
+	play(t,
+		"$SCRIPTS/run.sh $SLUICE py_steps.py step_changes_its_input",
+		"$SCRIPTS/run.sh $SLUICE py_agents.py tool_that_fills_a_library_object",
+		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs tool_writes_a_variable",
+	)
+}
+
+func TestStrayCall(t *testing.T) {
+	if knownbug.Open(t, "stray-call") {
+		return
+	}
+	play(t,
+		"$SCRIPTS/run.sh $SLUICE py_functions.py pool_call_after_the_workflow",
+		"$SCRIPTS/run.sh $SLUICE py_functions.py pool_submits_during_the_workflow",
+		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs listener_after_the_workflow",
+	)
+}
+
+func TestLoneCallArguments(t *testing.T) {
+	if knownbug.Open(t, "lone-call-arguments") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py lone_call_is_given_a_used_iterator lone_call_is_given_its_changed_argument")
+}
+
+func TestNestedStep(t *testing.T) {
+	if knownbug.Open(t, "nested-step") {
+		return
+	}
+	play(t,
+		"$SCRIPTS/run.sh $SLUICE py_steps.py nested_step_shares_its_result pause_in_a_step_gets_the_last_answer",
+		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs nested_step_shares_its_result pause_in_a_step_gets_the_last_answer",
+	)
+}
+
+func TestStaleRefusalReason(t *testing.T) {
+	if knownbug.Open(t, "stale-refusal-reason") {
+		return
+	}
+	play(t,
+		"$SCRIPTS/run.sh $SLUICE py_functions.py stale_reason_of_a_refusal",
+		"$SCRIPTS/run.sh $SLUICE py_functions.py stale_reason_over_mcp",
+	)
+}
+
+func TestApprovalNotWithdrawn(t *testing.T) {
+	if knownbug.Open(t, "approval-not-withdrawn") {
+		return
+	}
+	play(t,
+		"$SCRIPTS/run.sh $SLUICE py_records.py cancelled_approval_of_a_record_commits",
+		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs cancelled_approval_of_a_record_commits",
+	)
+}
+
+func TestStubRuns(t *testing.T) {
+	if knownbug.Open(t, "stub-runs") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py stub_without_source_runs")
+}
+
+func TestTimeoutAroundThread(t *testing.T) {
+	if knownbug.Open(t, "timeout-around-thread") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py timeout_around_to_thread")
+}
+
+func TestCallJoinsAnother(t *testing.T) {
+	if knownbug.Open(t, "call-joins-another") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs call_joins_another_workflow")
+}
+
+func TestUnfinishedAgent(t *testing.T) {
+	if knownbug.Open(t, "unfinished-agent") {
+		return
+	}
+	play(t,
+		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs agent_error_is_caught agent_stream_is_unread unadapted_agent",
+		"$SCRIPTS/run.sh $SLUICE py_agents.py unadapted_agent_inside_an_adapted_one",
+	)
+}
+
+func TestNestedMemberDropped(t *testing.T) {
+	if knownbug.Open(t, "nested-member-dropped") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py nested_member_is_dropped")
+}
+
+func TestGeneratorCountsAsDone(t *testing.T) {
+	if knownbug.Open(t, "generator-counts-as-done") {
+		return
+	}
+	play(t,
+		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs generator_counts_as_done",
+		"$SCRIPTS/run.sh $SLUICE py_functions.py generator_as_an_undo",
+	)
+}
+
+func TestUndoGetsAnotherDefault(t *testing.T) {
+	if knownbug.Open(t, "undo-gets-another-default") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs undo_gets_another_default")
+}
+
+func TestErrorForACommit(t *testing.T) {
+	if knownbug.Open(t, "error-for-a-commit") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py error_for_a_committed_submission")
+}
+
+func TestMcpSaysStartOver(t *testing.T) {
+	if knownbug.Open(t, "mcp-says-start-over") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py mcp_begins_an_id_that_an_sdk_committed")
+}
+
+func TestRefusedWorkerTakesWork(t *testing.T) {
+	if knownbug.Open(t, "refused-worker-takes-work") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py refused_worker_fails_submissions")
+}
+
+func TestTaskGroupIsFinal(t *testing.T) {
+	if knownbug.Open(t, "task-group-is-final") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py task_group_fails_a_submission_for_good")
+}
+
+func TestUndoWaitsForAThread(t *testing.T) {
+	if knownbug.Open(t, "undo-waits-for-a-thread") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py undo_waits_for_a_thread")
+}
+
+func TestStopInAForkedChild(t *testing.T) {
+	if knownbug.Open(t, "stop-in-a-forked-child") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py stop_in_a_forked_child")
+}
+
+func TestReplyOverflow(t *testing.T) {
+	if knownbug.Open(t, "reply-overflow") {
+		return
+	}
+	play(t, "$SCRIPTS/with_sdk.sh $SCRIPTS/outcome_flood.py $SLUICE")
+}
+
+func TestDeclineNeverEnds(t *testing.T) {
+	if knownbug.Open(t, "decline-never-ends") {
+		return
+	}
+	play(t, "$SCRIPTS/with_sdk.sh $SCRIPTS/decline_never_ends.py $SLUICE")
+}
+
+func TestOutageFailsSubmission(t *testing.T) {
+	if knownbug.Open(t, "outage-fails-submission") {
+		return
+	}
+	play(t, "$SCRIPTS/with_sdk.sh $SCRIPTS/outage_fails_submission.py $SLUICE")
+}
+
+func TestFalseIdle(t *testing.T) {
+	if knownbug.Open(t, "false-idle") {
+		return
+	}
+	play(t, "python3 $SCRIPTS/starved_gateway.py $SLUICE")
+}
+
+func TestStuckAdmission(t *testing.T) {
+	if knownbug.Open(t, "stuck-admission") {
+		return
+	}
+	play(t, "python3 $SCRIPTS/stuck_admission.py $SLUICE resumed")
+}
+
+func TestInvalidUtf8(t *testing.T) {
+	if knownbug.Open(t, "invalid-utf8") {
+		return
+	}
+	play(t,
+		"$SCRIPTS/with_sdk.sh $SCRIPTS/invalid_text.py $SLUICE description",
+		"$SCRIPTS/with_sdk.sh $SCRIPTS/invalid_text.py $SLUICE abort",
+	)
+}
+
+func TestRefundWaits(t *testing.T) {
+	if knownbug.Open(t, "refund-waits") {
+		return
+	}
+	play(t,
+		"python3 $SCRIPTS/refund_waits_for_a_failing_call.py $SLUICE same",
+		"python3 $SCRIPTS/refund_waits_for_a_failing_call.py $SLUICE",
+	)
+}
+
+func TestSoundCallsWait(t *testing.T) {
+	if knownbug.Open(t, "sound-calls-wait") {
+		return
+	}
+	play(t, "python3 $SCRIPTS/sound_calls_wait_behind_bad_ones.py $SLUICE")
+}
+
+func TestLongAnswer(t *testing.T) {
+	if knownbug.Open(t, "long-answer") {
+		return
+	}
+	play(t, "python3 $SCRIPTS/long_answer_with_refused_sign.py $SLUICE")
+}
+
+func TestOpenFiles(t *testing.T) {
+	if knownbug.Open(t, "open-files") {
+		return
+	}
+	play(t, "python3 $SCRIPTS/open_files_restart.py $SLUICE")
+}
+
+func TestUpgradeFinish(t *testing.T) {
+	if knownbug.Open(t, "upgrade-finish") {
+		return
+	}
+	play(t, "python3 $SCRIPTS/upgrade.py $SLUICE finish")
+}

@@ -1,0 +1,35 @@
+package node_test
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"sluice/internal/lab/knownbug"
+)
+
+// The tool note is bufferable, and its service may refuse it. The mail must wait for the run's notes, however many it makes.
+func TestMailWaitsForRefusedBufferedCallsThatComeLaterInItsRun(t *testing.T) {
+	if knownbug.Open(t, "mail-before-refused-writes") {
+		return
+	}
+	for name, notes := range map[string][]string{"one note": {"1"}, "two seats": {"1", "2"}, "two notes on one seat": {"1", "1"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := start(t)
+			c.shop.fail("/note", http.StatusUnprocessableEntity)
+			w := c.begin("w")
+			w.call("mail", "{'key':'your notes are saved'}").has("answer.kind", "HELD")
+			for _, seat := range notes {
+				w.call("note", "{'key':'"+seat+"'}").has("answer.kind", "HELD")
+			}
+			w.commit().has("outcome.state", "COMMITTED")
+			c.await("a note is parked", func() bool { return c.status().Get("parked").Int() > 0 })
+			time.Sleep(300 * time.Millisecond)
+			if effects, _ := c.shop.seen(); slices.Contains(effects, "mail your notes are saved") {
+				t.Fatalf("the service refused the workflow's write, and its mail has gone out: %q", effects)
+			}
+		})
+	}
+}

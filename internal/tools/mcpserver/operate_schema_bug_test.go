@@ -1,0 +1,72 @@
+package mcpserver
+
+import (
+	"context"
+	"testing"
+
+	"sluice/client"
+	"sluice/client/clienttest"
+	"sluice/internal/lab/knownbug"
+)
+
+// declareBesideASoundFunction starts a cluster and a worker with two functions. It reports false if the cluster refuses them.
+func declareBesideASoundFunction[In any](t *testing.T, tool client.Tool) (client.Config, bool) {
+	config := client.Config{Gateways: []string{clienttest.Start(t, "").Gateway}}
+	var app client.App
+	client.Read(&app, client.Tool{Name: "sound"}, func(context.Context, struct{}) (int, error) { return 1, nil })
+	client.Read(&app, tool, func(context.Context, In) (int, error) { return 1, nil })
+	worker, err := app.Start(t.Context(), config)
+	if err != nil {
+		t.Log(err)
+		return config, false
+	}
+	t.Cleanup(func() { worker.Close() })
+	return config, true
+}
+
+func TestOneFunctionsSchemaDoesNotStopTheServer(t *testing.T) {
+	if knownbug.Open(t, "mcp-schema-panics") {
+		return
+	}
+	for name, schema := range map[string]string{
+		"an optional header": `{"type":"object","properties":{"region":{"anyOf":[{"type":"string"},{"type":"null"}],"x-mcp-header":"Region"}}}`,
+		"a large bound":      `{"type":"object","properties":{"n":{"type":"number","maximum":1e400}}}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			config, declared := declareBesideASoundFunction[struct{}](t, client.Tool{Name: "odd", Schema: schema})
+			if !declared {
+				return
+			}
+			defer func() {
+				if failure := recover(); failure != nil {
+					t.Errorf("the server panics as it starts: %v", failure)
+				}
+			}()
+			s, err := dial(t.Context(), Config{Client: config})
+			must(t, err)
+			s.client.Close()
+		})
+	}
+}
+
+// Before 2026-07-28 MCP has only objects in "properties". @modelcontextprotocol/sdk refuses the whole list of tools for one that is not.
+func TestAFieldOfAnyTypeIsOfferedWithAnObjectForItsSchema(t *testing.T) {
+	if knownbug.Open(t, "mcp-boolean-property") {
+		return
+	}
+	type note struct {
+		Value any `json:"value"`
+	}
+	config, declared := declareBesideASoundFunction[note](t, client.Tool{Name: "note"})
+	equal(t, "declared", declared, true)
+	url := serveHTTP(t, config)
+	listed, err := connect(t, url, "").session.ListTools(t.Context(), nil)
+	must(t, err)
+	for _, tool := range listed.Tools {
+		for name, schema := range tool.InputSchema.(object)["properties"].(object) {
+			if _, ok := schema.(object); !ok {
+				t.Errorf("the schema of %s.%s is %v", tool.Name, name, schema)
+			}
+		}
+	}
+}
