@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -81,7 +80,7 @@ func Irreversible[In, Out any](app *App, tool Tool, fn func(context.Context, In)
 	return Function[In, Placeholder]{app, declare(app, tool, "irreversible", fn, nil)}
 }
 
-// Call is [Call] for this function. With a nil tx the call commits alone.
+// Call is [Call] for this function.
 func (f Function[In, Out]) Call(ctx context.Context, tx *Tx, input In) (value Out, err error) {
 	if f.app.host == nil {
 		return value, fmt.Errorf("sluice: %s was called before its App was started", f.name)
@@ -89,17 +88,10 @@ func (f Function[In, Out]) Call(ctx context.Context, tx *Tx, input In) (value Ou
 	if err := f.app.host.refused(); err != nil {
 		return value, err
 	}
-	if tx != nil {
-		return Call[Out](ctx, tx, f.name, input)
+	if tx == nil {
+		return value, fmt.Errorf("sluice: %s was called outside a workflow, with a nil Tx. To commit it alone, call it in client.Run", f.name)
 	}
-	if outer, ok := ctx.Value(invocationKey{}).(*api.Invocation); ok {
-		return value, fmt.Errorf("sluice: %s calls %s, which would commit alone each time that %[1]s is run", outer.Name, f.name)
-	}
-	_, err = Run(ctx, f.app.host.client, Workflow{ID: rand.Text()}, func(ctx context.Context, tx *Tx) (_ any, err error) {
-		value, err = Call[Out](ctx, tx, f.name, input)
-		return nil, err
-	})
-	return value, err
+	return Call[Out](ctx, tx, f.name, input)
 }
 
 func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context, In) (Out, error), undo func(context.Context, Out, In) error) (name string) {

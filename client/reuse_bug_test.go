@@ -240,7 +240,9 @@ func TestReuseBugTheReasonOfARefusalIsValidated(t *testing.T) {
 		}, func(context.Context, bool, item) error { return nil })
 	})
 	takeTwo := sync.OnceValue(func() error {
-		_, err := take.Call(t.Context(), nil, item{"crate"})
+		_, err := client.Run(t.Context(), r.Client, client.Workflow{ID: "take"}, func(ctx context.Context, tx *client.Tx) (bool, error) {
+			return take.Call(ctx, tx, item{"crate"})
+		})
 		return err
 	})
 	out, err := client.Run(t.Context(), r.Client, client.Workflow{ID: "reply"}, func(ctx context.Context, tx *client.Tx) (string, error) {

@@ -49,6 +49,7 @@ func TestACallThatHangsInOneGatewaysWorkerGoesToAnother(t *testing.T) {
 	}
 	var wedged, hangs atomic.Int32 // the worker that is first given the call is the one in which it hangs
 	sent := make(chan struct{}, 100)
+	var caller *client.Client
 	var send client.Function[letter, client.Placeholder]
 	for i := range int32(2) {
 		serve(func(ctx context.Context) error {
@@ -66,8 +67,11 @@ func TestACallThatHangsInOneGatewaysWorkerGoesToAnother(t *testing.T) {
 		worker, err := app.Start(t.Context(), client.Config{Gateways: []string{listeners[i].Addr().String()}})
 		must(t, err)
 		t.Cleanup(worker.Close)
+		caller = worker
 	}
-	_, err = send.Call(t.Context(), nil, letter{"ada"})
+	_, err = client.Run(t.Context(), caller, client.Workflow{ID: "send"}, func(ctx context.Context, tx *client.Tx) (client.Placeholder, error) {
+		return send.Call(ctx, tx, letter{"ada"})
+	})
 	must(t, err)
 	select {
 	case <-sent:

@@ -45,7 +45,7 @@ def in_sluice(id: str, first_tried: float, customer: str, crates: int) -> int:
 
     `first_tried` covers the rest of the time: Sluice refuses a retry that comes too late to be recognised.
     """
-    left = hand_over.options(id=id, first_tried=first_tried).submit(customer, crates).result()
+    left = hand_over.options(id=id, first_tried=first_tried).start(customer, crates).result()
     if options.crash:
         os._exit(1)  # Sluice has committed, and DBOS has not recorded that
     return left
@@ -74,5 +74,5 @@ with app:
             print("free during and after:", DBOS.start_workflow(rent, "ada", 3, options.days).get_result())
     except sluice.SluiceError as error:
         print(f"{error.code.name}: {error}")
-    print("rented now:", crates_of("ada"))
+    print("rented now:", app.run(lambda: crates_of("ada")).value)
     DBOS.destroy()

@@ -22,7 +22,7 @@ async def sell(count: int) -> str:
     return (await agent.run(f"We sold {count} of the item 'crate'. Update the stock.")).output
 
 with app:  # this process is now a worker
-    set_stock("crate", 10)
-    for sale in [sell.submit(3), sell.submit(4)]:  # two agents at once
+    app.run(lambda: set_stock("crate", 10))
+    for sale in [sell.start(3), sell.start(4)]:  # two agents at once
         print(sale.result())
-    print(get_stock("crate"), "crates are left")
+    print(app.run(lambda: get_stock("crate")).value, "crates are left")

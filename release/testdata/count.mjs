@@ -12,6 +12,6 @@ const add = app.transactional("add", z.number(), async (n) => {
 });
 
 await app.start();
-assert.deepEqual([await add(3), await add(4)], [3, 7]);
+assert.deepEqual([(await app.run(() => add(3))).value, (await app.run(() => add(4))).value], [3, 7]);
 await app.stop();
 console.log("Two workflows have committed.");

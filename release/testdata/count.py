@@ -13,5 +13,5 @@ def add(n: int) -> int:
 
 
 with app:
-    assert [add(3), add(4)] == [3, 7]
+    assert [app.run(lambda: add(3)).value, app.run(lambda: add(4)).value] == [3, 7]
     print("Two workflows have committed.")

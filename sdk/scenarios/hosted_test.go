@@ -27,7 +27,7 @@ type hostScenario struct {
 var hostScenarios = []hostScenario{
 	{"commit", hostedCommit},
 	{"abort", hostedAbort},
-	{"a-call-alone", aCallAlone},
+	{"a-call-outside-a-workflow", aCallOutsideAWorkflow},
 	{"refusals-and-retries", refusalsAndRetries},
 	{"unexpected-errors", unexpectedErrors},
 	{"a-result-that-is-not-json", aResultThatIsNotJSON},
@@ -237,11 +237,16 @@ func hostedAbort(s hostStage) {
 	s.wantEffects("charge()", "refund(charge of abort)")
 }
 
-func aCallAlone(s hostStage) {
+func aCallOutsideAWorkflow(s hostStage) {
 	r := s.host("a")
-	done := r.play("", "alone", steps(s.order, "price", "charge", "book")...).done()
-	equal(s.t, "the price", done.Answers[0].Value, "price of "+s.order)
-	s.wantEffects("charge()", "book(hi)")
+	done := r.play("", "alone", steps(s.order, "charge", "book")...).done()
+	equal(s.t, "the answers", len(done.Answers), 0)
+	if !strings.Contains(done.Error.Reason, "charge was called outside a workflow") {
+		s.t.Errorf("the error is %+v", done.Error)
+	}
+	s.wantEffects()
+	r.play(s.order, "commit", steps(s.order, "charge")...).done()
+	s.wantEffects("charge()")
 }
 
 func refusalsAndRetries(s hostStage) {

@@ -127,9 +127,6 @@ func TestSkippedWrite(t *testing.T) {
 }
 
 func TestStrayCall(t *testing.T) {
-	if knownbug.Open(t, "stray-call") {
-		return
-	}
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_functions.py pool_call_after_the_workflow",
 		"$SCRIPTS/run.sh $SLUICE py_functions.py pool_submits_during_the_workflow",

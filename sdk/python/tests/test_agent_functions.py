@@ -43,9 +43,13 @@ def add(app, order):
     return add
 
 
+def count_of(app, add):
+    return app.run(lambda: add(0)).value
+
+
 @pytest.fixture
 def submit(app, order):
-    return lambda function: app.workflow(name="w" + order.id)(function).submit()
+    return lambda function: app.workflow(name="w" + order.id)(function).start()
 
 
 @pytest.mark.parametrize("retried", ["a node", "the tools"])
@@ -58,7 +62,7 @@ def test_a_retry_does_not_run_a_transactional_function_twice(app, add, retried):
         graph = graph_of(model, [tool(add), tool(flaky)], retry_policy=RETRY)
     with pytest.raises(sluice.AbortedError, match="after it had changed something"):
         app.run(lambda: middleware.invoke(graph.compile(), {"messages": "Add."}) and None)
-    assert add(0) == 0
+    assert count_of(app, add) == 0
 
 
 def test_a_tool_that_writes_within_a_transactional_function_writes_again_in_a_repair(app, add, order):
@@ -76,7 +80,7 @@ def test_a_tool_that_writes_within_a_transactional_function_writes_again_in_a_re
             order.overwrite(20)
         tx.call("put", order.key(value=0))
 
-    assert (app.client.run(function, id=order.id).repairs, add(0)) == (1, 1)
+    assert (app.client.run(function, id=order.id).repairs, count_of(app, add)) == (1, 1)
 
 
 def test_a_graph_of_ones_own_records_its_tools(app, order):
@@ -170,4 +174,4 @@ def test_a_function_that_returns_an_object_is_not_taken_for_a_replaced_result(ap
     runner = SluiceRunner()
     model = ScriptedModel([[function_call("count", '{"amount": 2}', call_id="1")], agents_output("Two.")])
     app.run(lambda: runner.run_sync(agents.Agent(name="clerk", model=model, tools=[count]), "Add.").final_output)
-    assert add(0) == 2
+    assert count_of(app, add) == 2

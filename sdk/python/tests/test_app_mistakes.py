@@ -14,7 +14,7 @@ from conftest import MAX_WAIT_SECONDS
 from langchain.agents import create_agent
 from langchain.agents.middleware import HumanInTheLoopMiddleware
 from pydantic_ai import Agent
-from test_agent_functions import add, app, submit  # noqa: F401
+from test_agent_functions import add, app, count_of, submit  # noqa: F401
 from test_agents import ChatModel, agents_model, chat_model, pydantic_model
 from test_durable import make_app, paused
 
@@ -147,12 +147,19 @@ def test_a_call_from_a_thread_pool_does_not_commit_alone(app, add):
     with ThreadPoolExecutor() as pool:
         with pytest.raises(sluice.SluiceError, match="add was called outside a workflow"):
             app.run(lambda: pool.submit(add, 1).result())
-        assert sorted(pool.map(add, [0] * 8)) == [0] * 8  # lone calls are no reason to refuse each other
+        with pytest.raises(sluice.SluiceError, match="add was called outside a workflow"):
+            pool.submit(add, 1).result()  # after the last workflow has ended
+    assert count_of(app, add) == 0
 
 
-def test_require_workflow_covers_transactional_functions():
-    with pytest.raises(sluice.SluiceError, match="outside a workflow"):
-        make_app(require_workflow=True).transactional(lambda: None)()
+def test_a_submission_says_whether_it_stands_alone(app, order):
+    child = app.workflow(name="w" + order.id)(lambda: 7)
+    with ThreadPoolExecutor() as pool, pytest.raises(sluice.SluiceError, match="use start in place of submit"):
+        app.run(lambda: pool.submit(child.submit).result())
+    with pytest.raises(sluice.SluiceError, match="use submit inside a workflow"):
+        app.run(child.start)
+    assert child.start().result(MAX_WAIT_SECONDS) == 7
+    assert child.options(id=order.id).submit().result(MAX_WAIT_SECONDS) == 7
 
 
 ADDING = [[("add", {"amount": 1})], "Added."]
@@ -178,13 +185,17 @@ each_framework = pytest.mark.parametrize("framework", MODELS)
 def test_an_agent_without_its_adapter_does_not_commit(app, add, framework):
     with pytest.raises(sluice.AbortedError, match="without Sluice's adapter"):
         app.run(lambda: run_agent(framework, MODELS[framework](ADDING), [add], False))
-    assert add(0) == 0
+    assert count_of(app, add) == 0
 
 
 @each_framework
-def test_a_whole_workflow_may_be_the_tool_of_any_agent(add, framework):
-    run_agent(framework, MODELS[framework](ADDING), [add], False)
-    assert add(0) == 1
+def test_a_whole_workflow_may_be_the_tool_of_any_agent(app, add, framework):
+    @functools.wraps(add)
+    def whole(amount):
+        return app.run(lambda: add(amount)).value
+
+    run_agent(framework, MODELS[framework](ADDING), [whole], False)
+    assert count_of(app, add) == 1
 
 
 chosen = None
@@ -247,7 +258,7 @@ def test_langchains_approval_takes_the_usual_answers(app, add, submit, answer, t
     handle = submit(lambda: middleware.invoke(agent, {"messages": "Add."}) and None)
     app.answer(paused(handle), answer)
     handle.result(MAX_WAIT_SECONDS)
-    assert add(0) == total
+    assert count_of(app, add) == total
 
 
 def test_a_stub_is_never_run():
@@ -260,7 +271,7 @@ def test_a_stub_is_never_run():
 
     worker.workflow(name=name)(lambda: 7)
     with front, worker:
-        assert [handle.result(MAX_WAIT_SECONDS) for handle in [sell.submit() for _ in range(20)]] == [7] * 20
+        assert [handle.result(MAX_WAIT_SECONDS) for handle in [sell.start() for _ in range(20)]] == [7] * 20
 
 
 def test_an_answer_that_comes_after_the_end_is_refused(app, submit):
@@ -285,7 +296,7 @@ def test_errors_say_what_to_do(app):
     async def sell():
         pass
 
-    with pytest.raises(TypeError, match=r"sell\.submit"):
+    with pytest.raises(TypeError, match=r"sell\.start"):
         make_app().workflow(sell)()
     with pytest.raises(TypeError, match="run_async"):
         app.run(sell)

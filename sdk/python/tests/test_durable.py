@@ -52,7 +52,7 @@ def test_types_survive_the_input_a_step_and_the_result(name):
 
     with app:
         day = datetime.date(2030, 1, 2)
-        handle = plan.submit(day)
+        handle = plan.start(day)
         status = paused(handle)
         assert status.question == {"plan": {"day": "2030-01-02", "crates": 1}}
         app.answer(status, 10)
@@ -73,7 +73,7 @@ def test_a_result_that_json_would_change_is_not_reused(name, caplog):
         sluice.pause("go on?")
 
     with app, caplog.at_level(logging.WARNING, "sluice"):
-        handle = keep.submit()
+        handle = keep.start()
         app.answer(paused(handle), True)
         handle.result(MAX_WAIT_SECONDS)
     assert seen == [(1, 2), (1, 2)]
@@ -88,7 +88,7 @@ def test_a_late_answer_does_not_answer_the_next_question(name):
         return [sluice.pause("sure?"), sluice.pause("sure?")]
 
     with app:
-        handle = twice.submit()
+        handle = twice.start()
         first = paused(handle)
         app.answer(first, "yes")
         second = paused(handle)
@@ -121,7 +121,7 @@ def test_async_workflows_submit_children_and_run_on_the_callers_loop(name):
     async def main():
         loops.append(asyncio.get_running_loop())
         async with app:
-            id = await (await parent.submit_async()).result_async(MAX_WAIT_SECONDS)
+            id = await (await parent.start_async()).result_async(MAX_WAIT_SECONDS)
             return await child.handle(id).result_async(MAX_WAIT_SECONDS)
 
     loops = []
@@ -137,15 +137,15 @@ def test_mistakes_are_the_callers(name):
 
     with app:
         with pytest.raises(ValueError, match="valid integer"):
-            count.submit("many")
+            count.start("many")
         with pytest.raises(sluice.FailedError, match="named function"):
-            count.submit(1).result(MAX_WAIT_SECONDS)
+            count.start(1).result(MAX_WAIT_SECONDS)
         with pytest.raises(sluice.FailedError, match="cannot be sent as JSON"):
-            count.submit(0).result(MAX_WAIT_SECONDS)
+            count.start(0).result(MAX_WAIT_SECONDS)
         with pytest.raises(sluice.SluiceError, match="no worker has ever offered"):
             app.client.submit(name + "misspelt")
         with pytest.raises(TimeoutError, match="WAITING"):
-            count.options(delay=datetime.timedelta(days=7)).submit(1).result(0.05)
+            count.options(delay=datetime.timedelta(days=7)).start(1).result(0.05)
 
 
 def test_workflows_that_fill_every_slot_do_not_starve_a_compensation(name):
@@ -165,7 +165,7 @@ def test_workflows_that_fill_every_slot_do_not_starve_a_compensation(name):
         raise LookupError
 
     with app:
-        handle = wait_for_the_refund.submit()
+        handle = wait_for_the_refund.start()
         until(running.is_set)
         with pytest.raises(LookupError):
             app.run(charge_and_fail)

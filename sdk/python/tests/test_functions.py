@@ -51,12 +51,14 @@ def test_typed_values_come_back_as_they_were():
 
     due, price = datetime.datetime.now(datetime.UTC), Decimal("0.1234567890123456789012")
     parcel = Parcel(uuid.uuid4(), Size.SMALL, due, price, Address(postCode="N1"), {"a", "b"}, {1: (2, "c")})
+    echoed = []
     assert list(inspect.signature(echo).parameters) == ["parcel", "times", "note"]
     with app:
-        assert echo(parcel, note="n") == [parcel, parcel]
+        app.run(lambda: echoed.extend(echo(parcel, note="n")))
+        assert echoed == [parcel, parcel]
         assert [tool.description for tool in app.client.tools if tool.name == "echo"] == ["Repeats a parcel."]
         with pytest.raises(sluice.CallError, match="times"):
-            echo(parcel, "two")
+            app.run(lambda: echo(parcel, "two"))
 
 
 def test_mistakes_are_found_at_the_decorator():
@@ -83,11 +85,11 @@ def test_a_function_declared_after_the_start_is_offered_or_refused_at_once():
     with new_app() as app:
         with pytest.raises(sluice.SluiceError, match="a name must be"):
             app.read(name="no spaces")(lambda: 0)
-        assert app.read(name="late")(lambda: 7)() == 7
+        assert app.run(app.read(name="late")(lambda: 7)).value == 7
 
 
-def test_a_thread_that_has_left_its_workflow_can_be_made_an_error():
-    app = new_app(require_workflow=True)
+def test_a_thread_that_has_left_its_workflow_gets_an_error():
+    app = new_app()
     one = app.read(name="one")(lambda: 1)
     with app, ThreadPoolExecutor() as pool:
         assert asyncio.run(app.run_async(lambda: asyncio.to_thread(one))).value == 1
@@ -100,9 +102,9 @@ def test_a_function_may_call_a_read_but_no_change():
     two = app.read(name="two")(lambda: 2)
     send = app.irreversible(name="send")(lambda: None)
     with app:
-        assert app.read(name="four")(lambda: two() + two())() == 4
+        assert app.run(app.read(name="four")(lambda: two() + two())).value == 4
         with pytest.raises(sluice.CallError, match="sneaks calls send"):
-            app.read(name="sneaks")(lambda: send())()
+            app.run(app.read(name="sneaks")(lambda: send()))
 
 
 def test_a_plain_function_does_not_need_the_loop_that_its_caller_blocks():

@@ -26,7 +26,7 @@ def counts(app):
 
 
 def test_it_is_a_dictionary(app, counts):
-    counts["a"] = 1
+    app.run(lambda: counts.update(a=1))
 
     @app.transactional
     def use():
@@ -36,8 +36,8 @@ def test_it_is_a_dictionary(app, counts):
             del counts["c"]
         return dict(counts), len(counts), "b" in counts, counts.setdefault("d", 0), bool(counts)
 
-    assert use() == ({"a": 4, "b": 2}, 2, True, 0, True)
-    assert app.transactional(lambda: list(counts.items()))() == [("a", 4), ("b", 2), ("d", 0)]
+    assert app.run(use).value == ({"a": 4, "b": 2}, 2, True, 0, True)
+    assert app.run(app.transactional(lambda: list(counts.items()))).value == [("a", 4), ("b", 2), ("d", 0)]
 
 
 def test_a_read_outside_a_function_is_refused(app, counts):
@@ -45,6 +45,11 @@ def test_a_read_outside_a_function_is_refused(app, counts):
         counts["a"] += 1
     with pytest.raises(sluice.SluiceError, match="@app.transactional"):
         app.run(lambda: counts.get("a"))
+
+
+def test_a_write_outside_a_workflow_is_refused(counts):
+    with pytest.raises(sluice.SluiceError, match="was written outside a workflow"):
+        counts["a"] = 1
 
 
 def test_a_hosted_function_cannot_use_records(app, counts):
@@ -57,7 +62,7 @@ def test_a_hosted_function_cannot_use_records(app, counts):
         except sluice.SluiceError as error:
             return str(error)
 
-    assert "call both from the workflow" in hosted()
+    assert "call both from the workflow" in app.run(hosted).value
 
 
 def test_a_read_that_would_stop_an_event_loop_is_refused(app, counts):
@@ -71,7 +76,7 @@ def test_a_read_that_would_stop_an_event_loop_is_refused(app, counts):
         return app.transactional(lambda: queued.get("a"))()
 
     with pytest.raises(sluice.SluiceError, match="get_async"):
-        asyncio.run(blocking())
+        asyncio.run(app.run_async(blocking))
     with pytest.raises(sluice.SluiceError, match="needs this event loop"):
         asyncio.run(app.run_async(waiting))
 
@@ -97,20 +102,20 @@ def test_a_workflow_that_leaves_a_function_running_does_not_commit(app, counts):
         app.run(workflow)
     release.set()
     thread.join()
-    assert app.transactional(lambda: counts.get("a"))() is None
+    assert app.run(app.transactional(lambda: counts.get("a"))).value is None
 
 
 def test_bad_declarations_and_values_are_named(app, counts):
     with pytest.raises(sluice.SluiceError, match="1 to 64 letters"):
         app.records("a/b", int)
     with pytest.raises(TypeError, match="must be a string"):
-        counts[1] = 1
+        app.run(lambda: counts.update({1: 1}))
     with pytest.raises(ValueError, match="does not fit"):
-        counts["a"] = "many"
-    counts["a"] = 1
+        app.run(lambda: counts.update(a="many"))
+    app.run(lambda: counts.update(a=1))
     as_lists = app.transactional(lambda: sluice.Records(app, counts.name, list[int], (), False)["a"])
     with pytest.raises(ValueError, match=f"{counts.name}/a does not fit"):
-        as_lists()
+        app.run(as_lists)
 
 
 def test_a_function_that_has_submitted_a_workflow_and_raises_ends_its_own(app, counts):
@@ -140,12 +145,12 @@ def test_a_field_is_stored_as_it_will_be_read(app):
         seats[key] = Seat("7")
         return list(seats.find(row=7))
 
-    assert (take("a"), take("b")) == (["a"], ["a", "b"])
+    assert (app.run(lambda: take("a")).value, app.run(lambda: take("b")).value) == (["a"], ["a", "b"])
 
 
 def run_with_one_repair(app, counts, function):
     """Runs a transactional function, and adds one to the record "read" before its first run can commit."""
-    counts["read"] = 0
+    app.run(lambda: counts.update(read=0))
     rival = threading.Thread(target=app.run, args=[lambda: counts.__setitem__("read", 1)])
 
     @app.transactional
@@ -156,7 +161,7 @@ def run_with_one_repair(app, counts, function):
             rival.join()
 
     assert app.run(raced).repairs == 1
-    return app.transactional(lambda: dict(counts))()
+    return app.run(app.transactional(lambda: dict(counts))).value
 
 
 def test_a_repair_makes_the_writes_of_a_step_again(app, counts):
@@ -168,13 +173,13 @@ def test_a_repair_makes_the_writes_of_a_step_again(app, counts):
 
 def test_a_repair_changes_a_record_in_place_again_if_a_step_did(app, counts):
     lists = app.records(f"lists-{uuid.uuid4().hex}", list[int])
-    lists["a"] = []
+    app.run(lambda: lists.update(a=[]))
 
     def append(to: list[int]) -> None:
         to.append(7)
 
     run_with_one_repair(app, counts, lambda _: sluice.step(append, lists["a"]))
-    assert app.transactional(lambda: lists["a"])() == [7]
+    assert app.run(app.transactional(lambda: lists["a"])).value == [7]
 
 
 @dataclasses.dataclass
@@ -213,5 +218,5 @@ def test_a_record_that_is_set_to_its_defaults_gains_them(app):
     def fill_in():
         orders["old"] = orders["old"]
 
-    fill_in()
-    assert app.transactional(lambda: list(orders.find(shipped=False)))() == ["old"]
+    app.run(fill_in)
+    assert app.run(app.transactional(lambda: list(orders.find(shipped=False)))).value == ["old"]

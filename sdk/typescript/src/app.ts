@@ -1,7 +1,7 @@
 import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { type Client, connect } from "./client.js";
-import { anyWorkflowRuns, asWorkflow, currentTx, detached, trackRuns } from "./current.js";
+import { currentTx, detached, trackRuns } from "./current.js";
 import { defineWorkflow, type SubmittableWorkflow, type WorkflowOptions } from "./durable.js";
 import { ClosedError, SluiceError } from "./errors.js";
 import { addFunction, type ChangeOptions, type HostedFunction, type ReadOptions, type ReversibleOptions } from "./functions.js";
@@ -24,11 +24,6 @@ export interface AppConfig extends Partial<Config> {
   slots?: number;
   /** How many submitted workflows it runs at once; 100 by default. With 0 it only submits them. */
   workflowSlots?: number;
-  /**
-   * A call outside a workflow commits alone. By default it is an error while this process is running a workflow,
-   * whose listener or queue may have made it. With true it always is, and with false never.
-   */
-  requireWorkflow?: boolean;
 }
 
 /** A program's own tools, and the worker that runs them. docs/functions.md is its guide. */
@@ -167,18 +162,17 @@ export class App {
    */
   async run<T>(fn: () => T | Promise<T>, workflow: Partial<Workflow> = {}): Promise<Result<T>> {
     if (currentTx()) throw new SluiceError("INVALID", "a workflow cannot run another, which would commit even if it aborts");
-    return (await this.client()).run({ ...workflow, id: workflow.id ?? randomUUID() }, () => asWorkflow(fn));
+    return (await this.client()).run({ ...workflow, id: workflow.id ?? randomUUID() }, () => fn());
   }
 
-  /** @internal Makes one call outside any workflow. Its value is not the workflow's, which the cluster would store. */
-  async alone<T>(name: string, call: () => Promise<T>): Promise<T> {
-    if (this.#config.requireWorkflow ?? anyWorkflowRuns()) {
-      const advice = "A listener joins its workflow through AsyncResource.bind. To commit the call alone, make it in app.run, or give App requireWorkflow: false";
-      throw new SluiceError("INVALID", `${name} was called outside a workflow, and may have been meant as a part of one. ${advice}`);
-    }
-    let value!: T;
-    await (await this.client()).run({ id: randomUUID() }, async () => void (value = await call()));
-    return value;
+  /**
+   * @internal Returns the error for a call or a submission that has no current run. A workflow hands a call to a queue, and then
+   * aborts. Nothing tells that call from one that is meant to commit alone, so the second kind has to say so.
+   */
+  outsideAWorkflow(what: string, howToStandAlone: string): SluiceError {
+    const message = `${what} outside a workflow. To commit it alone, ${howToStandAlone}. A listener joins its workflow through AsyncResource.bind`;
+    this.logger.warn(`sluice: ${message}`); // a queue may keep the error to itself
+    return new SluiceError("INVALID", message);
   }
 
   /** @internal Throws if the cluster has refused the app's contracts. */

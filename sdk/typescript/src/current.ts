@@ -20,23 +20,6 @@ export function enter<T>(tx: Tx, fn: (tx: Tx) => T): T {
   return tracking ? current.run(tx, fn, tx) : fn(tx);
 }
 
-let running = 0;
-
-/** Reports whether the function of an app's workflow is running in this process. Lone calls do not count. */
-export function anyWorkflowRuns(): boolean {
-  return running > 0;
-}
-
-/** Calls the function of an app's workflow, and counts it until it has settled. */
-export async function asWorkflow<T>(fn: () => T): Promise<Awaited<T>> {
-  running++;
-  try {
-    return await fn();
-  } finally {
-    running--;
-  }
-}
-
 /** Calls fn outside any workflow. A socket's events would otherwise belong to the run that happened to open it. */
 export function detached<T>(fn: () => T): T {
   return current.run(undefined, fn);

@@ -1,7 +1,7 @@
 // Workflows that can be submitted by name, and the steps and pauses of the current one. docs/durable.md is the guide.
 import type { App } from "./app.js";
 import { digest } from "./assignment.js";
-import { asWorkflow, currentTx } from "./current.js";
+import { currentTx } from "./current.js";
 import { SluiceError } from "./errors.js";
 import { currentInvocation } from "./host.js";
 import { decode, encode } from "./json.js";
@@ -18,8 +18,13 @@ export type WorkflowOptions = Pick<Options, "scope" | "timeoutMs">;
 export interface SubmittableWorkflow<In, R> {
   readonly name: string;
   /**
-   * Has some worker run the workflow, and resolves once that is on a majority.
-   * Inside another workflow it takes effect only if that one commits.
+   * Submits the workflow on its own, and resolves once that is on a majority. Some worker then runs it.
+   * Inside another workflow it is an error, since it would stand even if that one aborts.
+   */
+  start(input: In, options?: SubmitOptions): Promise<Handle<R>>;
+  /**
+   * Submits the workflow as a part of the current one: it takes effect only if that one commits.
+   * Outside a workflow it is an error. With an id, which no such child can be given, it is the same as start.
    */
   submit(input: In, options?: SubmitOptions): Promise<Handle<R>>;
   /** Stands for a submission of this workflow that was made earlier, or by another process. */
@@ -43,22 +48,27 @@ export function defineWorkflow<In, Out, R>(app: App, name: string, schema: Schem
     cancel: (reason) => app.cancel(id, reason),
   });
 
-  const submit = async (input: In, { id, ...schedule }: SubmitOptions = {}): Promise<Handle<Awaited<R>>> => {
+  const send = async (alone: boolean, input: In, { id, ...schedule }: SubmitOptions = {}): Promise<Handle<Awaited<R>>> => {
     const [tx, outer] = [currentTx(), currentInvocation.getStore()?.name];
     // So that a mistake is the caller's error, and not the workflow's failure.
     await parse(schema, input === undefined ? input : decode(encode(input, `the input of ${name}`)));
     if (!tx) {
       if (outer !== undefined && !id) throw new SluiceError("INVALID", `${outer} would submit ${name} each time that it is run: give an id, such as its key`);
+      if (!alone) throw app.outsideAWorkflow(`${name} was submitted`, "use start in place of submit");
       return handle(await (await app.client()).submit(name, input, { id, ...schedule }));
     }
     if (id) throw new SluiceError("INVALID", "the id of a workflow that another submits cannot be chosen");
+    if (alone) throw new SluiceError("INVALID", `${name} would start even if this workflow aborts: use submit inside a workflow`);
     const child = handle(tx.submit(name, input, schedule));
     const tooSoon = () => Promise.reject(new SluiceError("INVALID", `${name} starts only after this workflow has committed, which cannot wait for it`));
     return { ...child, result: (signal) => (currentTx() === tx ? tooSoon() : child.result(signal)) };
   };
 
-  const offer: Offer = { ...options, name, fn: (_, input) => asWorkflow(async () => fn(await parse(schema, input))) };
-  return { offer, workflow: { name, submit, handle } satisfies SubmittableWorkflow<In, Awaited<R>> };
+  const start = (input: In, options?: SubmitOptions) => send(true, input, options);
+  const submit = (input: In, options?: SubmitOptions) => send(!!options?.id, input, options);
+
+  const offer: Offer = { ...options, name, fn: async (_, input) => fn(await parse(schema, input)) };
+  return { offer, workflow: { name, start, submit, handle } satisfies SubmittableWorkflow<In, Awaited<R>> };
 }
 
 /**

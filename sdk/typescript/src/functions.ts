@@ -42,7 +42,7 @@ export interface ReversibleOptions<Input, Result> extends ChangeOptions {
   undo(result: Result, input: Input): unknown;
 }
 
-/** A function whose calls join the current workflow. Outside a workflow each call commits alone. */
+/** A function whose calls join the current workflow. A call outside a workflow is an error: make it in App.run. */
 export interface HostedFunction<Input, Result> {
   (input: Input): Promise<Result>;
   /** The name that it is called by, with its version. */
@@ -96,7 +96,7 @@ export function addFunction(app: App, tier: Tier, name: string, schema: Schema<a
       return tx.call(tool, isObject ? (input as object) : { input }, { repeat: options.repeat });
     }
     const outer = currentInvocation.getStore()?.name;
-    if (outer === undefined) return app.alone(tool, () => call(input));
+    if (outer === undefined) return Promise.reject(app.outsideAWorkflow(`${tool} was called`, "call it in app.run"));
     if (tier === "read") return parse(schema, input).then(fn); // inside another tool's function it is plain code
     const message = `${outer} calls ${tool}, which would commit alone each time that ${outer} is run: call both from the workflow`;
     return Promise.reject(new SluiceError("INVALID", message));

@@ -132,7 +132,7 @@ function transact<T>(app: App, name: string, body: () => T | Promise<T>): Promis
   const run = currentTx() as Run | undefined;
   if (run) return runAsUnit(run, name, body);
   const outer = currentInvocation.getStore()?.name;
-  if (outer === undefined) return app.alone(name, () => transact(app, name, body));
+  if (outer === undefined) return Promise.reject(app.outsideAWorkflow(`${name} was called`, "call it in app.run"));
   // A tool's function is no part of its workflow's run, so nothing would validate these reads or drop these writes.
   return Promise.reject(new SluiceError("INVALID", `${outer} calls ${name}, which would commit apart from the workflow: call both from the workflow, and pass on the result`));
 }

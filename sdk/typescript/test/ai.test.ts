@@ -188,7 +188,7 @@ test("a tool that writes within a transactional function writes again in a repai
     if ((await tx.call("get", { key: order.id })) === 10) await (order.staling("") as () => unknown)();
     await tx.call("put", { key: order.id, value: 0 });
   });
-  assert.deepEqual([repairs, await app.transactional("read", z.void(), () => counts.get(order.id))()], [1, 1]);
+  assert.deepEqual([repairs, (await app.run(app.transactional("read", z.void(), () => counts.get(order.id)))).value], [1, 1]);
 });
 
 test("a model that prepareStep chooses is recorded too", async () => {

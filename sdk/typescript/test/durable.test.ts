@@ -27,7 +27,7 @@ test("steps are reused after a pause, unless JSON would change their results", a
     assert.ok((await pay("date", null, new Date())) instanceof Date);
     return made.crates + pause<number>(made);
   });
-  const handle = await plan.submit(3);
+  const handle = await plan.start(3);
   const status = await paused(handle);
   assert.deepEqual(status.question, { crates: 3 });
   await app.answer(status, 10);
@@ -45,17 +45,17 @@ test("a child starts after its parent, which cannot wait for it", async (t) => {
     await assert.rejects(handle.result(), /cannot wait for it/);
     return handle.id;
   });
-  assert.equal(await child.handle(await (await parent.submit()).result()).result(), "abab");
+  assert.equal(await child.handle(await (await parent.start()).result()).result(), "abab");
 });
 
 test("mistakes are the caller's", async (t) => {
   const app = makeApp();
   t.after(() => app.stop());
   const count = app.workflow(unique(), z.number(), (n) => new Map([["n", n]]));
-  await assert.rejects(count.submit("many" as never), /expected number/);
-  await assert.rejects((await count.submit(1)).result(), (error) => error instanceof FailedError && /is a Map/.test(error.message));
+  await assert.rejects(count.start("many" as never), /expected number/);
+  await assert.rejects((await count.start(1)).result(), (error) => error instanceof FailedError && /is a Map/.test(error.message));
   await assert.rejects((await app.client()).submit(unique()), /no worker has ever offered/);
-  await assert.rejects((await count.submit(1, { delayMs: 86_400_000 })).result(AbortSignal.timeout(50)), /no answer/);
+  await assert.rejects((await count.start(1, { delayMs: 86_400_000 })).result(AbortSignal.timeout(50)), /no answer/);
 });
 
 test("workflows that fill every slot do not starve a compensation", async (t) => {
@@ -65,11 +65,20 @@ test("workflows that fill every slot do not starve a compensation", async (t) =>
   const [refunded, running] = [new Promise<void>((resolve) => (refund = resolve)), new Promise<void>((resolve) => (start = resolve))];
   const charge = app.reversible(unique(), z.object({}), () => null, { undo: () => refund(), dedupe: "key" });
   const waiter = app.workflow(unique(), z.void(), () => (start(), refunded));
-  const handle = await waiter.submit();
+  const handle = await waiter.start();
   await running;
   await assert.rejects(
     app.run(() => charge({}).then(() => Promise.reject(new RangeError()))),
     RangeError,
   );
   await handle.result(AbortSignal.timeout(maxWaitMs));
+});
+
+test("a submission says whether it stands alone", async (t) => {
+  const app = makeApp();
+  t.after(() => app.stop());
+  const child = app.workflow(unique(), z.void(), () => 7);
+  await assert.rejects(child.submit(), /use start in place of submit/);
+  await assert.rejects(app.run(() => child.start()), /use submit inside a workflow/);
+  assert.equal(await (await child.submit(undefined, { id: unique() })).result(), 7);
 });

@@ -10,12 +10,14 @@ const app = new App({ signal: AbortSignal.timeout(120_000) });
 const counts = app.records("counts", z.number());
 const get = app.transactional("get", z.string(), (key) => counts.get(key));
 const increment = app.transactional("increment", z.string(), async (key) => counts.set(key, ((await counts.get(key)) ?? 0) + 1));
+const stored = async (key: string) => (await app.run(() => get(key))).value;
 after(() => app.stop());
 
-test("a read outside a function is refused, and a write commits alone", async () => {
-  await counts.set("alone", 1);
+test("a read outside a function is refused, as is a write outside a workflow", async () => {
+  await assert.rejects(counts.set("alone", 2), /outside a workflow/);
+  await app.run(() => counts.set("alone", 1));
   await assert.rejects(counts.get("alone"), /app.transactional/);
-  assert.equal(await get("alone"), 1);
+  assert.equal(await stored("alone"), 1);
 });
 
 test("a workflow that has not awaited a function does not commit", async () => {
@@ -24,15 +26,15 @@ test("a workflow that has not awaited a function does not commit", async () => {
     void increment("left");
   };
   await assert.rejects(app.run(workflow), /before it had awaited increment/);
-  assert.equal(await get("left"), undefined);
+  assert.equal(await stored("left"), undefined);
 });
 
 test("an input that does not fit is the function's own error", async () => {
-  await assert.rejects(get(7 as never), TypeError);
+  await assert.rejects(stored(7 as never), TypeError);
 });
 
 test("a repair repeats a step that has used records, though it made no call", async () => {
-  await counts.set("read", 0);
+  await app.run(() => counts.set("read", 0));
   let rival: Promise<unknown> | undefined;
   const outside = AsyncResource.bind(() => app.run(() => increment("read")));
   const raced = app.transactional("raced", z.null(), async () => {
@@ -42,7 +44,7 @@ test("a repair repeats a step that has used records, though it made no call", as
     await (rival ??= outside());
   });
   assert.equal((await app.run(() => raced(null))).repairs, 1);
-  assert.deepEqual([await get("written"), await get("sum")], [7, 11]);
+  assert.deepEqual([await stored("written"), await stored("sum")], [7, 11]);
 });
 
 test("a call from a listener does not commit apart from its workflow", async () => {
@@ -50,7 +52,8 @@ test("a call from a listener does not commit apart from its workflow", async () 
   const timer = setInterval(() => events.emit("tick"), 1);
   const workflow = () => new Promise((resolve) => events.once("tick", () => resolve(increment("heard"))));
   await assert.rejects(app.run(workflow), /increment was called outside a workflow/).finally(() => clearInterval(timer));
-  assert.deepEqual(await Promise.all([get("heard"), get("heard")]), [undefined, undefined]); // lone calls do not refuse each other
+  await assert.rejects(increment("heard"), /outside a workflow/); // after the last workflow has ended
+  assert.equal(await stored("heard"), undefined);
 });
 
 test("a step that takes no input is run again after a stale read", async () => {
@@ -61,7 +64,7 @@ test("a step that takes no input is run again after a stale read", async () => {
     if (count === 0) await client.run({ id: "rival" }, (tx) => tx.call("counts.put", { key: "captured", value: 100 }));
     await counts.set("captured", next);
   });
-  assert.equal(await get("captured"), 101);
+  assert.equal(await stored("captured"), 101);
 });
 
 test("errors say what to do", async () => {

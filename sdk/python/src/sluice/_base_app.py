@@ -5,17 +5,16 @@ import inspect
 import os
 import threading
 import uuid
-from collections.abc import Awaitable, Callable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, Self, TypeVar, Unpack
 
 from . import sluice_pb2 as pb
 from ._client import AsyncClient, Client
-from ._current import current_tx, lone_call, may_work_for_a_run
+from ._current import current_tx
 from ._errors import ClosedError, Code, Retry, SluiceError
-from ._host import Handler, Host, log
+from ._host import Handler, Host
 from ._server import DEFAULT_SLOTS
 from ._style import Job
 from ._types import TLS, Options, Result
@@ -38,7 +37,6 @@ class BaseApp:
         connect_timeout: float = 15,
         slots: int = 16,
         workflow_slots: int = DEFAULT_SLOTS,
-        require_workflow: bool | None = None,
     ):
         """Does not connect, so an app can be made at import time. The arguments are those of `Client`.
 
@@ -46,8 +44,6 @@ class BaseApp:
         Without `tls`, $SLUICE_CA names a file with the cluster's authority, as it does for the `sluice` command.
         `slots` is how many held calls, or undos, of each function this process runs at once.
         `workflow_slots` is how many submitted workflows it runs at once. With 0 it only submits them.
-        A call outside a workflow commits alone. By default it is an error while this process is running a workflow,
-        unless it is plain code of the main thread. With `require_workflow` True it always is, and with False never.
         """
         if slots < 1:
             raise ValueError(f"slots must be at least 1, not {slots}")
@@ -63,7 +59,6 @@ class BaseApp:
             connect_timeout=connect_timeout,
         )
         self._connect_timeout, self._slots = connect_timeout, slots
-        self._require_workflow = require_workflow
         self._workflow_slots = workflow_slots
         self._declarations: list[pb.Declaration] = []
         self._handlers: dict[str, Handler] = {}
@@ -168,26 +163,9 @@ class BaseApp:
     ) -> Result[T]:
         """Like `run`, for a coroutine function."""
         _refuse_nesting()
+        if self._started is None:
+            await asyncio.to_thread(lambda: self.client)  # which connects
         return await self.async_client.run(lambda _: function(), id=id or uuid.uuid4().hex, input=input, **options)
-
-    def _alone(self, name: str, call: Callable[[], T]) -> T:
-        """Makes one call outside any workflow. Its value is not the workflow's, which the cluster would store."""
-        values: list[T] = []
-        with self._lone_call(name):
-            self.run(lambda: values.append(call()))
-        return values[-1]
-
-    async def _alone_async(self, name: str, call: Callable[[], Awaitable[T]]) -> T:
-        values: list[T] = []
-
-        async def workflow() -> None:
-            values.append(await call())
-
-        with self._lone_call(name):
-            if self._started is None:
-                await asyncio.to_thread(lambda: self.client)
-            await self.run_async(workflow)
-        return values[-1]
 
     def _on_loop(self, job: Job[T]) -> T:
         """Runs a coroutine where the app's async functions run, and blocks until it ends."""
@@ -197,23 +175,6 @@ class BaseApp:
             job.close()
             raise Retry("its worker has stopped")
         return asyncio.run_coroutine_threadsafe(job, started[1].event_loop()).result()
-
-    @contextmanager
-    def _lone_call(self, name: str) -> Iterator[None]:
-        """A workflow hands a call to a thread pool, and then fails. That call must not have committed alone."""
-        if self._require_workflow or (self._require_workflow is None and may_work_for_a_run()):
-            message = (
-                f"{name} was called outside a workflow, and may have been meant as a part of one. "
-                "A thread joins its starter's workflow through asyncio.to_thread or contextvars.copy_context().run. "
-                "To commit the call alone, make it in app.run, or give App require_workflow=False"
-            )
-            log.warning("%s", message)  # a pool keeps the error to itself unless it is asked
-            raise SluiceError(message, Code.INVALID)
-        token = lone_call.set(True)
-        try:
-            yield
-        finally:
-            lone_call.reset(token)
 
     def _declare(self, declaration: pb.Declaration, name: str | None = None, handler: Handler | None = None) -> None:
         """Adds a declaration, and the handler of the invocations of `name`. A started app registers it at once."""

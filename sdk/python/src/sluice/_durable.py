@@ -12,7 +12,7 @@ from ._client import Client
 from ._current import current_tx
 from ._errors import Code, SluiceError
 from ._host import Host, current_invocation
-from ._joining import must_be_awaited
+from ._joining import must_be_awaited, outside_a_workflow
 from ._json import encode
 from ._server import Offer, Server
 from ._signature import Signature, plain
@@ -135,19 +135,31 @@ class Workflow(Generic[P, T]):
     def options(
         self, *, id: str | None = None, delay: Delay = 0, at: Moment | None = None, first_tried: Moment | None = None
     ) -> Self:
-        """Returns this workflow with the options of `Client.submit`, for the next `submit`."""
+        """Returns this workflow with the options of `Client.submit`, for the next `start` or `submit`."""
         return replace(self, _id=id, _delay=delay, _at=at, _first_tried=first_tried)
 
-    def submit(self, *args: P.args, **kwargs: P.kwargs) -> "Handle[T]":
-        """Has some worker run the workflow, and returns once that is on a majority.
+    def start(self, *args: P.args, **kwargs: P.kwargs) -> "Handle[T]":
+        """Submits the workflow on its own, and returns once that is on a majority. Some worker then runs it.
 
-        Inside another workflow it returns at once, and takes effect only if that one commits.
+        Inside another workflow it is an error, since it would stand even if that one aborts.
         """
-        return finish(self._submit(Blocking(), args, kwargs))
+        return finish(self._submit(Blocking(), True, args, kwargs))
+
+    def start_async(self, *args: P.args, **kwargs: P.kwargs) -> Coroutine[Any, Any, "Handle[T]"]:
+        """Like `start`, without blocking the event loop."""
+        return must_be_awaited(f"{self.name}.start_async", self._submit)(Awaiting(), True, args, kwargs)
+
+    def submit(self, *args: P.args, **kwargs: P.kwargs) -> "Handle[T]":
+        """Submits the workflow as a part of the current one: it takes effect only if that one commits.
+
+        Outside a workflow it is an error. With an `id`, which no such child can be given, it is the same as `start`.
+        """
+        return finish(self._submit(Blocking(), self._id is not None, args, kwargs))
 
     def submit_async(self, *args: P.args, **kwargs: P.kwargs) -> Coroutine[Any, Any, "Handle[T]"]:
         """Like `submit`, without blocking the event loop."""
-        return must_be_awaited(f"{self.name}.submit_async", self._submit)(Awaiting(), args, kwargs)
+        submit = must_be_awaited(f"{self.name}.submit_async", self._submit)
+        return submit(Awaiting(), self._id is not None, args, kwargs)
 
     @property
     def __name__(self) -> str:
@@ -155,22 +167,27 @@ class Workflow(Generic[P, T]):
 
     def __call__(self, *args: object, **kwargs: object) -> NoReturn:
         name = self.function.__name__
-        raise TypeError(f"{name} is a workflow: use {name}.submit(...), or {name}.function(...) in another workflow")
+        raise TypeError(f"{name} is a workflow: use {name}.start(...), or in another workflow {name}.submit(...)")
 
     def handle(self, id: str) -> "Handle[T]":
         """Stands for a submission of this workflow that was made earlier, or by another process."""
         return Handle(id, self)
 
-    async def _submit(self, style: Style, args: Sequence[Any], kwargs: dict[str, Any]) -> "Handle[T]":
+    async def _submit(self, style: Style, alone: bool, args: Sequence[Any], kwargs: dict[str, Any]) -> "Handle[T]":
         input = self._signature.dump(args, kwargs)
         self._signature.load(encode(input))  # so that a mistake is the caller's error, and not the workflow's failure
         if tx := current_tx():
             if self._id is not None:
                 raise SluiceError("the id of a workflow that another submits cannot be chosen", Code.INVALID)
+            if alone:
+                message = f"{self.name} would start even if this workflow aborts: use submit inside a workflow"
+                raise SluiceError(message, Code.INVALID)
             return Handle(tx.submit(self.name, input, delay=self._delay, at=self._at), self, tx)
         if (outer := current_invocation.get(None)) and self._id is None:
             message = f"{outer.name} would submit {self.name} each time that it is run: give an id, such as its key"
             raise SluiceError(message, Code.INVALID)
+        if not alone:
+            raise outside_a_workflow(f"{self.name} was submitted", "use start in place of submit")
         submissions = Submissions(self._app.client._link, style)
         return Handle(
             await submissions.submit(self.name, input, self._id, self._delay, self._at, self._first_tried), self

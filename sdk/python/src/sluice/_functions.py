@@ -12,7 +12,7 @@ from ._base_app import BaseApp
 from ._current import current_tx
 from ._errors import Code, Refused, SluiceError
 from ._host import ResultLost, current_invocation, log
-from ._joining import must_be_awaited, require_adapter
+from ._joining import must_be_awaited, outside_a_workflow, require_adapter
 from ._json import encode
 from ._signature import Signature
 from ._style import Awaiting, Blocking, Style, finish
@@ -63,7 +63,7 @@ def idempotency_key() -> str:
 class Functions(BaseApp):
     """Each decorator returns a function with the same signature, whose calls join the current workflow.
 
-    Outside a workflow each call commits alone. The original is the result's `__wrapped__`.
+    A call outside a workflow is an error: make it in `app.run`. The original is the result's `__wrapped__`.
     """
 
     @overload
@@ -147,14 +147,14 @@ class HostedTool:
             return finish(self._call_in(tx, Blocking(), args, kwargs))
         if self._is_nested():
             return self._function(*args, **kwargs)
-        return self._app._alone(self.name, lambda: self.call(args, kwargs))
+        raise outside_a_workflow(f"{self.name} was called", "call it in app.run")
 
     async def call_async(self, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
         if tx := current_tx():
             return await self._call_in(tx, Awaiting(), args, kwargs)
         if self._is_nested():
             return await self._function(*args, **kwargs)
-        return await self._app._alone_async(self.name, lambda: self.call_async(args, kwargs))
+        raise outside_a_workflow(f"{self.name} was called", "call it in app.run_async")
 
     def _is_nested(self) -> bool:
         """Reports whether another tool's function is calling this read, which is then plain code."""

@@ -9,6 +9,7 @@ from typing import Any, TypeVar, cast
 from ._agent import running
 from ._current import current_tx, framework_calls
 from ._errors import Code, SluiceError
+from ._host import log
 from ._tx import BaseTx
 
 F = TypeVar("F", bound=Callable[..., Coroutine[Any, Any, Any]])
@@ -46,3 +47,17 @@ def require_adapter(tx: BaseTx, name: str) -> None:
         if call is not tx._run.enclosing_calls.get(advice) and running() is None:
             message = f"an agent called {name} without Sluice's adapter, so half of its work could commit: {advice}"
             tx.abort(SluiceError(message, Code.INVALID))
+
+
+def outside_a_workflow(what: str, how_to_stand_alone: str) -> SluiceError:
+    """Returns the error for a call or a submission that has no current run.
+
+    A workflow hands a call to a thread pool, and then aborts. Nothing tells that call from one that is meant to
+    commit alone, so the second kind has to say so.
+    """
+    message = (
+        f"{what} outside a workflow. To commit it alone, {how_to_stand_alone}. "
+        "A thread joins its starter's workflow through contextvars.copy_context().run"
+    )
+    log.warning("%s", message)  # a pool keeps the error to itself unless it is asked
+    return SluiceError(message, Code.INVALID)

@@ -12,7 +12,7 @@ from ._base_app import BaseApp
 from ._current import current_tx
 from ._errors import BadKey, Code, SluiceError
 from ._host import current_invocation
-from ._joining import must_be_awaited, require_adapter
+from ._joining import must_be_awaited, outside_a_workflow, require_adapter
 from ._json import decode, encode
 from ._signature import Codec, plain
 from ._style import Awaiting, Blocking, Job, finish
@@ -137,6 +137,8 @@ class Records(MutableMapping[str, T], Generic[T]):
         def write() -> None:
             self._unit().set(self.name, self._codec, self._checked(key), value)
 
+        if current_tx() is None and current_invocation.get(None) is None:
+            raise outside_a_workflow(f"{self.name} was written", "write it in app.run")
         if current_unit.get() is None:
             self._app.transactional(write)()
         else:
@@ -209,7 +211,7 @@ class Collections(BaseApp):
         return records
 
     def transactional(self, function: F) -> F:
-        """Makes a function over records a part of the current workflow. Outside a workflow each call commits alone.
+        """Makes a function over records a part of the current workflow. A call outside a workflow is an error.
 
         It runs at once, in this process, and again in each repair. Its writes join the workflow when it returns.
         If it raises, they are dropped.
@@ -229,14 +231,14 @@ class Collections(BaseApp):
                 require_adapter(tx, name)
                 return finish(run_as_unit(tx, name, body, Blocking()))
             _refuse_inside_a_tool(name)
-            return self._alone(name, lambda: call(*args, **kwargs))
+            raise outside_a_workflow(f"{name} was called", "call it in app.run")
 
         async def call_async(*args: Any, **kwargs: Any) -> Any:
             if tx := current_tx():
                 require_adapter(tx, name)
                 return await run_as_unit(tx, name, lambda: function(*args, **kwargs), Awaiting())
             _refuse_inside_a_tool(name)
-            return await self._alone_async(name, lambda: call_async(*args, **kwargs))
+            raise outside_a_workflow(f"{name} was called", "call it in app.run_async")
 
         is_async = inspect.iscoroutinefunction(function)
         return cast(F, functools.wraps(function)(must_be_awaited(name, call_async) if is_async else call))
