@@ -331,9 +331,6 @@ func TestSoundCallsWait(t *testing.T) {
 }
 
 func TestLongAnswer(t *testing.T) {
-	if knownbug.Open(t, "long-answer") {
-		return
-	}
 	play(t, "python3 $SCRIPTS/long_answer_with_refused_sign.py $SLUICE")
 }
 

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -28,7 +30,8 @@ var byteOrderMark = []byte("\ufeff")
 // classify reads a request's fate from the signs that its answer shows.
 func (d *Driver) classify(evidence *catalog.Evidence, r response) driver.Answer {
 	answer := driver.Answer{ServiceTime: serviceTime(r.serverTiming)}
-	if isWebPage(r.body) { // a proxy's login page or a maintenance page can have any status
+	r.body = driver.Mend(r.body) // so that the signs see what the result will say
+	if isWebPage(r) { // a proxy's login page or a maintenance page can have any status
 		evidence = evidence.ByBody()
 	}
 	success, refusal := evidence.Done.Match(r.status, r.body), evidence.Refused.Match(r.status, r.body)
@@ -43,7 +46,7 @@ func (d *Driver) classify(evidence *catalog.Evidence, r response) driver.Answer 
 		answer.Kind = driver.NotSeen
 	case refusal != nil:
 		answer.Kind, answer.StatusOnly = driver.Refused, !refusal.ReadsBody()
-	case done, evidence.Done == nil && r.status/100 == 2 && (evidence.Refused == nil || isWhole(r)):
+	case done, evidence.Done == nil && r.status/100 == 2 && (!evidence.NeedsBody(r.status) || isWhole(r)):
 		answer.Kind = driver.Done
 		return answer
 	case slices.Contains(d.service.HTTP.Retry, r.status):
@@ -60,6 +63,10 @@ func (d *Driver) classify(evidence *catalog.Evidence, r response) driver.Answer 
 	}
 	if answer.Kind == driver.NoAnswer && mayBeRefusal(evidence, r) {
 		answer.Reason += "; if that is the service's own refusal, describe it under refused"
+	} else if answer.Kind == driver.NoAnswer && r.status/100 == 2 && isWebPage(r) {
+		answer.Reason += "; that is a web page, which only a sign with contains can match"
+	} else if answer.Kind == driver.NoAnswer && mayBeCut(r) {
+		answer.Reason += "; " + mayBeCutReason
 	}
 	return answer
 }
@@ -78,14 +85,43 @@ func mayHideSign(evidence *catalog.Evidence, r response) bool {
 	return evidence.NeedsBody(r.status) && isDamaged(r) || evidence.MayHideRefusal(r.status, r.body)
 }
 
-func isWebPage(body []byte) bool {
-	return bytes.HasPrefix(bytes.TrimSpace(body), []byte("<")) && strings.HasPrefix(http.DetectContentType(body), "text/html")
+var (
+	htmlType = regexp.MustCompile(`(?i)^\s*(text/html|application/xhtml\+xml)`)
+	htmlTag  = regexp.MustCompile(`(?i)<(!doctype\s+html|html|meta)[\s>]`)
+)
+
+// isWebPage reports whether a body says that it is HTML, or looks so. Many frameworks call everything HTML
+// unless they are told otherwise, so that label is not believed of JSON or of an empty body.
+func isWebPage(r response) bool {
+	body := r.body
+	if r.tooLong {
+		body = bytes.TrimPrefix(r.head, byteOrderMark)
+	}
+	body = bytes.TrimSpace(body)
+	head := body[:min(len(body), headBytes)]
+	if bytes.HasPrefix(head, []byte("<")) && (strings.HasPrefix(http.DetectContentType(head), "text/html") || htmlTag.Match(head)) {
+		return true
+	}
+	if !htmlType.MatchString(r.contentType) {
+		return false
+	}
+	if r.tooLong {
+		return len(head) == 0 || head[0] != '{' && head[0] != '['
+	}
+	return len(body) > 0 && !gjson.ValidBytes(body)
+}
+
+const mayBeCutReason = "its answer may have been cut short, since it has no Content-Length and is not whole JSON"
+
+// mayBeCut reports whether neither HTTP nor the body itself shows that all of the body came. A number may have had more digits.
+func mayBeCut(r response) bool {
+	return r.unframed && !r.tooLong && (!gjson.ValidBytes(r.body) || unicode.IsDigit(rune(r.body[len(r.body)-1])))
 }
 
 // isDamaged reports whether a body may hide a sign, because it is too long, cut short, or neither text nor JSON,
 // as when it is compressed.
 func isDamaged(r response) bool {
-	return r.tooLong || isCutShort(r.body) || !utf8.Valid(r.body) && !gjson.ValidBytes(r.body)
+	return r.tooLong || isCutShort(r.body) || mayBeCut(r) || !utf8.Valid(r.body) && !gjson.ValidBytes(r.body)
 }
 
 // isFromService reports whether an answer that shows no sign is evidence that the service is up. A maintenance page,
@@ -97,7 +133,7 @@ func isFromService(r response) bool {
 	case r.status/100 == 3, r.status == http.StatusNotFound:
 		return gjson.ValidBytes(r.body)
 	}
-	return !isWebPage(r.body)
+	return !isWebPage(r)
 }
 
 // isWhole reports whether a body could have shown a sign. One that is too long, or cut short, may have been a refusal.
@@ -108,7 +144,7 @@ func isWhole(r response) bool {
 
 // result returns the body of a success as compact JSON without credentials, or nothing if that would not be what the service said.
 func (d *Driver) result(r response) []byte {
-	if !utf8.Valid(r.body) || isCutShort(r.body) {
+	if !utf8.Valid(r.body) || isCutShort(r.body) || mayBeCut(r) {
 		return nil
 	}
 	return d.bounded(d.credentials.Redact(compact(r)))
@@ -120,7 +156,7 @@ func isCutShort(body []byte) bool {
 	if isWhole(response{body: body}) {
 		return false
 	}
-	_, err := jsontext.AppendFormat(nil, body)
+	_, err := jsontext.AppendFormat(nil, body, jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true))
 	return errors.Is(err, io.ErrUnexpectedEOF)
 }
 
@@ -129,6 +165,8 @@ func unreadable(answer driver.Answer, r response) driver.Answer {
 	switch {
 	case isCutShort(r.body):
 		answer.Kind, answer.Reason = driver.NoAnswer, "its answer was cut short"
+	case mayBeCut(r):
+		answer.Kind, answer.Reason = driver.NoAnswer, mayBeCutReason
 	case !utf8.Valid(r.body):
 		answer.Kind, answer.Reason = driver.Failed, "its answer is not UTF-8"
 	}
@@ -153,7 +191,7 @@ func compact(r response) []byte {
 	case len(r.body) == 0:
 		return slices.Clone(null)
 	}
-	value, err := jsontext.AppendFormat(nil, r.body)
+	value, err := jsontext.AppendFormat(nil, driver.Mend(r.body))
 	if err != nil {
 		return template.AppendString(nil, string(r.body))
 	}
@@ -163,6 +201,9 @@ func compact(r response) []byte {
 // readRecord takes a version, and a value or a balance, from a body. It changes
 // nothing unless both are there.
 func readRecord(answer *driver.Answer, records *catalog.Records, body []byte) bool {
+	if records.Account { // a record's value is not mended, since it would be written back so
+		body = driver.Mend(body)
+	}
 	body, err := jsontext.AppendFormat(nil, body)
 	if err != nil {
 		return false

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -140,7 +141,7 @@ func (t *http1) connect(ctx context.Context, deadline time.Time) (*connection, e
 		return nil, context.DeadlineExceeded
 	}
 	for c := t.take(); c != nil; c = t.take() {
-		if c.conn.SetDeadline(deadline) == nil && c.alive() {
+		if c.alive(deadline) {
 			return c, nil
 		}
 		c.close()
@@ -239,8 +240,22 @@ func (c *connection) close() {
 // alive reports whether the service has left an idle connection open. Without
 // this look, a call to a service that cannot deduplicate would end in doubt
 // whenever the service had restarted or dropped its idle connections.
-func (c *connection) alive() bool {
-	return time.Since(c.idleSince) <= idleLifetime && socket.Silent(c.tcp)
+// It also sets the connection's deadline.
+func (c *connection) alive(deadline time.Time) bool {
+	return time.Since(c.idleSince) <= idleLifetime && !c.hasBuffered() && c.conn.SetDeadline(deadline) == nil && socket.Silent(c.tcp)
+}
+
+// hasBuffered reports whether TLS has taken more from the socket than the last answer, such as a second copy of it.
+// The next request would take that for its own answer. A read whose deadline has passed returns only what is buffered.
+func (c *connection) hasBuffered() bool {
+	if c.conn == c.tcp {
+		return false
+	}
+	if c.conn.SetReadDeadline(time.Unix(1, 0)) != nil {
+		return true
+	}
+	n, err := c.conn.Read(c.first[:1])
+	return n > 0 || !errors.Is(err, os.ErrDeadlineExceeded)
 }
 
 func (c *connection) exchange(r *request, maxBody int) (got response, reusable bool, err error) {
@@ -274,18 +289,42 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	return n, nil
 }
 
+// These are fasthttp's lengths of a body that has no Content-Length.
+const chunked, untilClosed = -1, -2
+
+// readHead returns the first bytes of a body that has at least that many, given what has been read of it.
+func readHead(read []byte, reader *bufio.Reader, size int) []byte {
+	if len(read) >= size {
+		return slices.Clone(read[:size])
+	}
+	more, _ := reader.Peek(size - len(read)) // fewer, if the connection fails
+	return slices.Concat(read, more)
+}
+
 func readResponse(reader *bufio.Reader, maxBody int) (got response, reusable bool, err error) {
 	parsed := fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseResponse(parsed)
-	err = parsed.ReadLimitBody(reader, maxBody)
-	if got.tooLong = errors.Is(err, fasthttp.ErrBodyTooLarge); err != nil && !got.tooLong {
+	parsed.SkipBody = true // since reading it overwrites how it was framed
+	if err = parsed.ReadLimitBody(reader, maxBody); err != nil {
 		return response{}, false, err
 	}
 	got.status = parsed.StatusCode()
+	if length := parsed.Header.ContentLength(); got.status >= 200 && got.status != http.StatusNoContent && got.status != http.StatusNotModified {
+		got.unframed = length == untilClosed
+		if err = parsed.ReadBody(reader, maxBody); err == nil && length == chunked {
+			err = parsed.Header.ReadTrailer(reader)
+		}
+	}
+	if got.tooLong = errors.Is(err, fasthttp.ErrBodyTooLarge); err != nil && !got.tooLong {
+		return response{}, false, err
+	}
 	got.serverTiming = string(parsed.Header.Peek("Server-Timing"))
 	got.retryAfter, got.date = string(parsed.Header.Peek("Retry-After")), string(parsed.Header.Peek("Date"))
 	got.age = string(bytes.Join(parsed.Header.PeekAll("Age"), []byte(",")))
-	if !got.tooLong {
+	got.contentType = string(parsed.Header.ContentType())
+	if got.tooLong {
+		got.head = readHead(parsed.Body(), reader, min(headBytes, maxBody+1))
+	} else {
 		got.body = slices.Clone(parsed.Body())
 	}
 	return got, !got.tooLong && got.status >= 200 && !parsed.ConnectionClose(), nil

@@ -67,13 +67,14 @@ func (t *http2) roundTrip(ctx context.Context, deadline time.Time, r *request) (
 	defer incoming.Body.Close()
 	got := response{
 		status:       incoming.StatusCode,
+		contentType:  incoming.Header.Get("Content-Type"),
 		serverTiming: incoming.Header.Get("Server-Timing"),
 		retryAfter:   incoming.Header.Get("Retry-After"),
 		date:         incoming.Header.Get("Date"),
 		age:          strings.Join(incoming.Header.Values("Age"), ","),
 	}
 	if got.body, err = io.ReadAll(io.LimitReader(incoming.Body, int64(t.maxBody)+1)); len(got.body) > t.maxBody {
-		got.body, got.tooLong = nil, true
+		got.body, got.head, got.tooLong = nil, got.body, true
 	}
 	return got, err
 }

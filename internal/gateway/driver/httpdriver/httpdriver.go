@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tidwall/gjson"
 
 	"sluice/internal/catalog"
@@ -92,6 +93,8 @@ func (d *Driver) Load(ctx context.Context, deadline time.Time, records *catalog.
 		answer.Kind, answer.Reason = driver.Refused, fmt.Sprintf("it is longer than max_answer, %d bytes", d.service.MaxAnswer)
 	case !gjson.ValidBytes(response.body): // perhaps a maintenance page
 		answer.Kind, answer.Reason = driver.NoAnswer, "its answer is not JSON"
+	case !records.Account && !jsontext.Value(response.body).IsValid():
+		answer.Kind, answer.Reason = driver.Refused, "the answer repeats a name, or has text that is not Unicode"
 	case namesAnother(records, response.body, key):
 		answer.Kind = driver.Refused
 		answer.Reason = fmt.Sprintf("the answer's %q names another record, or spells this one's key differently", records.KeyPath)
@@ -176,7 +179,8 @@ func (d *Driver) Lookup(ctx context.Context, deadline time.Time, call *driver.Ca
 		answer.ServiceClock, _ = http.ParseTime(response.date) // zero if there is none
 	case driver.Done:
 		if path != "" {
-			response.body = []byte(gjson.GetBytes(response.body, path).Raw)
+			response.body = []byte(gjson.GetBytes(driver.Mend(response.body), path).Raw)
+			response.unframed = response.unframed && len(response.body) == 0
 		}
 		answer.Value = d.result(response)
 	case driver.Refused: // by a status alone, perhaps an ingress's during a deployment: ask again

@@ -10,6 +10,9 @@ import (
 // idleLifetime is how long a connection is kept unused.
 const idleLifetime = 30 * time.Second
 
+// headBytes is how much of a body is searched for the marks of a web page.
+const headBytes = 1024
+
 // errNotSent is wrapped by a failure that came before any of the request left.
 var errNotSent = errors.New("not sent")
 
@@ -43,9 +46,11 @@ func (r *request) recycle() {
 }
 
 type response struct {
-	status  int
-	body    []byte
-	tooLong bool // the body was dropped
+	status   int
+	body     []byte
+	tooLong  bool   // the body was dropped
+	head     []byte // of a body that was dropped
+	unframed bool   // the body ended with its connection, so HTTP does not show whether all of it came
 
-	serverTiming, retryAfter, date, age string
+	contentType, serverTiming, retryAfter, date, age string
 }

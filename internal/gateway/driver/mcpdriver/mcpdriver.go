@@ -54,7 +54,7 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 	switch {
 	case errors.Is(ctx.Err(), context.DeadlineExceeded):
 		d.probe(s)
-	case ctx.Err() == nil && replyIn(err) == nil:
+	case post.forgotten.Load(), ctx.Err() == nil && replyIn(err) == nil:
 		d.drop(s)
 	}
 	if reason := post.turnedAway.Load(); reason != nil {
@@ -146,12 +146,13 @@ func (d *Driver) bounded(value []byte) []byte {
 
 // valueOf returns a result's structured content; or else its one text, as JSON if it is that; or else its whole content.
 func valueOf(result []byte) []byte {
+	result = driver.Mend(result)
 	value := gjson.GetBytes(result, "structuredContent")
 	if value.Type == gjson.Null {
 		value = gjson.GetBytes(result, "content")
 		if parts := value.Array(); len(parts) == 1 && parts[0].Get("type").Str == "text" {
 			value = parts[0].Get("text")
-			if parsed, err := jsontext.AppendFormat(nil, value.Str); err == nil {
+			if parsed, err := jsontext.AppendFormat(nil, driver.Mend([]byte(value.Str))); err == nil {
 				return parsed
 			}
 		}

@@ -171,6 +171,7 @@ type post struct {
 	recording
 	begun      atomic.Bool
 	turnedAway atomic.Pointer[string] // why it is known to have had no effect
+	forgotten  atomic.Bool            // the server does not know the session
 }
 
 type postKey struct{}
@@ -216,6 +217,7 @@ func (p *poster) RoundTrip(request *http.Request) (*http.Response, error) {
 		watched.turnedAway.Store(new("cannot connect: " + driver.Describe(err)))
 	} else if err == nil && isTurnedAway(request, response.StatusCode) {
 		watched.turnedAway.Store(new(fmt.Sprintf("the server answered %d", response.StatusCode)))
+		watched.forgotten.Store(response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusBadRequest)
 	}
 	return response, err
 }

@@ -1,0 +1,21 @@
+# long-answer: a long 200 counted as no answer
+
+## How it showed
+
+With `done = "2xx"` and `refused = { status = [422] }`, a 200 of 300 kB was sent again and again, and its call hung.
+
+## Cause
+
+`"2xx"` asked for the whole body whenever any refusal was declared.
+
+## Fix
+
+It asks for the body only if a sign that reads the body allows this status.
+
+## Tests
+
+`TestALongAnswerIsDoneUnlessASignWithItsStatusReadsTheBody` in `internal/gateway/driver/httpdriver`, and `TestLongAnswer` in `internal/lab/repro`.
+
+## Cost
+
+None.

@@ -1,0 +1,21 @@
+# mcp-session-never-reopened: a forgotten MCP session was used for ever
+
+## How it showed
+
+After the official Python server restarted, a gateway never delivered to it again.
+
+## Cause
+
+That server's 404 carries a JSON-RPC error with an id. The driver took it for a reply within a live session, and kept the session.
+
+## Fix
+
+A call that is turned away with 404, or with 400 within a session, drops the session whatever its body says.
+
+## Tests
+
+`TestAnMCPSessionThatThePythonServerHasForgottenIsOpenedAgain` in `internal/gateway/driver/drivers`.
+
+## Cost
+
+None.
