@@ -234,9 +234,6 @@ func TestErrorForACommit(t *testing.T) {
 }
 
 func TestMcpSaysStartOver(t *testing.T) {
-	if knownbug.Open(t, "mcp-says-start-over") {
-		return
-	}
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py mcp_begins_an_id_that_an_sdk_committed")
 }
 

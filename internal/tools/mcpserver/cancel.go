@@ -90,6 +90,9 @@ func (c *cancellations) track(request *message, cancel context.CancelFunc) (forg
 }
 
 func (c *cancellations) cancel(session string, id any) {
+	if session == "" {
+		return // any client may have a request with that id. One of 2026-07-28 has no session, and cancels by hanging up
+	}
 	switch id.(type) {
 	case string, float64: // other values are not ids, and comparing them can panic
 	default:

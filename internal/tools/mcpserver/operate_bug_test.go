@@ -12,16 +12,12 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"sluice/client"
-	"sluice/internal/lab/knownbug"
 	"sluice/sdk/scenarios"
 )
 
 // The official Go client has no session in the 2026-07-28 revision, numbers its requests as every
 // other client does, and sends notifications/cancelled as well as hanging up.
 func TestAClientThatGivesUpDoesNotAbortAnotherClientsWorkflow(t *testing.T) {
-	if knownbug.Open(t, "mcp-cancel-hits-another") {
-		return
-	}
 	t.Parallel()
 	rig, shop := scenarios.StartShop(t, scenarios.Build(t, "sluice/cmd/sluice"), time.Minute)
 	url := serveHTTP(t, client.Config{Gateways: rig.GatewayAddrs()})
@@ -91,9 +87,6 @@ func (s *stage) statusWithin(patience time.Duration, tool string, arguments obje
 }
 
 func TestAbortWithdrawsARequestForAnApprovalThatWasConfiguredLater(t *testing.T) {
-	if knownbug.Open(t, "approval-not-withdrawn") {
-		return
-	}
 	t.Parallel()
 	s := startAskingShop(t, strings.Replace(scenarios.WireTool, "approval = \"1h\"\n", "", 1))
 	s.call("abort", nil, statusAborted)
@@ -121,9 +114,6 @@ func TestAbortWithdrawsARequestForAnApprovalThatWasConfiguredLater(t *testing.T)
 
 // A model whose commit had no answer begins the id again, as the tool's description says that it safely may.
 func TestAWorkflowThatIsSaidToHaveAbortedDoesNotCommit(t *testing.T) {
-	if knownbug.Open(t, "mcp-aborted-then-commits") {
-		return
-	}
 	t.Parallel()
 	s := startAskingShop(t, scenarios.WireTool)
 	s.call("wire", s.text("10"), statusHeld)
@@ -141,9 +131,6 @@ func TestAWorkflowThatIsSaidToHaveAbortedDoesNotCommit(t *testing.T) {
 }
 
 func TestPreviewDoesNotCallAnAbortedWorkflowOpen(t *testing.T) {
-	if knownbug.Open(t, "mcp-preview-of-aborted") {
-		return
-	}
 	t.Parallel()
 	s := startAskingShop(t)
 	s.call("charge", s.text("a"), statusOK)
@@ -152,4 +139,34 @@ func TestPreviewDoesNotCallAnAbortedWorkflowOpen(t *testing.T) {
 	}
 	s.expect(10, "charge(a)", "refund(a)")
 	s.call("preview", nil, statusAborted)
+}
+
+func TestBeginningAnIDWhoseCommitWaitsGivesTheHandleThatWithdrawsIt(t *testing.T) {
+	t.Parallel()
+	s := startAskingShop(t, scenarios.WireTool)
+	s.call("wire", s.text("10"), statusHeld)
+	s.call("commit", nil, statusWaiting)
+	digest, first := s.rig.Asked(t, s.name), s.handle
+
+	equal(t, "the handle", s.call("begin", object{"id": s.name}, statusWaiting).Workflow, first)
+	s.call("abort", nil, statusAborted)
+	if _, err := s.rig.Operate(t, "approve", s.name, digest); err == nil {
+		t.Error("a yes was taken after the abort")
+	}
+}
+
+func TestAnotherServerDoesNotSayThatAWorkflowWhoseCommitWaitsHasAborted(t *testing.T) {
+	t.Parallel()
+	s := startAskingShop(t, scenarios.WireTool)
+	s.call("wire", s.text("10"), statusHeld)
+	s.call("commit", nil, statusWaiting)
+	digest := s.rig.Asked(t, s.name)
+
+	other := connect(t, serveHTTP(t, client.Config{Gateways: s.rig.GatewayAddrs()}), "")
+	other.call("abort", object{"workflow": s.handle}, statusUnknown, "MAY STILL COMMIT")
+	other.call("begin", object{"id": s.name}, statusOpen)
+	other.call("abort", nil, statusUnknown, "MAY STILL COMMIT")
+	s.rig.Judge(t, "approve", s.name, digest)
+	equal(t, "after the yes", s.answer().Status, statusCommitted)
+	other.call("abort", nil, statusCommitted, "Too late")
 }

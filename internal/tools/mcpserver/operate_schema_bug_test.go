@@ -6,7 +6,6 @@ import (
 
 	"sluice/client"
 	"sluice/client/clienttest"
-	"sluice/internal/lab/knownbug"
 )
 
 // declareBesideASoundFunction starts a cluster and a worker with two functions. It reports false if the cluster refuses them.
@@ -25,9 +24,6 @@ func declareBesideASoundFunction[In any](t *testing.T, tool client.Tool) (client
 }
 
 func TestOneFunctionsSchemaDoesNotStopTheServer(t *testing.T) {
-	if knownbug.Open(t, "mcp-schema-panics") {
-		return
-	}
 	for name, schema := range map[string]string{
 		"an optional header": `{"type":"object","properties":{"region":{"anyOf":[{"type":"string"},{"type":"null"}],"x-mcp-header":"Region"}}}`,
 		"a large bound":      `{"type":"object","properties":{"n":{"type":"number","maximum":1e400}}}`,
@@ -45,15 +41,16 @@ func TestOneFunctionsSchemaDoesNotStopTheServer(t *testing.T) {
 			s, err := dial(t.Context(), Config{Client: config})
 			must(t, err)
 			s.client.Close()
+			m := connect(t, serveHTTP(t, config), "")
+			m.call("begin", nil, statusOpen)
+			m.call("odd", nil, statusOK)
+			m.call("commit", nil, statusCommitted)
 		})
 	}
 }
 
 // Before 2026-07-28 MCP has only objects in "properties". @modelcontextprotocol/sdk refuses the whole list of tools for one that is not.
 func TestAFieldOfAnyTypeIsOfferedWithAnObjectForItsSchema(t *testing.T) {
-	if knownbug.Open(t, "mcp-boolean-property") {
-		return
-	}
 	type note struct {
 		Value any `json:"value"`
 	}

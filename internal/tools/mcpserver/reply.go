@@ -185,6 +185,9 @@ func aborted(id string, cause error) reply {
 			return reply{Status: statusAborted, Code: code, Message: fmt.Sprintf(
 				"NOT committed: a service refused the workflow's changes (%s). Nothing that it held will happen, and what it did "+
 					"is being undone. The same calls would be refused again. To try different ones, call begin with id=%q.", reason, id)}
+		case api.Error_ID_REUSED:
+			return reply{Status: statusAborted, Code: code, Message: fmt.Sprintf(
+				"Nothing was begun, since the id belongs to other work (%s). If yours is not that work, call begin with another id.", reason)}
 		case api.Error_DENIED:
 			return reply{Status: statusAborted, Code: code, Message: fmt.Sprintf(
 				"The workflow was %s. Nothing that it held will happen, and what it did is being undone. That answer is final: do not try the same work again.", reason)}
@@ -197,6 +200,12 @@ func aborted(id string, cause error) reply {
 func unknown(id, reason string) reply {
 	return reply{Status: statusUnknown, Message: fmt.Sprintf(
 		"This handle cannot be used, and the workflow is not known to have committed: %s. Call begin with id=%q, which either says that it has committed or lets you start over. An id never commits twice.", reason, id)}
+}
+
+func openElsewhere(id, preface string) reply {
+	return reply{Status: statusUnknown, Message: fmt.Sprintf(
+		"%s Workflow %q has an attempt that is still open, and MAY STILL COMMIT, as when a person approves it. Only its own handle, on the server that began it, "+
+			"or an operator can abort that attempt. Do not report the work as done or as cancelled. Send this request again later to hear how it has ended.", preface, id)}
 }
 
 func (c call) String() string { return fmt.Sprintf("%s(%s)", c.tool.offeredAs, c.arguments) }

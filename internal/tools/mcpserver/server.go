@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
@@ -45,7 +46,9 @@ type server struct {
 	mcp     *mcp.Server
 	client  *client.Client
 	timeout time.Duration
-	maxWait time.Duration // 0 if no tool needs approval
+	maxWait time.Duration
+	// hasApprovals is set if some tool needed approval when the catalog was read. Then a wait does not count towards the time-out.
+	hasApprovals bool
 
 	cancellations cancellations
 
@@ -74,9 +77,7 @@ func dial(ctx context.Context, config Config) (*server, error) {
 		return nil, err
 	}
 	s := &server{client: c, timeout: cmp.Or(config.Timeout, DefaultTimeout), workflows: map[attemptKey]*workflow{}}
-	if slices.ContainsFunc(c.Tools(), needsApproval) {
-		s.maxWait = cmp.Or(config.MaxWait, defaultTimeout)
-	}
+	s.maxWait, s.hasApprovals = cmp.Or(config.MaxWait, defaultTimeout), slices.ContainsFunc(c.Tools(), needsApproval)
 	s.mcp = mcp.NewServer(&mcp.Implementation{Name: "sluice", Title: "Sluice", Version: "1"}, &mcp.ServerOptions{
 		Instructions: instructions,
 		Capabilities: &mcp.ServerCapabilities{Tools: &mcp.ToolCapabilities{}},
@@ -88,14 +89,32 @@ func dial(ctx context.Context, config Config) (*server, error) {
 	s.add(commitTool(c.Tools()), s.steer(doCommit))
 	s.add(abortTool, s.steer(doAbort))
 	for _, tool := range c.Tools() {
-		offered, handleName, err := offer(tool, c.Tools())
-		if err != nil {
-			c.Close()
-			return nil, fmt.Errorf("the schema of tool %s: %w", tool.Name, err)
-		}
-		s.add(offered, s.call(catalogTool{tool, offered.Name}, handleName))
+		s.addCatalogTool(tool, c.Tools())
 	}
 	return s, nil
+}
+
+// addCatalogTool offers a tool even if the MCP library refuses its schema. The schema then goes
+// in the description, and the gateway checks the arguments as it always does.
+func (s *server) addCatalogTool(tool *api.Tool, catalog []*api.Tool) {
+	offered, handleName := offer(tool, catalog)
+	handle := s.call(catalogTool{tool, offered.Name}, handleName)
+	refusal := s.tryToAdd(offered, handle)
+	if refusal != nil {
+		offered.Description += " Its other arguments follow this JSON Schema: " + tool.SchemaJson
+		offered.InputSchema = withHandle(object{}, handleName)
+		refusal = s.tryToAdd(offered, handle)
+	}
+	if refusal != nil {
+		slog.Warn("a tool cannot be offered over MCP", "tool", tool.Name, "reason", refusal)
+	}
+}
+
+// tryToAdd returns the panic with which the MCP library refuses a tool.
+func (s *server) tryToAdd(tool *mcp.Tool, handle handler) (refusal any) {
+	defer func() { refusal = recover() }()
+	s.add(tool, handle)
+	return nil
 }
 
 // onlyTools refuses what the server does not declare. The library would answer with empty lists.
@@ -168,6 +187,7 @@ func (s *server) ask(text string, r *request) reply {
 	} else {
 		answer = s.recall(r.ctx, h)
 	}
+	answer = s.confirmAbort(r.ctx, h.attemptKey, answer)
 	if r.do == doCommit && answer.made != nil && !r.named.equals(answer.made) {
 		return tooLate(answer, r.named)
 	}
@@ -176,9 +196,7 @@ func (s *server) ask(text string, r *request) reply {
 
 // recall says what became of a workflow that has ended, or that another process began.
 func (s *server) recall(ctx context.Context, h handle) reply {
-	ctx, cancel := context.WithTimeout(ctx, outcomeTimeout)
-	defer cancel()
-	outcome, err := s.client.Outcome(ctx, h.id)
+	outcome, err := outcomeOf(ctx, s.client, h.id)
 	switch {
 	case err != nil:
 		return unknown(h.id, err.Error())
@@ -186,8 +204,61 @@ func (s *server) recall(ctx context.Context, h handle) reply {
 		return committed(h.id, outcome.Epoch, json.RawMessage(outcome.ResultJson), outcome.Attempt != h.attempt)
 	case outcome.State == api.Outcome_ABORTED && outcome.Attempt == h.attempt:
 		return aborted(h.id, outcome.Error)
+	case outcome.State == api.Outcome_OPEN:
+		return s.stillOpen(h.id, "This handle cannot be used here.")
 	}
 	return unknown(h.id, "it has ended or timed out, or it was begun on another MCP server")
+}
+
+func outcomeOf(ctx context.Context, cluster *client.Client, id string) (*api.Outcome, error) {
+	ctx, cancel := context.WithTimeout(ctx, outcomeTimeout)
+	defer cancel()
+	return cluster.Outcome(ctx, id)
+}
+
+// confirmAbort lets the news of an abort stand only if no other attempt of the id has committed, or is about to.
+// An attempt knows only its own end, but the model is told of the workflow's:
+//
+//	a commit waits for a person                 the model begins the id again, and aborts
+//	it is told that nothing will happen         the person says yes, and the transfer goes out
+func (s *server) confirmAbort(ctx context.Context, ended attemptKey, answer reply) reply {
+	if answer.Status != statusAborted {
+		return answer
+	}
+	switch outcome, err := outcomeOf(ctx, s.client, ended.id); {
+	case err != nil:
+		return unknown(ended.id, "its attempt has aborted, but the cluster does not say whether another is open")
+	case outcome.State == api.Outcome_COMMITTED:
+		return committed(ended.id, outcome.Epoch, json.RawMessage(outcome.ResultJson), true)
+	case outcome.State == api.Outcome_OPEN && outcome.Attempt != ended.attempt:
+		return s.stillOpen(ended.id, "This handle's attempt has aborted.")
+	}
+	return answer
+}
+
+// stillOpen tells of an attempt of the id that is open, and that the request's handle does not reach.
+func (s *server) stillOpen(id, preface string) reply {
+	if h, ok := s.committing(id); ok {
+		answer := waiting(h)
+		answer.Message = preface + " " + answer.Message
+		return answer
+	}
+	return openElsewhere(id, preface)
+}
+
+// committing returns the handle of an attempt of the id whose commit has no answer yet, if this server has one.
+func (s *server) committing(id string) (handle, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key, w := range s.workflows {
+		if key.id != id {
+			continue
+		}
+		if h, ok := w.handleOfCommit(); ok {
+			return h, true
+		}
+	}
+	return handle{}, false
 }
 
 func (s *server) begin(ctx context.Context, arguments json.RawMessage) reply {
@@ -195,12 +266,15 @@ func (s *server) begin(ctx context.Context, arguments json.RawMessage) reply {
 	if err != nil {
 		return invalid(err)
 	}
+	if h, ok := s.committing(spec.ID); ok {
+		return waiting(h)
+	}
 	if !s.admit() {
 		return invalid(fmt.Errorf("%d workflows are open already; commit or abort some", maxOpen))
 	}
-	w := newWorkflow(spec)
-	if s.maxWait > 0 {
-		w.keepOwnTime(s.maxWait)
+	w := newWorkflow(spec, s.maxWait)
+	if s.hasApprovals {
+		w.keepOwnTime()
 	}
 	life, end := context.WithCancel(context.Background())
 	go func() {
@@ -212,7 +286,7 @@ func (s *server) begin(ctx context.Context, arguments json.RawMessage) reply {
 	if answer.Status != statusOpen {
 		end() // nobody has its handle
 	}
-	return answer
+	return s.confirmAbort(ctx, attemptKey{id: spec.ID}, answer) // an SDK may have committed the id, with an input
 }
 
 func (s *server) specify(arguments json.RawMessage) (client.Workflow, error) {

@@ -95,16 +95,22 @@ type catalogTool struct {
 
 // offer describes one of the catalog's tools to MCP clients, and names the argument
 // that carries the handle. Either name gets a prefix if it is taken.
-func offer(tool *api.Tool, catalog []*api.Tool) (offered *mcp.Tool, handleName string, err error) {
-	schema := object{}
-	if strings.HasPrefix(strings.TrimSpace(tool.SchemaJson), "{") { // and is not true, or missing
-		decoder := json.NewDecoder(strings.NewReader(tool.SchemaJson))
-		decoder.UseNumber()
-		if err := decoder.Decode(&schema); err != nil {
-			return nil, "", err
-		}
+func offer(tool *api.Tool, catalog []*api.Tool) (offered *mcp.Tool, handleName string) {
+	var schema object
+	decoder := json.NewDecoder(strings.NewReader(tool.SchemaJson))
+	decoder.UseNumber()
+	if decoder.Decode(&schema) != nil || schema == nil { // it is true, or missing
+		schema = object{}
 	}
 	properties, _ := schema["properties"].(object)
+	for name, property := range properties {
+		switch property { // some clients refuse the whole list of tools for a schema that is not an object
+		case true:
+			properties[name] = object{}
+		case false:
+			properties[name] = object{"not": object{}}
+		}
+	}
 	for handleName = "workflow"; properties[handleName] != nil; {
 		handleName = "sluice_" + handleName
 	}
@@ -117,7 +123,7 @@ func offer(tool *api.Tool, catalog []*api.Tool) (offered *mcp.Tool, handleName s
 		Description: strings.TrimSpace(tool.Description + " " + note),
 		Annotations: &mcp.ToolAnnotations{ReadOnlyHint: tool.Tier == tierRead, DestructiveHint: new(false)}, // only commit is
 		InputSchema: withHandle(schema, handleName),
-	}, handleName, nil
+	}, handleName
 }
 
 func freeName(tool *api.Tool, catalog []*api.Tool) string {

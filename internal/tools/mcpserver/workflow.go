@@ -52,10 +52,11 @@ type workflow struct {
 	ended    chan struct{}
 	ending   reply // set before ended is closed
 
-	timeout     time.Duration
-	maxWait     time.Duration             // how long a request waits for a person; 0 if no tool needs one
-	askingSince atomic.Pointer[time.Time] // set while a commit that needs a yes has no answer
-	tx          atomic.Pointer[client.Tx] // of the latest run
+	timeout         time.Duration
+	maxWait         time.Duration             // how long a request waits for the answer to a commit
+	committingSince atomic.Pointer[time.Time] // set while a commit has no answer
+	sealed          atomic.Pointer[handle]    // of the run that was last sent to commit
+	tx              atomic.Pointer[client.Tx] // of the latest run
 
 	// Only run's goroutine uses these.
 	handle     handle
@@ -66,13 +67,13 @@ type workflow struct {
 	stale      reply    // the news that came with this run's handle
 }
 
-func newWorkflow(spec client.Workflow) *workflow {
-	return &workflow{spec: spec, timeout: spec.Timeout, requests: make(chan *request), ended: make(chan struct{}), deadline: time.Now().Add(spec.Timeout)}
+func newWorkflow(spec client.Workflow, maxWait time.Duration) *workflow {
+	return &workflow{spec: spec, maxWait: maxWait, timeout: spec.Timeout, requests: make(chan *request), ended: make(chan struct{}), deadline: time.Now().Add(spec.Timeout)}
 }
 
 func (w *workflow) ask(r *request) reply {
 	r.reply = make(chan reply, 1)
-	impatient := time.Tick(w.maxWait) // nil for 0
+	impatient := time.Tick(w.maxWait)
 	for queue := w.requests; ; {
 		if r.do == doAbort {
 			w.withdraw(r.abortCause())
@@ -81,8 +82,8 @@ func (w *workflow) ask(r *request) reply {
 		case queue <- r:
 			queue = nil
 		case <-impatient:
-			if w.askingSince.Load() != nil && len(r.reply) == 0 && r.do != doAbort {
-				return waiting()
+			if h, ok := w.handleOfCommit(); ok && len(r.reply) == 0 && r.do != doAbort {
+				return waiting(h)
 			}
 		case answer := <-r.reply:
 			return answer
@@ -117,7 +118,7 @@ func (w *workflow) run(ctx context.Context, c *client.Client, begun func()) {
 		}
 		// The run is timed as one step, so that a repair's claims last while the model does it again.
 		result, err := client.Step(ctx, tx, "model", tx.Run(), func(ctx context.Context) (json.RawMessage, error) {
-			return w.serve(ctx, tx)
+			return w.serve(ctx, c, tx)
 		})
 		w.givenUp = err
 		return result, err
@@ -132,8 +133,8 @@ func (w *workflow) run(ctx context.Context, c *client.Client, begun func()) {
 }
 
 // serve does what the model asks until that is to commit, and returns the result to commit with.
-func (w *workflow) serve(ctx context.Context, tx *client.Tx) (json.RawMessage, error) {
-	w.stopAsking()
+func (w *workflow) serve(ctx context.Context, cluster *client.Client, tx *client.Tx) (json.RawMessage, error) {
+	w.stopCommitting()
 	for overdue := w.overdue(); ; {
 		var r *request
 		select {
@@ -153,12 +154,15 @@ func (w *workflow) serve(ctx context.Context, tx *client.Tx) (json.RawMessage, e
 		case r.do == doBegin:
 			r.reply <- begun(w.handle, w.timeout)
 		case r.do == doPreview:
+			if err := w.checkOpen(r.ctx, cluster); err != nil {
+				return nil, err
+			}
 			r.reply <- previewed(w.handle, w.calls, time.Until(w.deadline))
 		case r.do == doCommit && !r.named.describes(w.calls):
 			r.reply <- mismatched(w.handle, r.named, w.calls)
 		case r.do == doCommit:
 			w.committing = r
-			w.startAsking()
+			w.startCommitting()
 			return r.record(), nil
 		default:
 			// If the caller gives up meanwhile the attempt aborts, since the model cannot know what the call did.
@@ -169,6 +173,18 @@ func (w *workflow) serve(ctx context.Context, tx *client.Tx) (json.RawMessage, e
 			r.reply <- answered(w.handle, c)
 		}
 	}
+}
+
+// checkOpen returns an error if the cluster has ended the attempt, as an operator or the idle limit may.
+// A gateway does not tell an attempt that is thinking of that.
+func (w *workflow) checkOpen(ctx context.Context, cluster *client.Client) error {
+	switch outcome, _ := outcomeOf(ctx, cluster, w.spec.ID); {
+	case outcome.GetState() == api.Outcome_COMMITTED:
+		return errors.New("another attempt has committed")
+	case outcome.GetState() == api.Outcome_ABORTED && outcome.Attempt == w.handle.attempt:
+		return outcome.Error
+	}
+	return nil
 }
 
 // make adds a call to the run. It returns an error only if the attempt cannot go on.
@@ -211,6 +227,7 @@ func (w *workflow) repair(ctx context.Context, tx *client.Tx) (same bool, err er
 
 func (c call) failed() bool { return c.answer.Kind == api.Answer_FAILED }
 
+// toldSameAs compares all that the model was told, of which a refusal's reason is often the most.
 func (c call) toldSameAs(other call) bool {
-	return c.answer.Kind == other.answer.Kind && bytes.Equal(c.answer.Value, other.answer.Value)
+	return c.answer.Kind == other.answer.Kind && bytes.Equal(c.answer.Value, other.answer.Value) && c.reason() == other.reason()
 }

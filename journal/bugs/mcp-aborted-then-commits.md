@@ -1,0 +1,23 @@
+# mcp-aborted-then-commits: MCP said that a workflow had aborted, and it then committed
+
+## How it showed
+
+A commit waited for approval. The model began the id again and aborted, and was told that nothing would happen. A yes then made the transfer.
+
+## Cause
+
+`begin` opened a second attempt, and the answer to `abort` spoke of the workflow although only that attempt had ended.
+
+## Fix
+
+The server says `aborted` only after the cluster has confirmed that no other attempt of the id has committed or is open. Otherwise it says `committed`, or `waiting` with
+the handle that withdraws the commit, or that an attempt elsewhere may still commit. A `begin` of an id whose commit waits on this server returns that commit's handle.
+
+## Tests
+
+`TestAWorkflowThatIsSaidToHaveAbortedDoesNotCommit`, `TestBeginningAnIDWhoseCommitWaitsGivesTheHandleThatWithdrawsIt` and
+`TestAnotherServerDoesNotSayThatAWorkflowWhoseCommitWaitsHasAborted` in `internal/tools/mcpserver`.
+
+## Cost
+
+One query for each abort. If the cluster does not answer it in 10 s, the model is told `unknown`.

@@ -1,0 +1,21 @@
+# mcp-boolean-property: a field of any type hid every tool from some clients
+
+## How it showed
+
+A Go function's `any` field has the schema `true`. The official TypeScript SDK refused the whole list of tools.
+
+## Cause
+
+Before 2026-07-28, MCP allows only objects as the schemas of properties.
+
+## Fix
+
+The server writes `{}` for `true`, and `{"not": {}}` for `false`.
+
+## Tests
+
+`TestAFieldOfAnyTypeIsOfferedWithAnObjectForItsSchema` in `internal/tools/mcpserver`.
+
+## Cost
+
+None.

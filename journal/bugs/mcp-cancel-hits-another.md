@@ -1,0 +1,21 @@
+# mcp-cancel-hits-another: one client's cancellation aborted another's workflow
+
+## How it showed
+
+Two clients of the 2026-07-28 revision shared a token. One gave a call up, and the other's call with the same JSON-RPC id was cancelled, which aborted its workflow.
+
+## Cause
+
+That revision has no sessions, so all its clients counted as one.
+
+## Fix
+
+A cancellation with no session is ignored. Such a client cancels its own request by hanging up.
+
+## Tests
+
+`TestAClientThatGivesUpDoesNotAbortAnotherClientsWorkflow` in `internal/tools/mcpserver`.
+
+## Cost
+
+None.

@@ -1,0 +1,21 @@
+# mcp-preview-of-aborted: `preview` called an aborted workflow open
+
+## How it showed
+
+After `sluice abort` and the refund, `preview` said that the workflow was open, and that its charge was done.
+
+## Cause
+
+`preview` answered from the server's own list, and a gateway does not tell an attempt that is thinking of its end.
+
+## Fix
+
+`preview` first asks the cluster for the id's outcome. If its attempt has aborted, or another has committed, the workflow ends and says so.
+
+## Tests
+
+`TestPreviewDoesNotCallAnAbortedWorkflowOpen` in `internal/tools/mcpserver`.
+
+## Cost
+
+One query for each preview.

@@ -1,0 +1,22 @@
+# mcp-says-start-over: MCP told a model to start over with an id that had committed
+
+## How it showed
+
+`begin` with an id that an SDK had committed with an input answered `aborted`, and advised beginning it again.
+
+## Cause
+
+The cluster refused the attempt as `ID_REUSED`, and every error was reported as an abort.
+
+## Fix
+
+The rule of [mcp-aborted-then-commits](mcp-aborted-then-commits.md) covers `begin` too, so it says `committed`. An id that is taken by other work, and has not committed,
+is reported as that.
+
+## Tests
+
+`TestMcpSaysStartOver` in `internal/lab/repro`.
+
+## Cost
+
+None beyond that rule's.
