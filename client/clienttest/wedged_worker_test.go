@@ -13,7 +13,6 @@ import (
 
 	"sluice/client"
 	"sluice/internal/catalog"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/node"
 	"sluice/internal/replica"
 )
@@ -21,9 +20,6 @@ import (
 // A function hangs in one worker, which still sends its heartbeats. A call with a key
 // must then be run by the healthy worker, though that is connected to another gateway.
 func TestACallThatHangsInOneGatewaysWorkerGoesToAnother(t *testing.T) {
-	if knownbug.Open(t, "wedged-worker") {
-		return
-	}
 	tools, err := catalog.Parse("config", nil)
 	must(t, err)
 	var listeners [3]net.Listener

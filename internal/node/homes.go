@@ -40,9 +40,14 @@ func RunHome(ctx context.Context, config replica.Config, orderer Orderer) error 
 		Leads:  func() bool { return own.Leader() == config.ID },
 		Logger: cmp.Or(config.Logger, slog.Default()),
 	}
+	// The orderer stops reading a connection while a command on it waits for room in the log, and pulls need none.
+	puller := copier
+	toOrderer.Gateway = randomID()
+	puller.Orderer = leaderclient.Dial(toOrderer)
+	defer puller.Orderer.Close()
 	copying, stop := context.WithCancel(ctx)
 	var streams sync.WaitGroup
-	streams.Go(func() { copier.CopyFeed(copying) })
+	streams.Go(func() { puller.CopyFeed(copying) })
 	streams.Go(func() { copier.CopyReturns(copying) })
 
 	config.Load = loadHome

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math"
 	"net"
 	"syscall"
 
@@ -17,6 +16,7 @@ import (
 	"sluice/internal/replica/core"
 	"sluice/internal/replica/link"
 	"sluice/internal/replica/store"
+	"sluice/internal/transport/socket"
 )
 
 type (
@@ -65,7 +65,7 @@ type Config struct {
 	Limits     core.Limits
 	CacheBytes int64 // for reading the checkpoint
 	// Files is the replica's share of the open files of a process that does more. Half are for the checkpoint's
-	// tables, and a quarter for the connections that it accepts. By default it has no such bound.
+	// tables, and a quarter for the connections that it accepts. The default is the whole limit of the process.
 	Files int
 	// CopyRate bounds the bytes a second of a snapshot or a backup, which share the disk and the network with the log.
 	CopyRate int64
@@ -77,7 +77,7 @@ func (cfg Config) withDefaults() Config {
 	cfg.Limits = cmp.Or(cfg.Limits, core.DefaultLimits())
 	cfg.CacheBytes = cmp.Or(cfg.CacheBytes, DefaultCacheBytes)
 	cfg.CopyRate = cmp.Or(cfg.CopyRate, DefaultCopyRate)
-	cfg.Files = cmp.Or(cfg.Files, math.MaxInt)
+	cfg.Files = cmp.Or(cfg.Files, socket.FileLimit())
 	cfg.Peers = maps.Clone(cfg.Peers)
 	delete(cfg.Peers, cfg.ID)
 	if cfg.Locate == nil {

@@ -83,12 +83,42 @@ func serve(ctx context.Context, cfg Config, sockets <-chan net.Conn) error {
 	for _, p := range s.peers {
 		s.spawn(func() error { return s.dialPeer(p) })
 	}
-	s.workers.Wait()
+	if !s.awaitWorkers() {
+		return errors.Join(context.Cause(s.ctx), store.ErrStillOpen)
+	}
 	failure, closing := context.Cause(s.ctx), d.close()
 	if errors.Is(failure, errStopped) || errors.Is(closing, store.ErrStillOpen) {
 		return closing
 	}
 	return failure
+}
+
+// stuckAfter is how long a replica that has failed waits for its goroutines.
+const stuckAfter = 5 * time.Second
+
+// awaitWorkers reports false if the replica has failed, and some goroutine does not end. A Pebble that cannot write its
+// manifest keeps its mutex for ever, so any use of it may block, even the closing of an iterator.
+func (s *server) awaitWorkers() bool {
+	ended := make(chan struct{})
+	go func() {
+		s.workers.Wait()
+		close(ended)
+	}()
+	select {
+	case <-ended:
+		return true
+	case <-s.ctx.Done():
+	}
+	var stuck <-chan time.Time
+	if !errors.Is(context.Cause(s.ctx), errStopped) {
+		stuck = time.After(stuckAfter)
+	}
+	select {
+	case <-ended:
+		return true
+	case <-stuck:
+		return false
+	}
 }
 
 func newServer(cfg Config, d disk) (*server, error) {

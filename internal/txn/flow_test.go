@@ -91,7 +91,7 @@ func (f *flow) step(verb string, a arguments) {
 	case "is-told-no": // by the balance that it has already
 		f.use(a.words[0], entryOp(f.number(a.words[1])), true)
 	case "call":
-		p := &wire.PendingCall{Tool: a.words[0], Resources: a.words[1:], Commutes: strings.Fields(a.named["commutes"])}
+		p := &wire.PendingCall{Tool: a.words[0], Resources: a.words[1:], Service: a.named["service"], Commutes: strings.Fields(a.named["commutes"])}
 		p.FreshForMs = f.duration(a.named["fresh"]).Milliseconds()
 		f.logCall(&wire.LogCall{PendingCall: p}, strings.Join(a.words, " "), nil)
 	case "undo":
@@ -370,7 +370,7 @@ func (f *flow) readAccount(read *wire.Read, then func()) {
 
 func (f *flow) logCall(logCall *wire.LogCall, call string, made func()) {
 	p := logCall.PendingCall
-	p.Service, p.Payload = resources.Root(p.Resources[0]), []byte(call)
+	p.Service, p.Payload = cmp.Or(p.Service, resources.Root(p.Resources[0])), []byte(call)
 	p.Name = p.Payload
 	command := &wire.Command{Body: &wire.Command_LogCall{LogCall: logCall}}
 	f.do(command, func(r *wire.Reply) {

@@ -53,7 +53,7 @@ func (m *Machine) compensate(t *attempts.Attempt, c *attempts.Call, after uint64
 		m.resources.Owe(e, c.Row(i))
 	}
 	t.Undoing++
-	e.Links.OrderingKeys = undoOrderingKeys(t, c)
+	e.Links.OrderingKeys = m.undoOrderingKeys(t, c)
 	m.outbox.Prefer(e, after)
 	if c.Result == nil {
 		m.dispatch.Add(e, c.Effect) // outbox.Add keeps the undo from every relay until the call has finished
@@ -67,9 +67,18 @@ func (m *Machine) compensate(t *attempts.Attempt, c *attempts.Call, after uint64
 
 // undoOrderingKeys keep an undo behind its attempt's earlier ones on the same service, or under the same first segment
 // of a resource.
-func undoOrderingKeys(t *attempts.Attempt, p *attempts.Call) []string {
+//
+// A call that has no answer is not known to have taken effect, and may never be. From protocol level 3 it holds up the
+// older undos of its service only as it does those of others: until it stalls. Otherwise:
+//
+//	a charge succeeds, and a hold at the same service gets a 500 under its key, every time     the attempt aborts
+//	the hold's undo waits for the hold's answer, and the refund for that undo                  for the key's lifetime
+func (m *Machine) undoOrderingKeys(t *attempts.Attempt, p *attempts.Call) []string {
 	prefix := undoKeyPrefix + strconv.FormatUint(t.Born, 10)
-	keys := []string{prefix + " " + p.Service}
+	var keys []string
+	if p.Result != nil || m.log.Level() < 3 {
+		keys = append(keys, prefix+" "+p.Service)
+	}
 	for _, name := range p.Resources {
 		if key := prefix + "/" + resources.Root(name); !slices.Contains(keys, key) {
 			keys = append(keys, key)

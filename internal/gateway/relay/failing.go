@@ -119,6 +119,13 @@ func (e *retryLoop) breaker() *breaker {
 	return &e.health.retries
 }
 
+// passesBreaker reports whether the next request goes even while its service seems to be down. A workflow's first request does,
+// if it can be repeated safely. That is no more than the service's usual load, and nothing else tells a sound call from
+// a thousand bad ones that are ahead of it, each of which would take a probe.
+func (e *retryLoop) passesBreaker() bool {
+	return e.failing.Count == 0 && (e.job == nil || e.waiter == caller && e.repeatable)
+}
+
 // noteFailure counts a request that was not answered.
 func (e *retryLoop) noteFailure(answer driver.Answer, now time.Time) {
 	f := &e.failing
@@ -171,7 +178,16 @@ func (e *retryLoop) afterFailure(pause time.Duration) error {
 // callerHasWaited reports whether a reversible call has failed for so long that its gateway should
 // hand it back and log it again. That tells the gateway if the attempt has ended meanwhile.
 func (e *retryLoop) callerHasWaited() bool {
-	return e.waiter == caller && e.now().Sub(e.began) > max(e.service.RetryTimeout, e.service.Timeout)
+	return e.waiter == caller && e.now().Sub(e.began) > max(e.patience(), e.service.Timeout)
+}
+
+// patience is for how long the job may fail before the older undos of its attempt stop waiting for it.
+// It is shorter for a call than for an undo, since a call that fails is not known to have left anything to undo first.
+func (e *retryLoop) patience() time.Duration {
+	if e.reversible {
+		return e.service.RetryTimeout / 3
+	}
+	return e.service.RetryTimeout
 }
 
 // park returns the result of an effect that keeps failing.
@@ -188,7 +204,7 @@ func (e *retryLoop) handBack(pause time.Duration) {
 	first, f := e.job.Effects[0], &e.failing
 	postponement := &wire.Postponement{
 		PauseUs: pause.Microseconds(), NoEffect: !e.uncertain, NeverSent: f.Count > 0 && !f.Sent, Failing: f,
-		Stalled: f.LastWallMs-f.FirstWallMs > e.service.RetryTimeout.Milliseconds(),
+		Stalled: f.LastWallMs-f.FirstWallMs > e.patience().Milliseconds(),
 	}
 	report := &wire.Report{Effect: first.Id, Grant: e.job.Grant, Generation: first.Generation, Postponement: postponement, Home: e.job.Home}
 	e.config.Log.Send(&wire.Command{Body: &wire.Command_Report{Report: report}})

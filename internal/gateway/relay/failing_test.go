@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 )
@@ -114,4 +115,31 @@ func TestEffectsThatAreAllTurnedAwayAreBlamedOnlyOnceAnotherIsAnswered(t *testin
 	turnAwayForAnHour(nil)
 	retryLoops[0].health.noteAnswer(retryLoops[0].kind, w.now, w.now)
 	turnAwayForAnHour(keepsFailing{})
+}
+
+func TestAWorkflowsFirstRequestDoesNotQueueForAProbeUnlessItCannotBeRepeated(t *testing.T) {
+	for dedupe, waits := range map[catalog.Dedupe]bool{"key": false, "none": true} {
+		w := newWorld(t, dedupe, dedupe == "key")
+		c := w.relay()
+		bad := &retryLoop{Relay: c}
+		bad.aim(w.service)
+		openBreaker := func() time.Time {
+			for range failuresToOpen {
+				bad.breaker().record(w.now, false)
+			}
+			bad.breaker().admit(w.now) // and another bad call has taken the probe
+			return w.now
+		}
+		read, _ := w.catalog.Tools["ask"].Bind("")
+		before := openBreaker()
+		if _, waited, err := c.Read(t.Context(), read); err != nil || w.now.Sub(before).Microseconds() != int64(waited[0].ElapsedUs) {
+			t.Errorf("a read took %v, of which its request took %v: %v", w.now.Sub(before), waited, err)
+		}
+		w.job.Grant, w.job.Effects[0].Grants = 1, 1
+		before = openBreaker()
+		_, waited, err := c.Call(t.Context(), proto.CloneOf(w.job))
+		if queued := w.now.Sub(before) - time.Duration(waited[0].ElapsedUs)*time.Microsecond; err != nil || queued >= probeInterval/2 != waits {
+			t.Errorf("with dedupe = %q a call queued for %v: %v", dedupe, queued, err)
+		}
+	}
 }

@@ -50,6 +50,7 @@ type retryLoop struct {
 	justFailed bool          // the next request is a retry, and must pause first
 	uncertain  bool          // some request of the job may have taken effect
 	reversible bool          // it is a reversible call, and not the undo of one
+	repeatable bool          // its service deduplicates it
 	raises     int           // how often a hosted function has raised an error
 	reason     string        // of the last failure
 	retryAfter time.Duration // what the last answer asked for
@@ -73,6 +74,9 @@ func (e *retryLoop) awaitRetry(ctx context.Context) error {
 		if err := e.backOff(ctx); err != nil {
 			return err
 		}
+	}
+	if e.passesBreaker() {
+		return ctx.Err()
 	}
 	for {
 		pause := e.breaker().admit(e.now())

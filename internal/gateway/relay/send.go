@@ -37,6 +37,7 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 	call.Job = job
 	e.aim(call.Tool.Service)
 	e.kind, e.reversible = requestKind{name: call.Tool.Name, undo: call.Undo}, !call.Tool.Held() && !call.Undo
+	e.repeatable = call.Tool.Dedupe != catalog.DedupeNone
 	d := &delivery{
 		retryLoop: e, effect: effect.Id, grant: job.Grant, call: call,
 		firstGiven: time.UnixMilli(effect.FirstWallMs),

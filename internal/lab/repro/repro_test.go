@@ -311,9 +311,6 @@ func TestInvalidUtf8(t *testing.T) {
 }
 
 func TestRefundWaits(t *testing.T) {
-	if knownbug.Open(t, "refund-waits") {
-		return
-	}
 	play(t,
 		"python3 $SCRIPTS/refund_waits_for_a_failing_call.py $SLUICE same",
 		"python3 $SCRIPTS/refund_waits_for_a_failing_call.py $SLUICE",
@@ -321,9 +318,6 @@ func TestRefundWaits(t *testing.T) {
 }
 
 func TestSoundCallsWait(t *testing.T) {
-	if knownbug.Open(t, "sound-calls-wait") {
-		return
-	}
 	play(t, "python3 $SCRIPTS/sound_calls_wait_behind_bad_ones.py $SLUICE")
 }
 
@@ -332,15 +326,9 @@ func TestLongAnswer(t *testing.T) {
 }
 
 func TestOpenFiles(t *testing.T) {
-	if knownbug.Open(t, "open-files") {
-		return
-	}
 	play(t, "python3 $SCRIPTS/open_files_restart.py $SLUICE")
 }
 
 func TestUpgradeFinish(t *testing.T) {
-	if knownbug.Open(t, "upgrade-finish") {
-		return
-	}
 	play(t, "python3 $SCRIPTS/upgrade.py $SLUICE finish")
 }

@@ -201,3 +201,14 @@ func TestStatusFailsUnlessTheReplicasAreOneClusterWithOneLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestFinishingAnUpgradeThroughAnOldGatewayFailsAndNamesIt(t *testing.T) {
+	g := &gateway{responses: map[string]string{
+		"Upgrade":   "level:2",
+		"GetStatus": `level:2 replicas{id:1 state:LEADER level:3} connected{name:"g1" level:2} connected{name:"g2" level:3}`,
+	}}
+	err := admin.New(g, new(strings.Builder), false).FinishUpgrade(t.Context())
+	if !strings.HasSuffix(fmt.Sprint(err), "level 3 is not known to the gateway g1") {
+		t.Errorf("got %v", err)
+	}
+}

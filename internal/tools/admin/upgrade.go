@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"sluice/api"
 )
@@ -36,6 +37,15 @@ func (o *Operator) FinishUpgrade(ctx context.Context) error {
 	response, err := o.admin.Upgrade(ctx, &api.UpgradeRequest{})
 	if err != nil {
 		return err
+	}
+	// A gateway aims at its own level, so an old one finds nothing to do, and says that all is well.
+	s, err := o.admin.GetStatus(ctx, &api.GetStatusRequest{Members: true})
+	if err != nil {
+		return err
+	}
+	if newest := s.NewestLevel(); newest > response.Level {
+		return fmt.Errorf("the cluster is still at protocol level %d, since level %d is not known to %s",
+			response.Level, newest, strings.Join(s.UnreadyFor(newest), ", "))
 	}
 	return o.show(response, func(p *page) { p.line("The cluster is at protocol level %d.", response.Level) })
 }

@@ -14,7 +14,7 @@ var ErrNoFiles = errors.New("too many requests are in flight for this gateway's 
 const plentyOfFiles = 1 << 24
 
 // Outgoing is the budget of this process's connections to services.
-var Outgoing = NewBudget(fileLimit())
+var Outgoing = NewBudget(FileLimit())
 
 // Budget keeps connections to services from taking all of a process's files. Without one
 // to spare, a worker that has lost its connection cannot come back, and loses its lease.

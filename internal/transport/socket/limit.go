@@ -22,7 +22,7 @@ type Shares struct {
 // DivideFiles returns the shares of this process's limit, and reduces [Outgoing] to its share.
 // Call it before anything uses Outgoing.
 func DivideFiles() (Shares, error) {
-	limit := fileLimit()
+	limit := FileLimit()
 	if limit < 2*minReplicaFiles {
 		return Shares{}, fmt.Errorf("a process that is both a replica and a gateway needs at least %d open files, "+
 			"and its limit is %d: raise that with ulimit -n or LimitNOFILE", 2*minReplicaFiles, limit)

@@ -8,4 +8,5 @@ import "net"
 
 func silent(net.Conn) bool { return false }
 
-func fileLimit() int { return plentyOfFiles }
+// FileLimit returns how many files this process may have open.
+func FileLimit() int { return plentyOfFiles }

@@ -17,7 +17,8 @@ func silent(conn net.Conn) bool {
 	return err == nil && peeked == syscall.EAGAIN
 }
 
-func fileLimit() int {
+// FileLimit returns how many files this process may have open.
+func FileLimit() int {
 	limit := syscall.Rlimit{Cur: plentyOfFiles}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for a bad argument
 	return int(min(limit.Cur, plentyOfFiles))

@@ -17,7 +17,13 @@ import (
 
 // startDetour is called when a gateway's relay hands back an effect's job.
 func (o *Outbox) startDetour(gateway uint64, e *wire.Effect) {
-	if wire.IsHosted(e.Service) || !o.Stays(gateway) {
+	if wire.IsHosted(e.Service) {
+		if o.owner.Level() >= 3 {
+			e.Links.Gateway = gateway // see hostFor
+		}
+		return
+	}
+	if !o.Stays(gateway) {
 		return
 	}
 	// After an outage every relay has a detour, and the job must still find the one that has recovered.

@@ -69,6 +69,25 @@ func (o *Outbox) listHosts() {
 	}
 }
 
+// hostFor chooses among the gateways with a free slot. A job that has been handed back goes round them in order, from the one
+// that had it last. Otherwise a worker in which the function hangs would get it for ever, if that worker had the most slots.
+func (o *Outbox) hostFor(e *wire.Effect) uint64 {
+	if e.Failing == nil || o.owner.Level() < 3 {
+		return o.freestHost(e.Service)
+	}
+	var first uint64
+	for _, h := range o.hosts.byService[e.Service] {
+		if h.slots <= o.hosts.pushed[hostedAt{e.Service, h.gateway}] {
+			continue
+		}
+		if h.gateway > e.Links.Gateway {
+			return h.gateway
+		}
+		first = cmp.Or(first, h.gateway)
+	}
+	return first
+}
+
 // freestHost returns 0 if no gateway has a free slot for the service.
 func (o *Outbox) freestHost(service string) (gateway uint64) {
 	most := 0

@@ -91,3 +91,17 @@ func TestAResultFromAnotherHistoryEndsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostedJobThatIsHandedBackGoesRoundTheGateways(t *testing.T) {
+	o, d := owing(1)
+	o.Renew(3, 10)
+	offer(o, 1, 1, 100)
+	offer(o, 3, 1, 1)
+	offer(o, local, 1, 1)
+	for _, gateway := range []uint64{1, 3, local, 1} {
+		d.want(t, gateway)
+		o.Report(gateway, &wire.Report{Effect: 1, Grant: o.jobs.Get(1).Grant, Postponement: &wire.Postponement{Failing: &wire.Failing{Count: 3}}})
+		o.MarkAllDirty()
+		o.Dispatch()
+	}
+}

@@ -88,7 +88,7 @@ func (o *Outbox) push(e *wire.Effect) {
 
 func (o *Outbox) relayFor(e *wire.Effect) uint64 {
 	if wire.IsHosted(e.Service) {
-		return o.freestHost(e.Service)
+		return o.hostFor(e)
 	}
 	relay := o.relays.Get(e.Links.Gateway)
 	if relay == nil || relay.Leaving {

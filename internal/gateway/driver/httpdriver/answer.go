@@ -31,7 +31,7 @@ var byteOrderMark = []byte("\ufeff")
 func (d *Driver) classify(evidence *catalog.Evidence, r response) driver.Answer {
 	answer := driver.Answer{ServiceTime: serviceTime(r.serverTiming)}
 	r.body = driver.Mend(r.body) // so that the signs see what the result will say
-	if isWebPage(r) { // a proxy's login page or a maintenance page can have any status
+	if isWebPage(r) {            // a proxy's login page or a maintenance page can have any status
 		evidence = evidence.ByBody()
 	}
 	success, refusal := evidence.Done.Match(r.status, r.body), evidence.Refused.Match(r.status, r.body)

@@ -109,6 +109,7 @@ func (w *Workers) serve(message *wire.Forward, s *served) {
 	defer cancel()
 	invocation := message.Invocation
 	answer, err := w.run(ctx, &request{
+		again:    true, // for all that this gateway knows
 		function: function{wire.HostedService(invocation.Name), message.Contract}, invocation: invocation,
 		awaited: true, unkeyed: len(invocation.Ticket) > 0, // so its result is logged from here too
 	})

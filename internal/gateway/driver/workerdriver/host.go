@@ -52,6 +52,7 @@ type request struct {
 	awaited    bool   // a workflow waits for it, so it is a call and not a job
 	caller     uint64 // the lease of that workflow's worker, or 0
 	unkeyed    bool   // it changes something, and must not be run twice
+	again      bool   // some worker may have been given it before
 }
 
 // running is an invocation that a worker has been given. It keeps its slot until the worker answers, however late.
@@ -81,6 +82,16 @@ func (s *slots) inherit(r *request) bool {
 		}
 	}
 	return false
+}
+
+// hung counts the runs of a request's call that have outlasted their timeout in this worker, and still have not returned.
+func (s *slots) hung(r *request) (runs int) {
+	for _, old := range s.host.running {
+		if old.abandoned && old.slots == s && old.invocation.Key == r.invocation.Key {
+			runs++
+		}
+	}
+	return runs
 }
 
 // Connect adds a stream, which offers nothing yet.
@@ -262,7 +273,22 @@ func (w *Workers) takeSlot(r *request) (started *running, freed <-chan struct{})
 }
 
 // choose returns the calling worker, for which this is an ordinary call of its own function, or else the least busy.
-func (o *offered) choose(r *request) (freest *slots) {
+// A call that is run again goes first to a worker in which it has hung less often.
+func (o *offered) choose(r *request) *slots {
+	chosen := o.prefer(r)
+	if chosen == nil || !r.again {
+		return chosen
+	}
+	fewest := chosen.hung(r)
+	for _, s := range o.slots {
+		if fewest > 0 && *s.used(r) < s.limit && s.hung(r) < fewest {
+			chosen, fewest = s, s.hung(r)
+		}
+	}
+	return chosen
+}
+
+func (o *offered) prefer(r *request) (freest *slots) {
 	most := 0
 	for _, s := range o.slots {
 		if r.caller != 0 && s.host.stream.Lease() == r.caller {

@@ -184,3 +184,20 @@ func TestTheRunsOfOneHungCallShareASlot(t *testing.T) {
 		}
 	})
 }
+
+func TestACallThatHasHungInOneWorkerGoesToAnotherWithFewerSlots(t *testing.T) {
+	play(t, func(t *testing.T, r *rig) {
+		r.host.Offer([]catalog.Declared{catalog.Describe(post)}, 100)
+		healthy := make(chan *api.Invocation, 1)
+		r.Connect(Stream{
+			Invoke: func(i *api.Invocation) bool { healthy <- i; return true }, HangUp: func() {}, Lease: func() uint64 { return 6 },
+		}).Offer([]catalog.Declared{catalog.Describe(post)}, 1)
+		for sends := range uint32(2) {
+			job := &wire.Job{Effects: []*wire.Effect{{Id: 1, Grants: 1}}}
+			r.Send(t.Context(), time.Now().Add(100*time.Millisecond), &driver.Call{Tool: r.tool, Key: "k", Job: job, Sends: sends})
+		}
+		if len(r.invoked) != 1 || len(healthy) != 1 {
+			t.Errorf("the worker in which it hangs was given it %d times, and the other %d times", len(r.invoked), len(healthy))
+		}
+	})
+}

@@ -165,6 +165,7 @@ func (w *Workers) Send(ctx context.Context, deadline time.Time, call *driver.Cal
 	defer cancel()
 	r := &request{function: function{call.Tool.Service.Name, call.Tool.Service.Contract}, invocation: w.invocationOf(call, deadline)}
 	r.unkeyed = call.Job != nil && call.Tool.Dedupe == catalog.DedupeNone
+	r.again = call.Job != nil && (call.Sends > 0 || call.Job.Effects[0].Grants > 1)
 	r.caller, r.awaited = driver.CallerOf(ctx)
 	returned, err := w.run(ctx, r)
 	if err == errNotOffered && r.awaited {

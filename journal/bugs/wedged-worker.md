@@ -1,0 +1,24 @@
+# wedged-worker: a call went to one wedged worker for ever
+
+## How it showed
+
+A keyed function hung in one worker, which still sent its heartbeats. The call was given to it 19 times, and never to a healthy worker on another gateway.
+
+## Cause
+
+The outbox always chose the gateway with the most free slots, and a gateway the worker with the most. A run that hangs takes only one slot however often it is repeated,
+so neither choice changed.
+
+## Fix
+
+From protocol level 3 a hosted job that is handed back goes to the next gateway with a free slot. Within a gateway, a call that is run again goes to the worker in which
+it has hung least often.
+
+## Tests
+
+`TestACallThatHangsInOneGatewaysWorkerGoesToAnother` in `client/clienttest`, `TestAHostedJobThatIsHandedBackGoesRoundTheGateways` in `internal/txn/outbox`, and
+`TestACallThatHasHungInOneWorkerGoesToAnotherWithFewerSlots` in `internal/gateway/driver/workerdriver`.
+
+## Cost
+
+A change of rule, behind level 3.
