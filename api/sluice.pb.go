@@ -2133,7 +2133,7 @@ type ToolDeclaration struct {
 	Name              string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Version           uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`        // 0 means 1. From 2 on, the tool is called as NAME-vVERSION
 	Description       string                 `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"` // is no part of the contract
-	Tier              string                 `protobuf:"bytes,4,opt,name=tier,proto3" json:"tier,omitempty"`               // read, reversible or irreversible
+	Tier              string                 `protobuf:"bytes,4,opt,name=tier,proto3" json:"tier,omitempty"`               // read, reversible, irreversible, or deciding for an irreversible function that decides its commit
 	SchemaJson        string                 `protobuf:"bytes,5,opt,name=schema_json,json=schemaJson,proto3" json:"schema_json,omitempty"`
 	Keyed             bool                   `protobuf:"varint,6,opt,name=keyed,proto3" json:"keyed,omitempty"` // the function, and its undo, honour Invocation.key
 	RemembersRefusals bool                   `protobuf:"varint,7,opt,name=remembers_refusals,json=remembersRefusals,proto3" json:"remembers_refusals,omitempty"`
@@ -2141,8 +2141,14 @@ type ToolDeclaration struct {
 	ApprovalMs        int64                  `protobuf:"varint,9,opt,name=approval_ms,json=approvalMs,proto3" json:"approval_ms,omitempty"`             // 0 if it needs none
 	TimeoutMs         int64                  `protobuf:"varint,10,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`               // 0 means a minute
 	KeyLifetimeMs     int64                  `protobuf:"varint,11,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3" json:"key_lifetime_ms,omitempty"` // 0 means a day
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A function that changes something must be keyed or unkeyed, and have resources or no_resources.
+	// An irreversible one must have never_refuses or may_refuse. None of these four is part of the contract.
+	Unkeyed       bool `protobuf:"varint,12,opt,name=unkeyed,proto3" json:"unkeyed,omitempty"`
+	NoResources   bool `protobuf:"varint,13,opt,name=no_resources,json=noResources,proto3" json:"no_resources,omitempty"`
+	NeverRefuses  bool `protobuf:"varint,14,opt,name=never_refuses,json=neverRefuses,proto3" json:"never_refuses,omitempty"`
+	MayRefuse     bool `protobuf:"varint,15,opt,name=may_refuse,json=mayRefuse,proto3" json:"may_refuse,omitempty"` // a refusal is parked, and the rest of its workflow stands
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ToolDeclaration) Reset() {
@@ -2250,6 +2256,34 @@ func (x *ToolDeclaration) GetKeyLifetimeMs() int64 {
 		return x.KeyLifetimeMs
 	}
 	return 0
+}
+
+func (x *ToolDeclaration) GetUnkeyed() bool {
+	if x != nil {
+		return x.Unkeyed
+	}
+	return false
+}
+
+func (x *ToolDeclaration) GetNoResources() bool {
+	if x != nil {
+		return x.NoResources
+	}
+	return false
+}
+
+func (x *ToolDeclaration) GetNeverRefuses() bool {
+	if x != nil {
+		return x.NeverRefuses
+	}
+	return false
+}
+
+func (x *ToolDeclaration) GetMayRefuse() bool {
+	if x != nil {
+		return x.MayRefuse
+	}
+	return false
 }
 
 // Invocation asks a worker to run one of its functions, once.
@@ -8708,7 +8742,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"approvalMs\x12$\n" +
 	"\vqueue_reads\x18\x04 \x01(\bH\x00R\n" +
 	"queueReads\x88\x01\x01B\x0e\n" +
-	"\f_queue_reads\"\xe1\x02\n" +
+	"\f_queue_reads\"\xe2\x03\n" +
 	"\x0fToolDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12 \n" +
@@ -8724,7 +8758,12 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\n" +
 	" \x01(\x03R\ttimeoutMs\x12&\n" +
-	"\x0fkey_lifetime_ms\x18\v \x01(\x03R\rkeyLifetimeMs\"\xd2\x01\n" +
+	"\x0fkey_lifetime_ms\x18\v \x01(\x03R\rkeyLifetimeMs\x12\x18\n" +
+	"\aunkeyed\x18\f \x01(\bR\aunkeyed\x12!\n" +
+	"\fno_resources\x18\r \x01(\bR\vnoResources\x12#\n" +
+	"\rnever_refuses\x18\x0e \x01(\bR\fneverRefuses\x12\x1d\n" +
+	"\n" +
+	"may_refuse\x18\x0f \x01(\bR\tmayRefuse\"\xd2\x01\n" +
 	"\n" +
 	"Invocation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +

@@ -31,13 +31,15 @@ type App struct {
 	host         *host
 }
 
-// Tool is a function's contract, apart from its types. Only Name is required.
+// Tool is a function's contract, apart from its types. A read needs only Name. A function that changes something also needs
+// Resources, and Keyed or Unkeyed. An irreversible one needs Decides, NeverRefuses or MayRefuse too.
 type Tool struct {
 	Name        string
 	Description string
 	// Version is raised to change the contract while workers that have the old one still run.
 	Version int
 	// Resources are what it reads or changes, such as "customer/{customer}". Calls on one resource are serializable.
+	// An empty list says that no other call depends on it, and nil says nothing.
 	Resources []string
 	// Timeout is how long it may run before its call counts as unanswered. The default is a minute.
 	Timeout time.Duration
@@ -45,8 +47,17 @@ type Tool struct {
 	Schema string
 
 	// Keyed promises that the function, and its undo, act once for each [IdempotencyKey], however often they run.
-	// Only then is a call exactly once. Otherwise it is at most once, and is parked if its outcome is unknown.
+	// Only then is a call exactly once.
 	Keyed bool
+	// Unkeyed says that it makes no such promise. A call is then made at most once, and is parked if its outcome is unknown.
+	Unkeyed bool
+	// Decides has an irreversible function run just before the commit, which happens only if it does not refuse.
+	// It needs Keyed and RemembersRefusals, and a workflow can make one such call.
+	Decides bool
+	// NeverRefuses promises that an irreversible function takes every call.
+	NeverRefuses bool
+	// MayRefuse is for one that can refuse and cannot decide. A refusal is parked, and the rest of its workflow stands.
+	MayRefuse bool
 	// RemembersRefusals promises that a key which has been refused once never takes effect.
 	RemembersRefusals bool
 	// KeyLifetime is how long a key is remembered. The default is a day.
@@ -102,9 +113,18 @@ func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context
 	if err != nil {
 		app.mistakes = append(app.mistakes, fmt.Errorf("the input of %s: %w", name, err))
 	}
+	if t.Keyed && t.Unkeyed {
+		app.mistakes = append(app.mistakes, fmt.Errorf("%s cannot be both Keyed and Unkeyed", name))
+	}
+	if t.Decides && tier != "irreversible" {
+		app.mistakes = append(app.mistakes, fmt.Errorf("%s is not irreversible, so it cannot decide", name))
+	} else if t.Decides {
+		tier = "deciding"
+	}
 	app.declarations = append(app.declarations, &api.Declaration{Kind: &api.Declaration_Tool{Tool: &api.ToolDeclaration{
 		Name: t.Name, Version: uint32(t.Version), Description: t.Description, Tier: tier, SchemaJson: schema, Resources: t.Resources,
-		Keyed: t.Keyed, RemembersRefusals: t.RemembersRefusals,
+		Keyed: t.Keyed, Unkeyed: t.Unkeyed, RemembersRefusals: t.RemembersRefusals,
+		NoResources: t.Resources != nil && len(t.Resources) == 0, NeverRefuses: t.NeverRefuses, MayRefuse: t.MayRefuse,
 		ApprovalMs: t.Approval.Milliseconds(), TimeoutMs: t.Timeout.Milliseconds(), KeyLifetimeMs: t.KeyLifetime.Milliseconds(),
 	}}})
 	if app.handlers == nil {

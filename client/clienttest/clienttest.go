@@ -38,6 +38,7 @@ func Start(t testing.TB, config string) *Sluice {
 	t.Helper()
 	tools, err := catalog.Parse("config", []byte(config))
 	check(t, err)
+	check(t, tools.CheckStated("config"))
 	peers, workers := listen(t), listen(t)
 	replicas := map[uint64]string{1: peers.Addr().String()}
 	serve(t, func(ctx context.Context) error {

@@ -93,6 +93,9 @@ func checkToolsCommand() *cobra.Command {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s: %s\n", args[0], line)
 			}
 			var mistakes []error
+			if err := c.CheckStated(args[0]); err != nil {
+				mistakes = append(mistakes, err)
+			}
 			if !offline {
 				for _, mistake := range drivers.Check(cmd.Context(), c) {
 					mistakes = append(mistakes, fmt.Errorf("%s: %s", args[0], mistake))

@@ -25,6 +25,8 @@ type Catalog struct {
 	Services map[string]*Service
 	Records  map[string]*Records
 	Tools    map[string]*Tool
+
+	newKeys []string // see CheckKnownAt
 }
 
 // Runtime is the settings that belong to no service.
@@ -91,6 +93,8 @@ type Service struct {
 	Secrets, Credentials []string
 	public               []string // the variables that are plain settings
 	function             string   // of a hosted service: its name without its version
+	refusal              refusal  // of its buffered writes
+	declaresDedupe       bool
 }
 
 // The kinds of service.
@@ -121,8 +125,9 @@ type Records struct {
 	// Account says that they are balances, changed by reversible entries.
 	Account bool
 	// SoleWriter is the user's word that only Sluice makes entries on these accounts, and that the service takes no fees.
-	SoleWriter bool
-	Terms      uint64 // as in Tool
+	SoleWriter  bool
+	undoRefusal refusal // of an account's entries
+	Terms       uint64  // as in Tool
 	// QueueReads says whether an exact read waits for older workflows that have read the record. If nil, gateways learn it.
 	QueueReads *bool
 	// UnitAdds are the tools for which a check of one of these records reports its headroom.
@@ -202,6 +207,8 @@ type Tool struct {
 	maxArguments                        int
 	resources                           []*template.Text
 	declaresResources, declaresLifetime bool
+	declaresDedupe                      bool
+	refusal                             refusal // of a held tool
 	order                               *template.Text
 	op                                  *operation
 }

@@ -97,7 +97,7 @@ func (c *Catalog) Warnings() (warnings []string) {
 func stallWarnings(tools []*Tool) (warnings []string) {
 	byKey := map[string][]*Tool{}
 	for _, tool := range tools {
-		if tool.Held() && tool.Decider() == "" && tool.Hold == nil && !tool.Service.NeverRefuses && !tool.Retired &&
+		if tool.Held() && tool.Decider() == "" && tool.Hold == nil && !tool.neverRefused() && !tool.Retired &&
 			tool.order != nil && len(tool.order.Holes()) == 0 {
 			byKey[tool.order.Shape()] = append(byKey[tool.order.Shape()], tool)
 		}

@@ -18,7 +18,12 @@ func (t *Tool) InLane() bool { return t.Service.HasLane && t.Tier == Bufferable 
 // Refusable reports whether the tool makes or reads buffered writes that its service may refuse after their commit.
 func (t *Tool) Refusable() bool {
 	buffered := t.Tier == Bufferable || t.Records != nil && !t.Records.Account
-	return buffered && t.Decider() == "" && !t.Service.NeverRefuses
+	return buffered && t.Decider() == "" && !t.neverRefused()
+}
+
+// neverRefused is the user's word that the service takes every call of the tool. A service's word covers only its buffered writes.
+func (t *Tool) neverRefused() bool {
+	return t.refusal == neverRefuses || t.refusal == unstated && t.Tier != Irreversible && t.Service.NeverRefuses
 }
 
 // parseDecides reads whether a held tool decides. Its answer must be one that can be had again after
@@ -31,6 +36,8 @@ func (t *Tool) parseDecides(in *table) {
 		in.failf("decides", "is for irreversible tools")
 	case in.has("hold"):
 		in.failf("decides", "is for a tool that has no hold, since a hold brings the no before the commit already")
+	case t.Service.Driver == DriverWorker && (t.Dedupe != DedupeKey || !t.Service.RemembersRefusals):
+		in.failf("decides", `needs dedupe = "key" and remembers_refusals, so that the function gives the same answer if it is run again`)
 	case t.Dedupe != DedupeLookup && (t.Dedupe != DedupeKey || !t.Service.RemembersRefusals):
 		in.failf("decides", `needs dedupe = "lookup", or dedupe = "key" on a service with remembers_refusals = true`)
 	}
@@ -61,7 +68,7 @@ func (t *Tool) halfDone() string {
 		return "if the service refuses its undo, the effect stays after an abort and is parked; make sure that the undo is always accepted"
 	case t.Hold != nil:
 		return "only if the service refuses it in spite of its hold; it is then parked, and the rest of the workflow stands"
-	case t.Tier == Bufferable && t.Service.NeverRefuses:
+	case t.neverRefused():
 		return "only if the service refuses it in spite of never_refuses; it is then parked, and the rest of the workflow goes out"
 	case t.Tier == Bufferable && t.Records != nil:
 		return "if the service refuses the write, it is parked with the workflow's irreversible effects, while other writes and " +

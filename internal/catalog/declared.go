@@ -19,6 +19,10 @@ import (
 // MaxHostedAnswer is the most bytes that a hosted function's result may have.
 const MaxHostedAnswer = 256 << 10
 
+// decidingTier declares an irreversible function that decides. It is a tier and not a flag, so
+// that a gateway of an older release refuses the function, and does not run it after the commit.
+const decidingTier = "deciding"
+
 // Declared is what a declaration adds to a configuration.
 type Declared struct {
 	Table, Name string // such as "tools" and "charge-v2"
@@ -60,6 +64,9 @@ func describeTool(t *api.ToolDeclaration) Declared {
 		resources = append(resources, resource)
 	}
 	d.values = map[string]any{"tier": t.GetTier(), "resources": resources}
+	if t.GetTier() == decidingTier {
+		d.values["tier"], d.values["decides"] = Irreversible.String(), true
+	}
 	if t.GetApprovalMs() != 0 {
 		d.values["approval"] = milliseconds(t.ApprovalMs)
 	}
@@ -68,6 +75,13 @@ func describeTool(t *api.ToolDeclaration) Declared {
 	maps.Copy(d.contract, d.service)
 	d.contract["schema"] = normalSchema(schema)
 	d.values["schema"], d.values["description"], d.values["service"] = schema, t.GetDescription(), d.Service()
+	// These change nothing that is done with a call, so a worker that adds one still agrees with those that lack it.
+	if t.GetNeverRefuses() {
+		d.values["never_refuses"] = true
+	}
+	if t.GetMayRefuse() {
+		d.values["may_refuse"] = true
+	}
 	return d
 }
 
@@ -170,9 +184,10 @@ func parseHosted(d Declared, t *table) *Service {
 // Merge is the result of adding a worker's declarations to a cluster's.
 type Merge struct {
 	Declarations []*api.Declaration
-	Changed      bool     // they are not those that the cluster has
-	Differences  []string // for each contract that is replaced, how it differs
-	Replaced     []string // the hosted services of those contracts
+	Changed      bool                   // they are not those that the cluster has
+	Differences  []string               // for each contract that is replaced, how it differs
+	Replaced     []string               // the hosted services of those contracts
+	Functions    []*api.ToolDeclaration // those that are new, or have a new contract
 }
 
 // MergeDeclarations adds or replaces each of a worker's declarations. With describe, it also takes their
@@ -188,6 +203,7 @@ func MergeDeclarations(present, own []*api.Declaration, describe bool) Merge {
 		i, found := places[d.Path()]
 		if !found {
 			m.Declarations, m.Changed = append(m.Declarations, declaration), true
+			m.noteFunction(declaration)
 			continue
 		}
 		if collection := declaration.GetCollection(); collection != nil {
@@ -197,6 +213,7 @@ func MergeDeclarations(present, own []*api.Declaration, describe bool) Merge {
 		earlier := Describe(present[i])
 		if difference := d.Difference(earlier); difference != "" {
 			m.Differences = append(m.Differences, d.Path()+": "+difference)
+			m.noteFunction(declaration)
 			if earlier.Service() != "" {
 				m.Replaced = append(m.Replaced, earlier.Service())
 			}
@@ -206,4 +223,10 @@ func MergeDeclarations(present, own []*api.Declaration, describe bool) Merge {
 		m.Declarations[i], m.Changed = declaration, true
 	}
 	return m
+}
+
+func (m *Merge) noteFunction(declaration *api.Declaration) {
+	if function := declaration.GetTool(); function != nil {
+		m.Functions = append(m.Functions, function)
+	}
 }

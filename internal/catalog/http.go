@@ -84,8 +84,10 @@ func parseHTTP(t *table, service *Service) {
 
 // parseDecide reads the request that asks a store for its verdict. It has no Evidence, since the answer's form is fixed.
 func parseDecide(parent *table) *Request {
-	if parent.has("never_refuses") {
-		parent.failf("never_refuses", "is for a service that does not decide; remove it, or remove decide")
+	for _, key := range []string{"never_refuses", "may_refuse"} {
+		if parent.has(key) {
+			parent.failf(key, "is for a service that does not decide; remove it, or remove decide")
+		}
 	}
 	t := parent.table("decide")
 	defer t.finish()

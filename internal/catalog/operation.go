@@ -25,6 +25,7 @@ type operation struct {
 	amount, min, max *number
 	fee              *number // what an account's service takes with an entry, on top of its amount
 	negate           bool
+	alwaysInteger    bool     // the user's word that its field is an integer or absent, in every record that it can name
 	blind            bool     // it is an add whose answer needs no value: see blind.go
 	guarded          []string // the fields that it writes, and that such an add relies on
 }
@@ -56,6 +57,8 @@ func parseOperation(t *table, tool *Tool) *operation {
 		if tool.Records.Account {
 			op.checkEntry(t, tool)
 			op.parseFee(t, tool)
+		} else {
+			op.alwaysInteger = t.flag("always_integer")
 		}
 	case wire.Op_CHECK:
 		if op.parseBounds(t, tool); op.min == nil && op.max == nil {

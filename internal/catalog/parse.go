@@ -62,6 +62,7 @@ func ParseWith(name string, data []byte, declarations []*api.Declaration) (*Cata
 		return nil, errors.New(name + ": " + strings.Join(mistakes, "\n"+name+": "))
 	}
 	c.digestTerms(file)
+	c.findNewKeys(file)
 	c.findBlindAdds()
 	c.listUnitAdds()
 	return c, nil
@@ -132,8 +133,9 @@ func parseService(name string, t *table) *Service {
 		parseMCP(t, service)
 	}
 	if driver == DriverHTTP || driver == DriverMCP {
-		service.NeverRefuses = t.flag("never_refuses")
+		service.refusal = parseRefusal(t, "never_refuses")
 	}
+	service.NeverRefuses, service.declaresDedupe = service.refusal == neverRefuses, t.has("dedupe")
 	return service
 }
 
@@ -182,6 +184,7 @@ func (c *Catalog) parseRecords(name string, t *table) *Records {
 			t.failf("queue_reads", "cannot be set for accounts, because nobody overwrites a balance")
 		}
 		records.ValuePath, records.SoleWriter = t.text("balance_path", "balance"), t.flag("sole_writer")
+		records.undoRefusal = parseRefusal(t, "never_refuses_undo")
 		if records.Service.Dedupe != DedupeKey || !records.Service.RemembersRefusals {
 			t.failf("account", `needs a service with dedupe = "key" and remembers_refusals = true`)
 		}

@@ -46,7 +46,7 @@ type Message struct {
 }
 
 func parseSMTP(t *table, service *Service) {
-	service.Dedupe = DedupeNone
+	service.Dedupe = Dedupe(t.choice("dedupe", string(DedupeNone), string(DedupeNone)))
 	service.SMTP = SMTP{URL: parseURL(t, service, "smtp", "smtps"), Plaintext: t.flag("plaintext")}
 	if path := t.text("ca_file", ""); path != "" {
 		service.SMTP.Roots = x509.NewCertPool()

@@ -17,7 +17,7 @@ import (
 //
 // Every key of a tool's table is among its terms unless it is listed here, so a key that is added
 // later is guarded by default. These decide only whether a call is accepted.
-var admissionKeys = []string{"description", "retired", "approval", "schema", "lifetime"}
+var admissionKeys = []string{"description", "retired", "approval", "schema", "lifetime", "never_refuses", "may_refuse", "always_integer"}
 
 // dedupeKeys are a service's part in the terms. Its other keys say where it is and how it
 // behaves, which must be able to change while effects are owed to it.
@@ -32,8 +32,10 @@ func (c *Catalog) digestTerms(file *table) {
 	})
 	file.each("records", func(name string, t *table) {
 		terms := maps.Clone(t.values)
-		delete(terms, "gather")      // which only says how long a write waits
-		delete(terms, "queue_reads") // and this how long a read does
+		delete(terms, "gather")             // which only says how long a write waits
+		delete(terms, "queue_reads")        // and this how long a read does
+		delete(terms, "never_refuses_undo") // and these whether an entry does
+		delete(terms, "may_refuse")
 		records := c.Records[name]
 		if records.Documents {
 			terms = nil

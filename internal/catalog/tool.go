@@ -111,15 +111,19 @@ func (c *Catalog) parseOpaqueTool(tool *Tool, t *table) {
 		return
 	}
 	tool.Dedupe = parseDedupe(t, tool.Service)
+	tool.declaresDedupe, tool.declaresResources = t.has("dedupe"), t.has("resources")
 	if tool.Tier == Reversible {
 		tool.Lifetime = parseLifetime(t)
-		tool.declaresResources, tool.declaresLifetime = t.has("resources"), t.has("lifetime")
+		tool.declaresLifetime = t.has("lifetime")
 		parseReversible(tool, t, "@arguments", "@key")
 		tool.undoCommutes, tool.answerCommutes = t.flag("undo_commutes"), t.flag("answer_commutes")
 		return
 	}
 	tool.Request = tool.parseRequest(t, "request", "@arguments", "@key", "@hold")
 	tool.parseDecides(t)
+	if tool.refusal = parseRefusal(t, "never_refuses"); tool.refusal != unstated && tool.Decider() != "" {
+		t.failf("", "is refused before the commit or not at all, since %s decides; remove never_refuses and may_refuse", tool.Decider())
+	}
 	if order := t.text("order", ""); order != "" {
 		tool.order = t.template("order", order, scope{arguments: tool.schema})
 	}

@@ -109,6 +109,15 @@ func (g *Gateway) Configuration(ctx context.Context) (*wire.Configuration, error
 	return reply.GetConfiguration(), err
 }
 
+// Level returns the protocol level that is in force. The level in the last heartbeat may be too old to refuse anything by.
+func (g *Gateway) Level(ctx context.Context) (uint32, error) {
+	if level := g.status.Load().GetLevel(); level >= wire.Level { // it never falls
+		return level, nil
+	}
+	reply, err := g.Confirm(ctx, &wire.Query{Body: &wire.Query_Status{Status: &api.GetStatusRequest{}}})
+	return reply.GetStatus().GetLevel(), err
+}
+
 // rebind binds a run's calls to the catalog that is in use, and returns its version. A call whose
 // tool has other terms now gets another name, so its read or its reversible call is made again.
 func (t *Attempt) rebind() (version uint64) {

@@ -36,7 +36,9 @@ type Config struct {
 	// Catalog becomes the cluster's if it has none, and otherwise must be one that it has had.
 	// It may be nil. Gateway.Catalog returns the one that is in use.
 	Catalog *catalog.Catalog
-	Drivers map[string]driver.Driver // for the services of every version, unless Open is set
+	// CannotFound is why Catalog must not become a new cluster's, or nil. It may still be one that an older cluster has had.
+	CannotFound error
+	Drivers     map[string]driver.Driver // for the services of every version, unless Open is set
 	// Open returns the drivers for each version of the catalog, as that comes into use.
 	Open func(*catalog.Catalog) (map[string]driver.Driver, error)
 	// Offers, if set, returns what this gateway's workers offer. It returns the same pointer until that changes.
@@ -79,7 +81,7 @@ type Gateway struct {
 // Join announces a gateway to the cluster, and returns once that is logged. The gateway works until life ends.
 func Join(life context.Context, config Config) (*Gateway, error) {
 	join := &wire.Join{Identity: config.Identity, Level: wire.Level}
-	if config.Catalog != nil {
+	if config.Catalog != nil && config.CannotFound == nil {
 		join.Text, join.Settings = config.Catalog.Text, config.Catalog.Settings()
 	}
 	reply, err := config.LeaderClient.Do(life, &wire.Command{Body: &wire.Command_Join{Join: join}})
@@ -88,6 +90,9 @@ func Join(life context.Context, config Config) (*Gateway, error) {
 	}
 	if reply.Error != nil {
 		return nil, reply.Error
+	}
+	if reply.Configuration == nil && config.CannotFound != nil {
+		return nil, config.CannotFound
 	}
 	config.Identity = reply.Identity
 	g := &Gateway{Config: config, life: life}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -64,7 +65,16 @@ func (g *Gateway) Declare(ctx context.Context, r *api.Register, by string, check
 		if !merge.Changed {
 			return nil
 		}
-		declare, err := newDeclare(tools, merge, check)
+		level, err := g.Level(ctx)
+		if err != nil {
+			return err
+		}
+		declare, err := newDeclare(tools, merge, func(next *catalog.Catalog) error {
+			if level >= catalog.StatedSince {
+				return cmp.Or(merge.CheckStatedFunctions(), check(next))
+			}
+			return cmp.Or(next.CheckKnownAt(level), check(next))
+		})
 		if err != nil {
 			return api.Errorf(api.Error_INVALID, "%s", strings.ToValidUTF8(err.Error(), "?"))
 		}

@@ -19,6 +19,9 @@ const emptyConfiguration = "# This cluster was started without a configuration f
 // join gives a new cluster an empty configuration if the gateway has no other. A local
 // gateway does not, since it may have started before the central ones that have the file.
 func join(ctx context.Context, local bool, config gateway.Config) (*gateway.Gateway, error) {
+	if config.Catalog != nil {
+		config.CannotFound = config.Catalog.CheckStated("the configuration")
+	}
 	g, err := gateway.Join(ctx, config)
 	if local || !errors.Is(err, gateway.ErrUnconfigured) {
 		return g, err

@@ -14,6 +14,7 @@ const preamble = `# Drafted by "sluice tools import". It is safe and slow: every
 # with every read, and goes out alone and at most once. docs/services.md says how to do better.
 # Make sure that each tool with tier = "read" really changes nothing, and that no failure looks like a success,
 # as 200 {"ok": false} does. If one can, describe the body under "done".
+# No description says whether a service can refuse a write, so you must, for each: "sluice tools check" lists the choices.
 `
 
 // Service says how to reach the service that a draft is for.
@@ -35,6 +36,7 @@ type tool struct {
 	Service     string   `toml:"service"`
 	Tier        string   `toml:"tier"`
 	Resources   []string `toml:"resources"`
+	Dedupe      string   `toml:"dedupe,omitempty"`
 	Order       string   `toml:"order,omitempty"`
 	Request     *request `toml:"request,inline,omitempty"`
 	Schema      string   `toml:"schema"`
@@ -69,7 +71,7 @@ func (f *file) add(name, description string, readOnly bool, r *request, schema a
 	encoded, _ := json.Marshal(schema) // it came from JSON
 	t := tool{Description: description, Service: f.service, Tier: "read", Resources: []string{f.service}, Request: r, Schema: string(encoded)}
 	if !readOnly {
-		t.Tier, t.Order = "irreversible", f.service
+		t.Tier, t.Dedupe, t.Order = "irreversible", "none", f.service
 	} else if r != nil {
 		r.Done = f.done
 	}

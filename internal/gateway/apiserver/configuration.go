@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 
@@ -28,9 +29,16 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 	if describeConfiguration(present).HasTextOf(r.Replaces) {
 		r.Replaces = present.Version
 	}
+	level, err := a.gateway.Level(ctx)
+	if err != nil {
+		return nil, asError(err)
+	}
 	tools, err := catalog.ParseWith("the configuration", []byte(r.Text), present.Declarations)
 	if err == nil {
-		err = a.checkCatalog(tools)
+		err = cmp.Or(tools.CheckKnownAt(level), a.checkCatalog(tools))
+	}
+	if err == nil && level >= catalog.StatedSince && tools.Text != present.Text {
+		err = tools.CheckStated("the configuration")
 	}
 	if err != nil {
 		return nil, api.Errorf(api.Error_INVALID, "%s", validText(err.Error()))

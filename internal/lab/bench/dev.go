@@ -52,11 +52,23 @@ const DefaultDevData = ".sluice"
 // recordsVariable brings the database's URL to the gateways, so that its password is in no file and not in the log.
 const recordsVariable = "SLUICE_RECORDS"
 
+// checkConfig finds the mistakes of which a gateway would die. A cluster that has its disks already may have an older release's file.
+func (o DevOptions) checkConfig() error {
+	c, err := catalog.Load(o.Config)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Stat(filepath.Join(o.Data, "disks")); o.Data != "" && err == nil {
+		return nil
+	}
+	return c.CheckStated(o.Config)
+}
+
 // Dev keeps a cluster up until ctx ends.
 func Dev(ctx context.Context, options DevOptions) (err error) {
 	switch {
 	case options.Config != "":
-		_, err = catalog.Load(options.Config) // rather than a gateway that dies
+		err = options.checkConfig()
 	case options.Tidewater && options.Data != "":
 		err = errors.New("--data cannot go with --tidewater, whose stub services keep nothing")
 	case !options.Tidewater:

@@ -14,7 +14,7 @@ import (
 
 // Config returns the runtime's configuration for a workload's stubs: the
 // Tidewater example with the stubs' URLs (by service name), claims, time-outs that
-// fit their latency, their ways to deduplicate, and a hold if the carrier rejects.
+// fit their latency, their ways to deduplicate, and a hold only if the carrier rejects.
 func Config(w *workload.Workload, urls map[string]string, claims string) []byte {
 	return configure(w, urls, claims, false)
 }
@@ -60,8 +60,29 @@ func configure(w *workload.Workload, urls map[string]string, claims string, fron
 	}
 	movesMoney := func(o workload.Outsider) bool { return o.Verb == workload.Credit || o.Verb == workload.Charge }
 	section(config, "records", workload.Ledger)["sole_writer"] = !slices.ContainsFunc(w.Outsiders, movesMoney)
-	if w.Services[workload.Carrier].Reject > 0 {
-		section(config, "tools", "book")["hold"] = "hold"
+	if book := section(config, "tools", "book"); w.Services[workload.Carrier].Reject == 0 {
+		delete(book, "hold")
+		book["never_refuses"] = true
+	}
+	data, err := toml.Marshal(config)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
+
+// ForLevel2 takes out of such a configuration the keys that came with protocol level 3. What is left is that of the release before.
+func ForLevel2(text []byte) []byte {
+	var config map[string]any
+	if err := toml.Unmarshal(text, &config); err != nil {
+		panic(err)
+	}
+	for _, kind := range []string{"records", "tools"} {
+		for name := range section(config, kind) {
+			for _, key := range []string{"never_refuses", "never_refuses_undo", "may_refuse", "always_integer"} {
+				delete(section(config, kind, name), key)
+			}
+		}
 	}
 	data, err := toml.Marshal(config)
 	if err != nil {

@@ -4,7 +4,7 @@ import { type Client, connect } from "./client.js";
 import { currentTx, detached, trackRuns } from "./current.js";
 import { defineWorkflow, type SubmittableWorkflow, type WorkflowOptions } from "./durable.js";
 import { ClosedError, SluiceError } from "./errors.js";
-import { addFunction, type ChangeOptions, type HostedFunction, type ReadOptions, type ReversibleOptions } from "./functions.js";
+import { addFunction, type HostedFunction, type IrreversibleOptions, type ReadOptions, type ReversibleOptions } from "./functions.js";
 import { type Declaration, type Handler, Host, type Logger } from "./host.js";
 import type { Config } from "./link.js";
 import { addTransactional, Records, type RecordsOptions } from "./records.js";
@@ -61,7 +61,7 @@ export class App {
    * Makes a tool of a function that runs only after its workflow has committed, in any worker. A call
    * resolves with a Placeholder, which stands for the result in the arguments of later irreversible calls.
    */
-  irreversible<In, Out>(name: string, input: Schema<In, Out>, fn: (input: Out) => unknown, options?: ChangeOptions): HostedFunction<In, Placeholder> {
+  irreversible<In, Out>(name: string, input: Schema<In, Out>, fn: (input: Out) => unknown, options?: IrreversibleOptions): HostedFunction<In, Placeholder> {
     return addFunction(this, "irreversible", name, input, fn, options);
   }
 

@@ -19,11 +19,11 @@ export interface ReadOptions {
   timeoutMs?: number;
 }
 
-/** The optional settings of a function that changes something. */
+/** The settings of a function that changes something. It must have dedupe, and resources, which may be empty. */
 export interface ChangeOptions extends ReadOptions {
   /**
    * With "key" the function, and its undo, promise to act once for each idempotencyKey(), however often they run.
-   * Only then is a call exactly once. Otherwise it is at most once, and is parked if its outcome is unknown.
+   * Only then is a call exactly once. With "none" it is at most once, and is parked if its outcome is unknown.
    */
   dedupe?: "key" | "none";
   /** A key that has been refused once never takes effect. Otherwise a refusal after an unanswered run is in doubt. */
@@ -34,6 +34,19 @@ export interface ChangeOptions extends ReadOptions {
   approvalMs?: number;
   /** One run may call it twice with the same arguments. Otherwise that aborts the attempt, as a likely mistake. */
   repeat?: boolean;
+}
+
+/** An irreversible function must also say how it can be refused, with one of these. */
+export interface IrreversibleOptions extends ChangeOptions {
+  /**
+   * It runs just before the commit, which happens only if it does not refuse.
+   * That needs dedupe: "key" and remembersRefusals, and a workflow can make one such call.
+   */
+  decides?: boolean;
+  /** It promises to take every call. */
+  neverRefuses?: boolean;
+  /** It can refuse, and cannot decide. A refusal is parked, and the rest of its workflow stands. */
+  mayRefuse?: boolean;
 }
 
 /** The settings of a function that can be undone. */
@@ -59,11 +72,11 @@ export function idempotencyKey(): string {
 }
 
 type Tier = "read" | "reversible" | "irreversible";
-type Options = Partial<ReversibleOptions<any, any>>;
+type Options = Partial<ReversibleOptions<any, any> & IrreversibleOptions>;
 
 const readKeys = ["description", "version", "resources", "timeoutMs"];
 const changeKeys = [...readKeys, "dedupe", "remembersRefusals", "keyLifetimeMs", "approvalMs", "repeat"];
-const optionKeys = { read: readKeys, irreversible: changeKeys, reversible: [...changeKeys, "undo"] };
+const optionKeys = { read: readKeys, irreversible: [...changeKeys, "decides", "neverRefuses", "mayRefuse"], reversible: [...changeKeys, "undo"] };
 
 /** Declares a function, and returns what calls it. A tool's arguments are an object, so any other input is its member "input". */
 export function addFunction(app: App, tier: Tier, name: string, schema: Schema<any, any>, fn: (input: any) => unknown, options: Options = {}): HostedFunction<any, any> {
@@ -85,7 +98,7 @@ export function addFunction(app: App, tier: Tier, name: string, schema: Schema<a
     await options.undo!(decode(invocation.resultJson), input);
     return "null";
   };
-  app.declare({ kind: { case: "tool", value: { name, version, description, tier, schemaJson, ...termsOf(options) } } }, tool, serve);
+  app.declare({ kind: { case: "tool", value: { name, version, description, tier: options.decides ? "deciding" : tier, schemaJson, ...termsOf(options) } } }, tool, serve);
   if (options.undo && options.dedupe !== "key") app.logger.warn(`sluice: ${tool} has no dedupe: "key", so each unanswered call or undo will need an operator`);
 
   // It is not async, so that the run can tell whether the very promise of tx.call is awaited.
@@ -104,9 +117,10 @@ export function addFunction(app: App, tier: Tier, name: string, schema: Schema<a
   return Object.assign(call, { tool, description, schema });
 }
 
-function termsOf({ dedupe, remembersRefusals, resources, approvalMs, timeoutMs, keyLifetimeMs }: Options) {
+function termsOf({ dedupe, remembersRefusals, neverRefuses, mayRefuse, resources, approvalMs, timeoutMs, keyLifetimeMs }: Options) {
   const whole = (ms = 0) => BigInt(Math.round(ms));
-  return { keyed: dedupe === "key", remembersRefusals, resources, approvalMs: whole(approvalMs), timeoutMs: whole(timeoutMs), keyLifetimeMs: whole(keyLifetimeMs) };
+  const stated = { unkeyed: dedupe === "none", noResources: resources?.length === 0, neverRefuses, mayRefuse };
+  return { ...stated, keyed: dedupe === "key", remembersRefusals, resources, approvalMs: whole(approvalMs), timeoutMs: whole(timeoutMs), keyLifetimeMs: whole(keyLifetimeMs) };
 }
 
 function resultOf(value: unknown): string {

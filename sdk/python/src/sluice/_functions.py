@@ -37,11 +37,11 @@ class ReadOptions(TypedDict, total=False):
 
 
 class ChangeOptions(ReadOptions, total=False):
-    """The optional settings of a function that changes something."""
+    """The settings of a function that changes something. It must have `dedupe`, and `resources`, which may be empty."""
 
     dedupe: Literal["key", "none"]
     """With "key" the function, and its undo, promise to act once for each `idempotency_key()`, however often they run.
-    Only then is a call exactly once. Otherwise it is at most once, and is parked if its outcome is unknown."""
+    Only then is a call exactly once. With "none" it is at most once, and is parked if its outcome is unknown."""
     remembers_refusals: bool
     """A key that has been refused once never takes effect. Otherwise a refusal after an unanswered run is in doubt."""
     key_lifetime: Seconds
@@ -50,6 +50,18 @@ class ChangeOptions(ReadOptions, total=False):
     """A workflow that calls it commits only after a person's yes, which may take this long."""
     repeat: bool
     """One run may call it twice with the same arguments. Otherwise that aborts the attempt, as a likely mistake."""
+
+
+class IrreversibleOptions(ChangeOptions, total=False):
+    """An irreversible function must also say how it can be refused, with one of these."""
+
+    decides: bool
+    """It runs just before the commit, which happens only if it does not refuse. That needs `dedupe="key"` and
+    `remembers_refusals`, and a workflow can make one such call."""
+    never_refuses: bool
+    """It promises to take every call."""
+    may_refuse: bool
+    """It can refuse, and cannot decide. A refusal is parked, and the rest of its workflow stands."""
 
 
 def idempotency_key() -> str:
@@ -87,13 +99,15 @@ class Functions(BaseApp):
     @overload
     def irreversible(self, function: F, /) -> F: ...
     @overload
-    def irreversible(self, /, **options: Unpack[ChangeOptions]) -> Callable[[F], F]: ...
-    def irreversible(self, function: F | None = None, /, **options: Unpack[ChangeOptions]) -> F | Callable[[F], F]:
+    def irreversible(self, /, **options: Unpack[IrreversibleOptions]) -> Callable[[F], F]: ...
+    def irreversible(
+        self, function: F | None = None, /, **options: Unpack[IrreversibleOptions]
+    ) -> F | Callable[[F], F]:
         """Makes a tool of a function that runs only after its workflow has committed, in any worker.
 
         A call returns a `Placeholder`, which stands for the result in the arguments of later irreversible calls.
         """
-        _check(options, ChangeOptions)
+        _check(options, IrreversibleOptions)
         decorate = functools.partial(self._add, "irreversible", None, options)
         return decorate(function) if function else decorate
 
@@ -128,9 +142,13 @@ class HostedTool:
             name=o.get("name", function.__name__),
             version=o.get("version", 1),
             description=inspect.getdoc(function) or "",
-            tier=tier,
+            tier="deciding" if o.get("decides") else tier,
             schema_json=encode(self._signature.schema),
             keyed=o.get("dedupe") == "key",
+            unkeyed=o.get("dedupe") == "none",
+            no_resources=o.get("resources") is not None and not o["resources"],
+            never_refuses=bool(o.get("never_refuses")),
+            may_refuse=bool(o.get("may_refuse")),
             remembers_refusals=o.get("remembers_refusals", False),
             resources=o.get("resources", ()),
             approval_ms=_milliseconds(o.get("approval", 0)),

@@ -203,7 +203,7 @@ class CollectionDeclaration(_message.Message):
     def __init__(self, name: _Optional[str] = ..., index: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., queue_reads: bool = ...) -> None: ...
 
 class ToolDeclaration(_message.Message):
-    __slots__ = ("name", "version", "description", "tier", "schema_json", "keyed", "remembers_refusals", "resources", "approval_ms", "timeout_ms", "key_lifetime_ms")
+    __slots__ = ("name", "version", "description", "tier", "schema_json", "keyed", "remembers_refusals", "resources", "approval_ms", "timeout_ms", "key_lifetime_ms", "unkeyed", "no_resources", "never_refuses", "may_refuse")
     NAME_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     DESCRIPTION_FIELD_NUMBER: _ClassVar[int]
@@ -215,6 +215,10 @@ class ToolDeclaration(_message.Message):
     APPROVAL_MS_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     KEY_LIFETIME_MS_FIELD_NUMBER: _ClassVar[int]
+    UNKEYED_FIELD_NUMBER: _ClassVar[int]
+    NO_RESOURCES_FIELD_NUMBER: _ClassVar[int]
+    NEVER_REFUSES_FIELD_NUMBER: _ClassVar[int]
+    MAY_REFUSE_FIELD_NUMBER: _ClassVar[int]
     name: str
     version: int
     description: str
@@ -226,7 +230,11 @@ class ToolDeclaration(_message.Message):
     approval_ms: int
     timeout_ms: int
     key_lifetime_ms: int
-    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., keyed: bool = ..., remembers_refusals: bool = ..., resources: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., key_lifetime_ms: _Optional[int] = ...) -> None: ...
+    unkeyed: bool
+    no_resources: bool
+    never_refuses: bool
+    may_refuse: bool
+    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., keyed: bool = ..., remembers_refusals: bool = ..., resources: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., key_lifetime_ms: _Optional[int] = ..., unkeyed: bool = ..., no_resources: bool = ..., never_refuses: bool = ..., may_refuse: bool = ...) -> None: ...
 
 class Invocation(_message.Message):
     __slots__ = ("id", "name", "arguments_json", "key", "undo", "result_json", "workflow", "ticket")

@@ -1,0 +1,185 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Silence is not taken for safety. A tool that changes something must state how it can be refused, how it
+// deduplicates and what it touches. Otherwise the smallest tool that one can write breaks the first promise:
+//
+//	A charges a card, books a truck, and commits
+//	the carrier has no truck                         the charge stands, and the caller has been told COMMITTED
+//
+// Parse does not ask for these statements, because a configuration that a cluster has stored must go on loading.
+// Whoever takes in a new one calls CheckStated.
+
+// StatedSince is the protocol level from which a cluster asks for the statements, and knows all their keys.
+const StatedSince = 3
+
+// refusal is the user's word on whether a service can refuse something after its workflow has committed.
+type refusal int
+
+const (
+	unstated refusal = iota
+	neverRefuses
+	mayRefuse // the user has no safe choice, and accepts that what is refused is parked
+)
+
+// parseRefusal reads a pair of keys that exclude each other. The other one is may_refuse.
+func parseRefusal(t *table, neverKey string) refusal {
+	switch never, may := t.flag(neverKey), t.flag("may_refuse"); {
+	case never && may:
+		t.failf("may_refuse", "contradicts %s; remove one of them", neverKey)
+	case never:
+		return neverRefuses
+	case may:
+		return mayRefuse
+	}
+	return unstated
+}
+
+// CheckStated returns one error that names all that the file leaves unstated, each line starting with name.
+// It passes over retired tools, which nobody can call, and over the functions that workers have declared.
+func (c *Catalog) CheckStated(name string) error {
+	var missing []string
+	for _, tool := range inOrder(c.Tools) {
+		if tool.Retired || tool.Unlisted || tool.Tier == Read || tool.Service.Driver == DriverWorker {
+			continue
+		}
+		for _, line := range tool.unstated() {
+			if !slices.Contains(missing, line) { // the tools of one service share its lines
+				missing = append(missing, line)
+			}
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	return errors.New(name + ": " + strings.Join(missing, "\n"+name+": "))
+}
+
+const (
+	orMayRefuse = "If none of these is possible, may_refuse = true accepts that a refusal is parked while the rest of its workflow stands"
+	statesKeys  = `must say how it deduplicates: dedupe = "key" if it acts once for each idempotency key`
+	atMostOnce  = `dedupe = "none", with which a call whose answer is lost is parked in doubt`
+)
+
+func (t *Tool) unstated() (missing []string) {
+	add := func(path, format string, args ...any) {
+		missing = append(missing, path+": "+fmt.Sprintf(format, args...))
+	}
+	tool, service := "tools."+t.Name, "services."+t.Service.Name
+	switch records := t.Records; {
+	case records != nil && records.Account:
+		if t.op.min == nil && !records.SoleWriter && records.undoRefusal == unstated {
+			add("records."+records.Name, "must say what happens if another program spends a credit before its workflow aborts: "+
+				"sole_writer = true if no other program makes entries, or never_refuses_undo = true if the service takes every "+
+				"reversal, whatever the balance. Or pay the credit with an irreversible tool, after the commit. %s", orMayRefuse)
+		}
+		return missing
+	case records != nil:
+		if t.Refusable() && t.Service.refusal == unstated {
+			add(service, "must say how its writes can be refused: give it a decide request, so that it answers before the commit, "+
+				"or never_refuses = true if it takes every write and no other program changes its records. %s", orMayRefuse)
+		}
+		return missing
+	case t.InLane(): // its workflow's SQL transaction decides it, applies it once, and isolates it
+		return nil
+	}
+	switch {
+	case !t.Held() || t.Decides || t.Hold != nil || t.refusal != unstated:
+	case t.Tier == Bufferable && t.Service.refusal != unstated:
+	default:
+		add(tool, "must say how it can be refused: %s, or never_refuses = true if its service takes every call. %s", t.safeChoices(), orMayRefuse)
+	}
+	switch {
+	case t.declaresDedupe || t.Service.declaresDedupe || t.Service.Driver == DriverPostgres:
+	case t.Service.Driver == DriverSMTP:
+		add(service, "must say how it deduplicates, and SMTP has only %s", atMostOnce)
+	case t.Service.Driver == DriverMCP:
+		add(service, "%s, or %s", statesKeys, atMostOnce)
+	default:
+		add(service, `%s, dedupe = "lookup" if it can be asked, or %s`, statesKeys, atMostOnce)
+	}
+	if !t.declaresResources {
+		add(tool, `must say what it touches: resources = ["order/{id}"], say, or resources = [] if no other call depends on it`)
+	}
+	return missing
+}
+
+// safeChoices lists the ways in which a held tool can bring its service's no before the commit.
+func (t *Tool) safeChoices() string {
+	switch {
+	case t.Service.HasLane:
+		return `tier = "bufferable", so that the database answers before the commit`
+	case t.Service.Driver == DriverSMTP:
+		return `hold = "TOOL" to have a reversible tool vet the mail before the commit`
+	case t.Tier == Bufferable:
+		return `hold = "TOOL" to reserve it before the commit, or tier = "irreversible" with decides = true to commit only if it is accepted`
+	}
+	return `hold = "TOOL" to reserve it before the commit, decides = true to commit only if it is accepted`
+}
+
+// CheckStatedFunctions is CheckStated for the functions that a worker declares for the first time, or with a new contract.
+func (m Merge) CheckStatedFunctions() error {
+	var missing []string
+	for _, f := range m.Functions {
+		name := describeTool(f).Path()
+		if f.Tier == Read.String() {
+			continue
+		}
+		if f.Tier == Irreversible.String() && !f.NeverRefuses && !f.MayRefuse {
+			missing = append(missing, name+": must say how it can be refused: decides, so that its workflow commits only if it "+
+				"succeeds, or never_refuses if it takes every call. Or make it reversible. If none of these is possible, may_refuse "+
+				"accepts that a refusal is parked while the rest of its workflow stands")
+		}
+		if !f.Keyed && !f.Unkeyed {
+			missing = append(missing, name+": "+statesKeys+", or "+atMostOnce)
+		}
+		if len(f.Resources) == 0 && !f.NoResources {
+			missing = append(missing, name+`: must say what it touches: resources, such as ["order/{id}"], or an empty list if no other call depends on it`)
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	return errors.New(strings.Join(missing, "\n") + "\nTypeScript spells these neverRefuses and mayRefuse. " +
+		"Go has Decides, NeverRefuses, MayRefuse, Keyed or Unkeyed, and Resources.")
+}
+
+// CheckKnownAt returns an error if the configuration has a key that a gateway of the level in force may not know.
+// Every gateway parses the stored text, and one that cannot must stop.
+func (c *Catalog) CheckKnownAt(level uint32) error {
+	if level >= StatedSince || len(c.newKeys) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s can be used from protocol level %d, and the cluster is at level %d: run `sluice upgrade finish` first",
+		strings.Join(c.newKeys, ", "), StatedSince, level)
+}
+
+// findNewKeys lists the keys that came with level 3.
+func (c *Catalog) findNewKeys(file *table) {
+	note := func(t *table, keys ...string) {
+		for _, key := range keys {
+			if t.has(key) {
+				c.newKeys = append(c.newKeys, t.field(key))
+			}
+		}
+	}
+	file.each("services", func(name string, t *table) {
+		if note(t, "may_refuse"); c.Services[name].Driver == DriverSMTP {
+			note(t, "dedupe")
+		}
+	})
+	file.each("records", func(_ string, t *table) { note(t, "may_refuse", "never_refuses_undo") })
+	file.each("tools", func(name string, t *table) {
+		if c.Tools[name].Service.Driver == DriverWorker {
+			note(t, "decides") // its other statements reach an old gateway as fields that it passes over
+		} else {
+			note(t, "may_refuse", "never_refuses", "always_integer")
+		}
+	})
+}
