@@ -132,6 +132,8 @@ dedupe = "none"
 
 [tools.send]
 service = "desk"
+resources = []
+may_refuse = true
 request = { path = "/send/{id}" }
 `
 

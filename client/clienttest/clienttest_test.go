@@ -30,6 +30,8 @@ dedupe = "key"
 [tools.send]
 service = "post"
 tier = "irreversible"
+resources = []
+never_refuses = true
 request = { path = "/mails" }
 schema = { type = "object" }
 `

@@ -52,7 +52,7 @@ func TestACallThatHangsInOneGatewaysWorkerGoesToAnother(t *testing.T) {
 			return node.RunGateway(ctx, node.GatewayConfig{Catalog: tools, Replicas: replicas, Listener: listeners[i]})
 		})
 		app := new(client.App)
-		send = client.Irreversible(app, client.Tool{Name: "send", Keyed: true, Timeout: time.Second}, func(context.Context, letter) (bool, error) {
+		send = client.Irreversible(app, client.Tool{Name: "send", Keyed: true, Timeout: time.Second, Resources: []string{}, MayRefuse: true}, func(context.Context, letter) (bool, error) {
 			if wedged.CompareAndSwap(0, i+1); wedged.Load() == i+1 {
 				hangs.Add(1)
 				<-t.Context().Done()

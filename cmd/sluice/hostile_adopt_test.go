@@ -34,7 +34,7 @@ func TestHostileAdoptingAnAttemptThatHasAnIntentDoesNotStopEveryReplica(t *testi
 	token := r.run("token", r.tokens, "shipper", "worker", "--tools", "job,ship", "--offers", "job")
 	r.found()
 	r.apply("[services.carrier]\nurl = '" + service.URL + "'\ndone = '2xx'\ndedupe = 'key'\nremembers_refusals = true\n" +
-		"[tools.ship]\nservice = 'carrier'\ndecides = true\nrequest = { path = '/ship' }\n")
+		"[tools.ship]\nservice = 'carrier'\ndecides = true\nresources = []\nrequest = { path = '/ship' }\n")
 
 	l := r.line(0, token)
 	lease := l.ask(&api.Request{Body: &api.Request_Heartbeat{Heartbeat: &api.Heartbeat{Worker: "w"}}}).GetLease().GetId()

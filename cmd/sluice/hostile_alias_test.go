@@ -23,6 +23,7 @@ func TestHostileATokenIsNotGivenTheCallsOfAFunctionThatItMayNotOffer(t *testing.
 	type card struct{ Number string }
 	start := func(token string, tool client.Tool, runs *atomic.Int64) (*client.Client, error) {
 		app := new(client.App)
+		tool.Unkeyed, tool.NeverRefuses, tool.Resources = true, true, []string{}
 		client.Irreversible(app, tool, func(context.Context, card) (any, error) {
 			time.Sleep(300 * time.Millisecond)
 			runs.Add(1)

@@ -32,7 +32,7 @@ func (c *cluster) apply(parkUnroutable bool, changes ...string) error {
 	before, err := admin.GetConfiguration(c.t.Context(), &api.GetConfigurationRequest{})
 	must(c.t, err)
 	mark := "version" + strings.Repeat("I", int(before.Version+1))
-	text := strings.NewReplacer(changes...).Replace(c.text) + "\n[tools." + mark + "]\nservice = 'shop'\nrequest = { path = '/' }\n"
+	text := strings.NewReplacer(changes...).Replace(c.text) + "\n[tools." + mark + "]\nservice = 'shop'\nresources = []\nmay_refuse = true\nrequest = { path = '/' }\n"
 	if _, err := admin.Configure(c.t.Context(), &api.ConfigureRequest{Text: text, Replaces: before.Version, ParkUnroutable: parkUnroutable}); err != nil {
 		return err
 	}

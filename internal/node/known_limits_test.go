@@ -151,7 +151,7 @@ func TestKnownLimitAFunctionThatRefusesLeavesTheChargeStanding(t *testing.T) {
 		return
 	}
 	app := new(client.App)
-	client.Irreversible(app, client.Tool{Name: "truck", Keyed: true}, func(context.Context, parcel) (any, error) {
+	client.Irreversible(app, client.Tool{Name: "truck", Keyed: true, Resources: []string{}, MayRefuse: true}, func(context.Context, parcel) (any, error) {
 		return nil, client.Refuse("no truck is free", nil)
 	})
 	worker, err := app.Start(t.Context(), client.Config{Gateways: c.gateways[:1]})
@@ -298,7 +298,7 @@ func TestKnownLimitAWorkflowCommitsOnUnknownToolAfterTheToolWasApplied(t *testin
 	wrong := 0
 	for i := range rounds {
 		name := fmt.Sprint("post", i)
-		text += "\n[tools." + name + "]\nservice = 'shop'\nrequest = { path = '/post' }\n"
+		text += "\n[tools." + name + "]\nservice = 'shop'\nresources = []\nmay_refuse = true\nrequest = { path = '/post' }\n"
 		_, err := admin.Configure(t.Context(), &api.ConfigureRequest{Text: text, Replaces: uint64(i)})
 		must(t, err)
 		out, err := client.Run(t.Context(), caller, client.Workflow{ID: name}, func(ctx context.Context, tx *client.Tx) (bool, error) {

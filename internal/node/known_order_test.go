@@ -79,6 +79,7 @@ key = "{key}"
 [tools.label]
 service = "shop"
 resources = ["label"]
+may_refuse = true
 request = { path = "/label" }
 `, server.URL)
 	c.configure()

@@ -63,6 +63,8 @@ lookup = { path = "/bookings/{@key}", found.body.seen = true, not_seen.body.seen
 
 [tools.reserve]
 service = "carrier"
+resources = []
+may_refuse = true
 request = { path = "/bookings" }
 `, server.URL)
 	c.configure()

@@ -27,7 +27,7 @@ remembers_refusals = true
 [tools]
 profile = { service = "book", tier = "read", resources = ["customer/{key}"], request = { path = "/profile" } }
 open_order = { service = "book", tier = "reversible", resources = ["customer/{key}/orders"], request = { path = "/open" }, undo = { path = "/cancel" } }
-ship = { service = "book", approval = "1h", request = { path = "/ship" } }
+ship = { service = "book", approval = "1h", resources = [], may_refuse = true, request = { path = "/ship" } }
 `
 
 // startOrderBook starts a cluster around a service that numbers the orders which it opens. Nobody else uses either.

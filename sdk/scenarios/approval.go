@@ -11,6 +11,8 @@ const WireTool = `
 [tools.wire]
 service = "shop"
 approval = "1h"
+resources = []
+may_refuse = true
 request = { path = "/wire/{order}" }
 `
 

@@ -39,11 +39,14 @@ request = { path = "/invoice" }
 
 [tools.archive]
 service = "bank"
+resources = []
+may_refuse = true
 request = { path = "/archive" }
 
 [tools.lend]
 service = "bank"
 decides = true
+resources = []
 request = { path = "/loans" }
 `
 

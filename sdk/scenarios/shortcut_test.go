@@ -52,6 +52,7 @@ records = "bins"
 op = "add"
 key = "{key}"
 amount = "qty"
+always_integer = true
 schema = { type = "object", properties = { key = { type = "string" }, qty = { type = "integer" } } }
 
 [tools.recount]
@@ -63,6 +64,8 @@ schema = { type = "object", properties = { key = { type = "string" }, value = { 
 
 [tools.ship]
 service = "shop"
+resources = []
+may_refuse = true
 request = { path = "/ship/{order}" }
 schema = { type = "object", required = ["order"], properties = { order = { type = "string" }, text = { type = "string", maxLength = 80 } } }
 `

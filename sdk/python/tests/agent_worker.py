@@ -43,7 +43,7 @@ def take(order: str, qty: int) -> int:
     return left - qty
 
 
-@app.irreversible(dedupe="key")
+@app.irreversible(dedupe="key", resources=[], may_refuse=True)
 def notify(order: str) -> None:
     """Tells the customer."""
     report(order, "notify")

@@ -74,13 +74,13 @@ def charge(order: str, cents: int, card: Card | None = None, rate: float = 0):
     return ask("charge", order=order, cents=cents)
 
 
-@app.irreversible(dedupe="key", version=int(os.environ.get("HOST_VERSION", 1)))
+@app.irreversible(dedupe="key", version=int(os.environ.get("HOST_VERSION", 1)), resources=[], may_refuse=True)
 @styled
 def book(order: str, text: int if os.environ.get("HOST_NUMBERED") else str):
     return ask("book", order=order, text=text)
 
 
-@app.irreversible
+@app.irreversible(dedupe="none", resources=[], may_refuse=True)
 @styled
 def email(order: str, text: str):
     return ask("email", order=order, text=text)

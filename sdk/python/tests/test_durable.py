@@ -151,7 +151,7 @@ def test_mistakes_are_the_callers(name):
 def test_workflows_that_fill_every_slot_do_not_starve_a_compensation(name):
     app, refunded, running = make_app(slots=1, workflow_slots=1), threading.Event(), threading.Event()
 
-    @app.reversible(name=name + "charge", undo=lambda _: refunded.set(), dedupe="key")
+    @app.reversible(name=name + "charge", undo=lambda _: refunded.set(), dedupe="key", resources=[])
     def charge() -> None:
         pass
 

@@ -73,7 +73,7 @@ def test_mistakes_are_found_at_the_decorator():
         with pytest.raises(TypeError, match=function.__name__):
             app.read(function)
     with pytest.raises(TypeError, match=r"must take \(result, customer, cents\)"):
-        app.reversible(undo=lambda receipt: None, dedupe="key")(charge)
+        app.reversible(undo=lambda receipt: None, dedupe="key", resources=[])(charge)
     with pytest.raises(TypeError, match="dedup: the options here are .*dedupe"):
         app.irreversible(dedup="key")
     app.irreversible(charge)
@@ -100,7 +100,7 @@ def test_a_thread_that_has_left_its_workflow_gets_an_error():
 def test_a_function_may_call_a_read_but_no_change():
     app = new_app()
     two = app.read(name="two")(lambda: 2)
-    send = app.irreversible(name="send")(lambda: None)
+    send = app.irreversible(name="send", dedupe="none", resources=[], may_refuse=True)(lambda: None)
     with app:
         assert app.run(app.read(name="four")(lambda: two() + two())).value == 4
         with pytest.raises(sluice.CallError, match="sneaks calls send"):
@@ -114,7 +114,7 @@ def test_a_plain_function_does_not_need_the_loop_that_its_caller_blocks():
         assert sluice.idempotency_key() and asyncio.get_running_loop() is loops[0]
         undone.set()
 
-    take, loops = app.reversible(name="take", undo=release, dedupe="key")(lambda: 1), []
+    take, loops = app.reversible(name="take", undo=release, dedupe="key", resources=[])(lambda: 1), []
 
     async def workflow():
         raise KeyError(take())

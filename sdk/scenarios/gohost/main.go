@@ -100,10 +100,10 @@ func declare(app *client.App) map[string]caller {
 	functions := map[string]caller{
 		"price":  untyped(client.Read(app, client.Tool{Name: "price", Resources: resources}, function[order]("price"))),
 		"charge": untyped(client.Reversible(app, client.Tool{Name: "charge", Resources: resources, Keyed: true}, function[payment]("charge"), refund)),
-		"email":  untyped(client.Irreversible(app, client.Tool{Name: "email"}, function[letter]("email"))),
+		"email":  untyped(client.Irreversible(app, client.Tool{Name: "email", Unkeyed: true, Resources: []string{}, MayRefuse: true}, function[letter]("email"))),
 	}
 	version, _ := strconv.Atoi(os.Getenv("HOST_VERSION"))
-	if book := (client.Tool{Name: "book", Keyed: true, Version: version}); os.Getenv("HOST_NUMBERED") == "" {
+	if book := (client.Tool{Name: "book", Keyed: true, Resources: []string{}, MayRefuse: true, Version: version}); os.Getenv("HOST_NUMBERED") == "" {
 		functions["book"] = untyped(client.Irreversible(app, book, function[letter]("book")))
 	} else {
 		functions["book"] = untyped(client.Irreversible(app, book, function[numbered]("book")))

@@ -63,7 +63,7 @@ test("workflows that fill every slot do not starve a compensation", async (t) =>
   t.after(() => app.stop());
   let [refund, start] = [() => {}, () => {}];
   const [refunded, running] = [new Promise<void>((resolve) => (refund = resolve)), new Promise<void>((resolve) => (start = resolve))];
-  const charge = app.reversible(unique(), z.object({}), () => null, { undo: () => refund(), dedupe: "key" });
+  const charge = app.reversible(unique(), z.object({}), () => null, { undo: () => refund(), dedupe: "key", resources: [] });
   const waiter = app.workflow(unique(), z.void(), () => (start(), refunded));
   const handle = await waiter.start();
   await running;

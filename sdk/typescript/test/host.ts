@@ -28,10 +28,12 @@ const functions: Record<string, (input: any) => Promise<unknown>> = {
     resources,
   }),
   book: app.irreversible("book", Order.extend({ text: env.HOST_NUMBERED ? z.int() : z.string() }), (input) => ask("book", input), {
+    resources: [],
+    mayRefuse: true,
     dedupe: "key",
     version: Number(env.HOST_VERSION ?? 1),
   }),
-  email: app.irreversible("email", Letter, (input) => ask("email", input)),
+  email: app.irreversible("email", Letter, (input) => ask("email", input), { dedupe: "none", resources: [], mayRefuse: true }),
 };
 
 interface Job {
