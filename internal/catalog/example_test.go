@@ -30,7 +30,7 @@ func TestExampleListsItsTools(t *testing.T) {
 		got = append(got, tool.Name+" "+tool.Tier+map[bool]string{true: " blind"}[tool.Blind]+map[bool]string{true: " held"}[tool.Held])
 	}
 	want := []string{
-		"balance read", "book irreversible blind held", "charge reversible", "check read", "credit reversible",
+		"balance read", "book irreversible held", "charge reversible", "check read", "credit reversible",
 		"delete bufferable blind", "email irreversible blind held", "get read", "hold reversible",
 		"put bufferable blind", "quote read", "reserve bufferable", "restock bufferable blind",
 	}

@@ -90,7 +90,7 @@ var mistakes = map[string]string{
 	database + "[tools.a]\nrecords = 't'\nop = 'get'\nkey = '{k}'":                                 "tools.a.key: must have a segment for each",
 	database + "[tools.a]\nrecords = 't'\nop = 'check'\nkey = '{k}/{l}'\nmin = 1":                  "tools.a.field: must be one of the columns",
 	database + "[tools.a]\nservice = 'db'\nrequest = { sql = 'x', params = '{a}' }":                "tools.a.request.params: must be a list",
-	"[services.b]\ndriver = 'smtp'\nurl = 'smtp://b'\ndedupe = 'key'":                              "services.b.dedupe: unknown key",
+	"[services.b]\ndriver = 'smtp'\nurl = 'smtp://b'\ndedupe = 'key'":                              "services.b.dedupe: must be one of \"none\"",
 	"[services.b]\ndriver = 'smtp'\nurl = 'smtp://b'\n[tools.a]\nservice = 'b'\ntier = 'read'":     `tools.a.tier: must be one of "irreversible"`,
 	"[services.b]\ndriver = 'mcp'\ncommand = ['b']\n[tools.a]\nservice = 'b'\ntier = 'reversible'": "tools.a.undo.tool: is required",
 	"[services.b]\ndriver = 'mcp'\ncommand = ['b']\n[records.a]\nservice = 'b'":                    "records.a.service: must have the driver",

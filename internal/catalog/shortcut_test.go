@@ -25,8 +25,7 @@ func TestTheUsualCallsHaveAShortcut(t *testing.T) {
 	for tool, arguments := range map[string]string{
 		"put":    `{"key":"order/5", "value":3}`,
 		"delete": `{"key":"order/5"}`,
-		"book":   `{"subject":"order/5","memo":"é"}`,
-		"email":  `{"subject":"order/5","memo":"m","body":"It is {{sluice:0.reference}}."}`,
+		"email":  `{"subject":"order/5","memo":"é","body":"It is {{sluice:0.reference}}."}`,
 	} {
 		if !offered[tool].Accepts(arguments, onlyFirst) {
 			t.Errorf("%s %s would be asked", tool, arguments)

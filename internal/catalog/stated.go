@@ -10,8 +10,8 @@ import (
 // Silence is not taken for safety. A tool that changes something must state how it can be refused, how it
 // deduplicates and what it touches. Otherwise the smallest tool that one can write breaks the first promise:
 //
-//	A charges a card, books a truck, and commits
-//	the carrier has no truck                         the charge stands, and the caller has been told COMMITTED
+//	A charges a card, books a seat, and commits
+//	the service has no seat left                    the charge stands, and the caller has been told COMMITTED
 //
 // Parse does not ask for these statements, because a configuration that a cluster has stored must go on loading.
 // Whoever takes in a new one calls CheckStated.

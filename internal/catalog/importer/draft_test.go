@@ -71,7 +71,8 @@ func TestADraftMakesTheRequestsThatItsDocumentDescribes(t *testing.T) {
 		requests <- strings.Join(strings.Fields(fmt.Sprintln(r.Header.Get("Authorization"), r.Method, r.URL, r.Header.Get("X-Trace"), r.Header.Get("Content-Type"), string(body))), " ")
 	}))
 	defer service.Close()
-	sluice := clienttest.Start(t, "runtime.relay_lease = '1m'\n"+shop(t, service.URL))
+	answered := strings.ReplaceAll(shop(t, service.URL), "tier = 'irreversible'", "tier = 'irreversible'\nnever_refuses = true")
+	sluice := clienttest.Start(t, "runtime.relay_lease = '1m'\n"+answered)
 
 	for i, test := range []struct{ tool, arguments, want string }{
 		{"get_orders", `{"filter_state":["a","b&c"],"X-Trace":"7"}`, "GET /orders?filter%5Bstate%5D=a&filter%5Bstate%5D=b%26c 7"},
