@@ -208,6 +208,7 @@ type Tool struct {
 	resources                           []*template.Text
 	declaresResources, declaresLifetime bool
 	declaresDedupe                      bool
+	inheritsResources                   bool    // it is one tool's hold, and touches what that does
 	refusal                             refusal // of a held tool
 	order                               *template.Text
 	op                                  *operation

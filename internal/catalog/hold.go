@@ -23,6 +23,15 @@ func (t *Tool) checkHoldLifetime(in *table) {
 	}
 }
 
+// shareResourcesWithHold gives a hold that names no resources those of its tool, for the workflows that call the hold itself.
+// The hold of several tools has no one answer, so it must name its own.
+func (t *Tool) shareResourcesWithHold(tools []*Tool) {
+	sharesHold := func(other *Tool) bool { return other != t && other.Hold == t.Hold }
+	if t.Hold != nil && !t.Hold.declaresResources && !slices.ContainsFunc(tools, sharesHold) {
+		t.Hold.resources, t.Hold.inheritsResources = t.resources, true
+	}
+}
+
 // BindHold returns the call of the hold that goes with a call. Unless the hold's tool says what it
 // touches, it touches what the call does. Otherwise A could hold a seat, B be refused that seat,
 // A abort, and B commit on a refusal that no serial order gives.

@@ -104,7 +104,7 @@ func (t *Tool) unstated() (missing []string) {
 	default:
 		add(service, `%s, dedupe = "lookup" if it can be asked, or %s`, statesKeys, atMostOnce)
 	}
-	if !t.declaresResources {
+	if !t.declaresResources && !t.inheritsResources {
 		add(tool, `must say what it touches: resources = ["order/{id}"], say, or resources = [] if no other call depends on it`)
 	}
 	return missing

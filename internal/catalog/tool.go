@@ -30,6 +30,7 @@ func (c *Catalog) parseTools(file *table) {
 		if tool.Held() {
 			tool.findRivals(tools, tables[tool.Name])
 		}
+		tool.shareResourcesWithHold(tools)
 	}
 }
 
