@@ -8,7 +8,7 @@ import (
 
 func TestEverythingThatIsReleasedHasOneVersion(t *testing.T) {
 	for _, place := range [][2]string{
-		{"CHANGELOG.md", `(?m)^## (.*)$`},
+		{"CHANGELOG.md", `(?m)^## (\d.*)$`},
 		{"sdk/python/pyproject.toml", `(?m)^version = "(.*)"$`},
 		{"sdk/typescript/package.json", `(?m)^  "version": "(.*)",$`},
 		{"deploy/helm/sluice/Chart.yaml", `(?m)^version: (.*)$`},

@@ -327,8 +327,8 @@ runtime = { claims = "lazy", lease = "1m" }
 services.s = { url = "%s", dedupe = "key", done = "2xx", max_answer = 1024 }
 tools.look = { service = "s", tier = "read", resources = ["it"], request = { path = "/look" } }
 tools.large = { service = "s", tier = "read", request = { path = "/large" } }
-tools.touch = { service = "s", resources = ["it"], request = { path = "/touch" } }
-tools.commit = { service = "s", request = { path = "/commit" }, schema = { type = "object", properties.workflow = { type = "integer" } } }
+tools.touch = { service = "s", resources = ["it"], never_refuses = true, request = { path = "/touch" } }
+tools.commit = { service = "s", resources = [], never_refuses = true, request = { path = "/commit" }, schema = { type = "object", properties.workflow = { type = "integer" } } }
 `
 
 func TestAwkwardTools(t *testing.T) {
