@@ -1,13 +1,13 @@
+//go:build large
+
 package node_test
 
 import (
 	"bytes"
 	"fmt"
 	"io"
-	"os"
 	"testing"
 
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/node"
 	"sluice/internal/replica"
 	"sluice/internal/replica/core"
@@ -54,13 +54,8 @@ func writeBackupOfAnOutage(to io.Writer, mails, bytesEach int) error {
 }
 
 // 75,000 mails of 60 kB are 1.5% of the default max_backlog, each within the default max_arguments.
+// It takes up to 25 GB of memory, so it runs only with -tags large. Package store has a small test of the same cause.
 func TestABackupWithABacklogOfOver4GiBIsRestored(t *testing.T) {
-	if knownbug.Open(t, "restore-large-backlog") {
-		return
-	}
-	if os.Getenv("SLUICE_TEST_LARGE") == "" {
-		t.Skip("it takes about 25 GB of memory: set SLUICE_TEST_LARGE=1")
-	}
 	from, to := io.Pipe()
 	go func() { to.CloseWithError(writeBackupOfAnOutage(to, 75_000, 60_000)) }()
 	must(t, node.Restore(replica.Config{ID: 1, Dir: t.TempDir()}, from))

@@ -51,7 +51,7 @@ func BackupWithNotice(ctx context.Context, addr string, secure *tls.Config, to i
 		switch {
 		case err != nil:
 			return fmt.Errorf("replica %d broke off the backup, as it does unless it reaches the leader and a majority: %w", status.ID, err)
-		case kind == link.Chunk && len(payload) > 0 && empty:
+		case kind != link.End && len(payload) > 0 && empty:
 			empty = false
 			fixed()
 		case kind == link.End && empty:
@@ -149,7 +149,7 @@ func (s *server) exportAfter(index uint64, conn *link.Conn) error {
 		err := s.disk.store.Export(func(at core.Position) bool {
 			tooOld = at.Index < index
 			return !tooOld
-		}, s.paced(conn))
+		}, s.paced(conn, true))
 		if !tooOld {
 			return err
 		}

@@ -129,17 +129,16 @@ func (s *server) peer(id uint64) *peer {
 	return &peer{id: id}
 }
 
-func (s *server) dial(id uint64, role link.Role) (*link.Conn, error) {
+func (s *server) dial(id uint64, role link.Role) (*link.Conn, Status, error) {
 	greeting := link.Greeting{Role: role, Membership: s.cfg.membership(), From: s.cfg.ID, To: id}
-	conn, _, err := link.Dial(s.ctx, s.cfg.Locate(id), s.cfg.TLS, greeting)
-	return conn, err
+	return link.Dial(s.ctx, s.cfg.Locate(id), s.cfg.TLS, greeting)
 }
 
 // dialPeer keeps up the connection on which messages go to a peer.
 func (s *server) dialPeer(p *peer) error {
 	var complained time.Time
 	for ; s.ctx.Err() == nil; pause(s.ctx, redialAfter) {
-		conn, err := s.dial(p.id, link.Peer)
+		conn, _, err := s.dial(p.id, link.Peer)
 		if err == nil {
 			p.conn.Store(conn)
 			conn.Drain()
@@ -166,8 +165,8 @@ func (s *server) queue(messages []core.Message) {
 // sendSnapshot uses a connection of its own, so that heartbeats do not queue behind it.
 func (s *server) sendSnapshot(m core.Message) error {
 	installed := false
-	if conn, err := s.dial(m.To, link.Snapshot); err == nil {
-		installed, err = s.streamSnapshot(conn, m)
+	if conn, status, err := s.dial(m.To, link.Snapshot); err == nil {
+		installed, err = s.streamSnapshot(conn, m, status.Level >= 3)
 		conn.Close()
 		if err != nil && !errors.Is(err, store.ErrInterrupted) {
 			return err
@@ -180,7 +179,7 @@ func (s *server) sendSnapshot(m core.Message) error {
 	return nil
 }
 
-func (s *server) streamSnapshot(conn *link.Conn, m core.Message) (installed bool, err error) {
+func (s *server) streamSnapshot(conn *link.Conn, m core.Message, takesParts bool) (installed bool, err error) {
 	confirmed := make(chan bool, 1)
 	go func() {
 		kind, _, err := conn.Read()
@@ -189,7 +188,7 @@ func (s *server) streamSnapshot(conn *link.Conn, m core.Message) (installed bool
 	err = s.disk.store.Export(func(at core.Position) bool {
 		s.cfg.Logger.Info("sending a snapshot", "to", m.To, "position", at)
 		return conn.Write(link.Message, m.WithSnapshotAt(at).Append) == nil
-	}, s.paced(conn))
+	}, s.paced(conn, takesParts))
 	if err != nil {
 		return false, err
 	}
@@ -198,17 +197,21 @@ func (s *server) streamSnapshot(conn *link.Conn, m core.Message) (installed bool
 }
 
 // paced returns a function that sends chunks at no more than CopyRate. Time that was lost earns no burst.
-func (s *server) paced(conn *link.Conn) func(core.Chunk) bool {
+// A replica whose release knows no link.Part would take one for damaged data, and stop.
+func (s *server) paced(conn *link.Conn, takesParts bool) func(core.Chunk) bool {
 	const credit = 10 * time.Millisecond // for timers that fire late
 	due := time.Now()
-	return func(chunk core.Chunk) bool {
-		due = due.Add(time.Duration(len(chunk)) * time.Second / time.Duration(s.cfg.CopyRate))
+	write := func(kind link.Kind, payload []byte) error {
+		due = due.Add(time.Duration(len(payload)) * time.Second / time.Duration(s.cfg.CopyRate))
 		if early := time.Until(due); early > 0 {
 			pause(s.ctx, early)
 		} else if early < -credit {
 			due = time.Now()
 		}
-		return conn.Write(link.Chunk, link.Bytes(chunk)) == nil
+		return conn.Write(kind, link.Bytes(payload))
+	}
+	return func(chunk core.Chunk) bool {
+		return (takesParts || len(chunk) <= link.MaxFrame) && link.WriteChunk(chunk, write) == nil
 	}
 }
 
@@ -244,13 +247,19 @@ func (s *server) receiveSnapshot(conn *link.Conn) error {
 }
 
 func receiveRows(read func() (link.Kind, []byte, error), into *store.Import, at core.Position) (whole bool, err error) {
+	var parts []byte
 	for {
 		kind, payload, err := read()
 		switch {
-		case err != nil:
+		case err != nil || kind == link.End && parts != nil:
 			return false, nil
 		case kind == link.End:
 			return true, into.Finish(at)
+		case kind == link.Part:
+			parts = append(parts, payload...)
+			continue
+		case parts != nil:
+			payload, parts = append(parts, payload...), nil
 		}
 		if err := into.Add(payload); err != nil {
 			return false, err

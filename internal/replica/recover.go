@@ -154,7 +154,8 @@ func (s *Survivor) export(to io.Writer) error {
 	if err := beginBackupOf(s.cfg.Home, to); err != nil {
 		return err
 	}
-	send := func(chunk core.Chunk) bool { return link.WriteFrame(to, link.Chunk, chunk) == nil }
+	write := func(kind link.Kind, payload []byte) error { return link.WriteFrame(to, kind, payload) }
+	send := func(chunk core.Chunk) bool { return link.WriteChunk(chunk, write) == nil }
 	if err := s.disk.store.Export(func(core.Position) bool { return true }, send); err != nil {
 		return err
 	}

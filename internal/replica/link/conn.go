@@ -32,6 +32,7 @@ const (
 	Taken         // empty: the leader has taken one more Commands frame
 	Query         // a wire.Query
 	Reply         // a wire.Reply
+	Part          // the start of a Chunk that is too large for one frame, or more of it; from level 3
 )
 
 const (
@@ -89,6 +90,17 @@ func readFrameInto(room []byte, r *bufio.Reader, limit int) (Kind, []byte, error
 func WriteFrame(w io.Writer, kind Kind, payload []byte) error {
 	_, err := w.Write(appendFrame(nil, kind, Bytes(payload)))
 	return err
+}
+
+// WriteChunk passes a Chunk to write, in as many frames as it needs. A chunk has at least one whole row, and nothing bounds a row.
+func WriteChunk(chunk []byte, write func(Kind, []byte) error) error {
+	const partBytes = 1 << 20
+	for large := len(chunk) > MaxFrame; large && len(chunk) > partBytes; chunk = chunk[partBytes:] {
+		if err := write(Part, chunk[:partBytes]); err != nil {
+			return err
+		}
+	}
+	return write(Chunk, chunk)
 }
 
 // ReadFrame reads what WriteFrame wrote.

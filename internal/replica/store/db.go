@@ -35,6 +35,8 @@ type database struct {
 	logger  *slog.Logger
 	filters filters
 
+	largestBatch int // of rows, in bytes
+
 	calls  sync.WaitGroup
 	once   sync.Once
 	failed chan struct{}

@@ -18,8 +18,13 @@ func (s *Store) Export(start func(core.Position) bool, send func(core.Chunk) boo
 	if s.db == nil {
 		return ErrInterrupted
 	}
-	snapshot := s.db.NewSnapshot()
+	s.unstaging.Lock()
+	snapshot, failed := s.db.NewSnapshot(), s.mixed
+	s.unstaging.Unlock()
 	defer snapshot.Close()
+	if failed {
+		return ErrInterrupted
+	}
 	at, err := position(snapshot)
 	if err != nil {
 		return err

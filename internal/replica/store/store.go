@@ -40,7 +40,9 @@ type Config struct {
 	CacheBytes int64
 	// MaxOpenTables lowers the number of tables that are kept open, unless it is zero.
 	MaxOpenTables int
-	Logger        *slog.Logger
+	// MaxBatch lowers the size from which a checkpoint is saved in stages, unless it is zero.
+	MaxBatch int
+	Logger   *slog.Logger
 }
 
 // Store is the last checkpoint. Install and Close must not run at the same time
@@ -52,6 +54,9 @@ type Store struct {
 	mu        sync.RWMutex // held by exports, against replacing db
 	replacing atomic.Bool  // tells them to give up
 	db        *database
+
+	unstaging sync.Mutex // held while the rows are a mix of two checkpoints
+	mixed     bool       // a failure has left them so
 }
 
 // Open opens the checkpoint, which is empty at first, and returns its position.
@@ -94,6 +99,9 @@ func (s *Store) open() (at core.Position, err error) {
 		}
 	}
 	if err != nil {
+		return at, err
+	}
+	if err := db.unstage(); err != nil {
 		return at, err
 	}
 	return position(db)
@@ -185,7 +193,7 @@ func (s *Store) Save(c *core.Checkpoint) error {
 	if err := s.db.filters.add(c.Rows); err != nil {
 		return err
 	}
-	if err := errors.Join(s.db.write(c.Rows, &c.At), s.db.flush()); err != nil {
+	if err := errors.Join(s.write(c), s.db.flush()); err != nil {
 		return err
 	}
 	if c.Expired == nil {
@@ -199,10 +207,8 @@ func (s *Store) Save(c *core.Checkpoint) error {
 
 // write commits rows, and a position if there is one, as one batch.
 func (db *database) write(rows core.Rows, at *core.Position) error {
-	size := 0
-	for _, chunk := range rows {
-		size += len(chunk)
-	}
+	size := sizeOf(rows)
+	db.largestBatch = max(db.largestBatch, size)
 	batch := db.NewBatchWithSize(size + size/8 + 1<<10) // growing would double it, and leave as much again for the collector
 	var buffer []byte
 	for _, chunk := range rows {

@@ -1,0 +1,21 @@
+# A large row broke backups, snapshots and recovery
+
+## How it showed
+
+While 24 large workflows awaited approval, `sluice backup` failed, an empty replica never caught up, and `sluice recover` said that the data was damaged.
+
+## Cause
+
+A checkpoint keeps 64 attempts under one key, a row was never split between chunks, and a chunk had to fit in one frame of 64 MiB.
+
+## Fix
+
+A chunk that is too large for a frame is sent as `link.Part` frames of 1 MiB, which the receiver joins. That covers any row, including a home's unfinished chunk. A replica of the last release is sent no such frame, since it would take it for damage.
+
+## Tests
+
+The three tests in `internal/node/largerow_bug_test.go`.
+
+## Cost
+
+A new kind of frame. A backup that has such a row needs this release to restore it; the last release could not take one at all.
