@@ -14,6 +14,8 @@ type Message struct {
 	Envelope
 	Hello *Hello
 	Raft  *pb.Message
+	// Clocks goes with a Hello that has no Raft message. It is encoded last, where a release that does not know it does not look.
+	Clocks Clocks
 }
 
 // Envelope ties a message to one run of its sender and one of its receiver.
@@ -59,6 +61,7 @@ func (m Message) WithSnapshotAt(at Position) Message {
 const (
 	hasHello = 1 << iota
 	hasRaft
+	hasClocks
 
 	envelopeSize = 5*8 + 1
 )
@@ -82,6 +85,9 @@ func (m Message) Append(b []byte) []byte {
 	if m.Raft != nil && err == nil {
 		b[parts] |= hasRaft
 		b, err = proto.MarshalOptions{}.MarshalAppend(b, m.Raft)
+	} else if m.Clocks != (Clocks{}) && err == nil {
+		b[parts] |= hasClocks
+		b, err = binary.Append(b, binary.LittleEndian, m.Clocks)
 	}
 	if err != nil {
 		panic(err)
@@ -106,6 +112,10 @@ func ParseMessage(b []byte) (Message, error) {
 			return m, err
 		}
 		b = b[n:]
+	}
+	if parts&hasClocks != 0 {
+		_, err := binary.Decode(b, binary.LittleEndian, &m.Clocks)
+		return m, err
 	}
 	if parts&hasRaft == 0 {
 		return m, nil

@@ -443,7 +443,7 @@ func (n *Node) Propose(now Time, batches []Batch) error {
 	} else {
 		leadership = n.boot + n.log.promise.Term // a copy of this disk can win the same term, but has another boot
 	}
-	if err := n.raft.Propose(encodeEntry(elapsed, now.WallMs, leadership, batches)); err != nil {
+	if err := n.raft.Propose(encodeEntry(elapsed, n.readTimeOfDay(now), leadership, batches)); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotLeading, err)
 	}
 	n.proposed.term, n.proposed.at = n.log.promise.Term, now.Mono.Truncate(time.Microsecond)

@@ -44,6 +44,8 @@ type peer struct {
 	heard    time.Duration
 	cluster  uint64
 	hello    Hello
+	clocks   Clocks
+	clocksAt int64  // when they were heard, in milliseconds of the monotonic clock
 	term     uint64 // the highest it reported
 	// floor is the lowest last entry it reported. Each report covers all that
 	// this replica may have acknowledged, and a higher one may be a tail that
@@ -87,7 +89,9 @@ func (n *Node) hello(p *peer) *Hello {
 	return h
 }
 
-func (n *Node) greet(p *peer) { n.send(Message{Envelope: n.envelope(p.id), Hello: n.hello(p)}) }
+func (n *Node) greet(p *peer) {
+	n.send(Message{Envelope: n.envelope(p.id), Hello: n.hello(p), Clocks: n.clocks()})
+}
 
 func (n *Node) greetAll() {
 	for _, p := range n.peers {
@@ -154,6 +158,7 @@ func (n *Node) hear(p *peer, m Message) {
 		p.floor = h.Last
 	}
 	p.reported, p.lost, p.heard, p.hello = true, false, n.clock, *h
+	p.clocks, p.clocksAt = m.Clocks, n.lastTick.Milliseconds()
 	p.term, p.cluster = max(p.term, h.Term, h.Last.Term), max(p.cluster, m.Cluster)
 	if h.Borrow && m.Cluster == n.saved.Cluster {
 		n.lend(p, h)

@@ -36,6 +36,8 @@ type timers struct {
 	writeStart, taskStart time.Duration
 	handoverEnd           time.Duration
 	stopping              bool
+	day                   timeOfDay
+	nextClockWarning      time.Duration
 	proposed              struct {
 		term uint64
 		at   time.Duration
@@ -46,6 +48,7 @@ type timers struct {
 func (n *Node) Tick(now Time) {
 	n.clock += min(now.Mono-n.lastTick, heartbeat)
 	n.lastTick = now.Mono
+	n.readTimeOfDay(now)
 	beat := n.clock >= n.nextBeat
 	if beat {
 		n.nextBeat = max(n.nextBeat+heartbeat, n.clock)
