@@ -84,6 +84,10 @@ func Join(life context.Context, config Config) (*Gateway, error) {
 	if config.Catalog != nil && config.CannotFound == nil {
 		join.Text, join.Settings = config.Catalog.Text, config.Catalog.Settings()
 	}
+	if config.Clock == nil {
+		config.Clock = relay.SystemClock{}
+	}
+	sent := config.Clock.Now()
 	reply, err := config.LeaderClient.Do(life, &wire.Command{Body: &wire.Command_Join{Join: join}})
 	if err != nil {
 		return nil, err
@@ -99,6 +103,7 @@ func Join(life context.Context, config Config) (*Gateway, error) {
 	if err := g.startWith(reply.Configuration); err != nil {
 		return nil, err
 	}
+	g.Relay.HearTime(sent, reply.WallMs)
 	g.clockUs.Store(reply.ClockUs)
 	return g, nil
 }
@@ -129,7 +134,11 @@ func (g *Gateway) HeartbeatBatch(ctx context.Context, heartbeats []*api.Heartbea
 	for _, h := range heartbeats {
 		heartbeatBatch.Leases, heartbeatBatch.ClocksUs = append(heartbeatBatch.Leases, h.Lease), append(heartbeatBatch.ClocksUs, h.ClockUs)
 	}
+	sent := g.Clock.Now()
 	return g.LeaderClient.Start(ctx, &wire.Command{Body: &wire.Command_HeartbeatBatch{HeartbeatBatch: heartbeatBatch}}, func(reply *wire.Reply, err error) {
+		if err == nil {
+			g.Relay.HearTime(sent, reply.WallMs)
+		}
 		done(g.pulsed(heartbeatBatch, reply, err))
 	})
 }

@@ -168,9 +168,6 @@ const briefHold = "lifetime = '6s'"
 
 // The seat is still free when the service is back, and the purchase would be accepted.
 func TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresInAnOutage(t *testing.T) {
-	if knownbug.Open(t, "hold-expires") {
-		return
-	}
 	t.Parallel()
 	c := startUnlessRefused(t, `lifetime = "forever"`, briefHold)
 	if c == nil {
@@ -184,9 +181,6 @@ func TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresInAnOutage(t *testing.T) 
 // The service that has the hold is up all the time, so the hold could have been renewed.
 // The customer is charged and is sent a confirmation of a booking that is never made.
 func TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresBehindAnotherEffect(t *testing.T) {
-	if knownbug.Open(t, "hold-expires") {
-		return
-	}
 	t.Parallel()
 	c := startUnlessRefused(t, `lifetime = "forever"`, briefHold)
 	if c == nil {

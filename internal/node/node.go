@@ -143,7 +143,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	defer pool.Close()
 	defer cancel() // first, so that no call meets a closed driver
 	workers.Start(ctx, workerdriver.Cluster{
-		Gateway: g.ID, Log: g.LeaderClient, Secret: g.Identity.Secret, Catalog: g.Catalog,
+		Gateway: g.ID, Log: g.LeaderClient, Secret: g.Identity.Secret, Catalog: g.Catalog, TimeOfDay: g.Relay.TimeOfDay,
 		Homes: func() uint32 { return uint32(len(groups.router.Homes())) },
 	})
 	pool.Forwarded = workers.Forwarded

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"sluice/internal/lab/knownbug"
 )
 
 // slowCarrier keeps its side of dedupe = "lookup": it drops a booking that would take effect after its deadline.
@@ -46,9 +44,6 @@ func (s *slowCarrier) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // The history that is lost sends a booking that may take 40 s. The cluster is restored meanwhile.
 func TestAnInheritedEffectIsLookedUpOnlyAfterAnyDeadlineOfTheLostHistory(t *testing.T) {
-	if knownbug.Open(t, "restore-lookup-too-early") {
-		return
-	}
 	carrier := &slowCarrier{arrived: make(chan struct{}), landed: make(chan struct{}), slow: 30 * time.Second}
 	server := httptest.NewServer(carrier)
 	defer server.Close()

@@ -20,7 +20,7 @@ func (m owner) Push(gateway uint64, job *wire.Job) {
 }
 
 func (m *Machine) push(gateway uint64, job *wire.Job) {
-	if m.reply != nil {
+	if m.reply != nil && m.dispatch.Rewound() == nil {
 		m.scratch.pushed.Jobs = append(m.scratch.pushed.Jobs[:0], job)
 		m.reply(gateway, m.marked(&m.scratch.pushed))
 	}
@@ -67,7 +67,7 @@ func (m *Machine) delivered(e *wire.Effect, result *wire.Result) {
 		}
 		m.resources.Delivered(e, r)
 	}
-	if e.Links.Hold != nil && result.Kind != wire.Result_DONE {
+	if e.Links.Hold.GetResult() != nil && result.Kind != wire.Result_DONE {
 		m.releaseHold(e)
 	}
 	if t := m.attempts.BornAt(e.Links.Attempt); t != nil {
@@ -87,7 +87,7 @@ func (m owner) Parked(e *wire.Effect) {
 	// Nobody may commit on top of a write that its service has refused, or may have.
 	if e.Parked.Kind == wire.Result_EXTERNAL_WRITE || len(e.Writes) > 0 && e.Links.Refusable {
 		for _, name := range e.Links.Resources {
-			m.resources.Get(name).MarkExternal()
+			m.resources.MarkParked(m.resources.Get(name))
 		}
 	}
 	if t := m.attempts.BornAt(e.Links.Attempt); t != nil {
@@ -134,6 +134,9 @@ func (m *Machine) resolve(r *api.ResolveRequest) *wire.Reply {
 	case retry && len(e.Ops) > 0:
 		return cluster.Failure(api.Error_INVALID, "effect %d cannot be sent: make its write yourself and say DONE, or GIVE_UP", r.Effect)
 	case e.Links.Proxy:
+		if r.Action == api.ResolveRequest_GIVE_UP {
+			m.noteGivenUp(e)
+		}
 		m.dispatch.Resolve(e, r, m.configurationVersion())
 	case retry && m.intents.RetryStopped(e):
 	default:
@@ -141,4 +144,14 @@ func (m *Machine) resolve(r *api.ResolveRequest) *wire.Reply {
 	}
 	m.recordResolution(e, r)
 	return &wire.Reply{}
+}
+
+// noteGivenUp marks the records of a write that its home is about to give up. The home will have no write left to follow
+// before the orderer hears that it has finished (I27).
+func (m *Machine) noteGivenUp(e *wire.Effect) {
+	for _, name := range e.Links.Resources {
+		if r := m.resources.Get(name); r != nil && r.OnlyParked {
+			r.MarkExternal()
+		}
+	}
 }

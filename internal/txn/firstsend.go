@@ -90,6 +90,7 @@ func (m *Machine) handToOutbox(c *attempts.Call) {
 	describeFirstSend(e, c)
 	e.Links = &wire.Links{
 		Gateway: first.Gateway, Attempt: c.Attempt.Born, Resources: c.Resources, Account: c.Account, Delta: c.Delta, SentAt: first.SentAt,
+		FirstClockUs: c.MadeClockUs,
 	}
 	m.attempts.EndFirstSend(c)
 	m.outbox.AdoptCall(e, first.Grant, first.Gateway, first.Command)

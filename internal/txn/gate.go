@@ -88,7 +88,7 @@ func (m *Machine) cannotCommit(t *attempts.Attempt, seal *wire.Seal) *api.Error 
 	for _, a := range seal.Records {
 		r, value, known := m.resources.Committed(a.Base.Resource)
 		if r != nil && r.External {
-			return r.ExternalWrite()
+			return m.resources.ExternalWrite(r, t.Id)
 		}
 		if !known {
 			value = a.Base.Value

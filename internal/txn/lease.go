@@ -23,7 +23,10 @@ func (m *Machine) join(gateway uint64, join *wire.Join) *wire.Reply {
 		m.install(m.configurations.Insert(0), join.Text, join.Settings, "the first gateway")
 	}
 	m.renewRelay(gateway)
-	return &wire.Reply{Identity: m.log.Identity, Configuration: m.configuration(), ClockUs: m.log.ClockUs, Placement: m.dispatch.Placement()}
+	return &wire.Reply{
+		Identity: m.log.Identity, Configuration: m.configuration(), ClockUs: m.log.ClockUs,
+		WallMs: m.log.WallMs, Placement: m.dispatch.Placement(),
+	}
 }
 
 func (m *Machine) renewRelay(gateway uint64) {
@@ -35,7 +38,7 @@ func (m *Machine) heartbeatBatch(gateway uint64, batch *wire.HeartbeatBatch) *wi
 		m.renewRelay(gateway)
 		m.outbox.Offer(gateway, batch.Offers)
 	}
-	reply := &wire.Reply{ClockUs: m.log.ClockUs, Status: m.summary(), ConfigurationVersion: m.configurationVersion()}
+	reply := &wire.Reply{ClockUs: m.log.ClockUs, WallMs: m.log.WallMs, Status: m.summary(), ConfigurationVersion: m.configurationVersion()}
 	reply.Placement, reply.Digest = m.dispatch.Placement(), m.compareDigest(batch.Digest)
 	reply.LostLeases, reply.Strangers = m.leases.Renew(batch)
 	return reply

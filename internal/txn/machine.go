@@ -105,6 +105,7 @@ func (m *Machine) Apply(e *wire.Entry, reply func(gateway uint64, r *wire.Reply)
 	m.reply = reply
 	m.log.ClockUs += max(0, e.ElapsedUs)
 	m.noteLeadership(e.Leadership)
+	m.noteTimeOfDay()
 	m.scratch.commands = m.scratch.commands[:0]
 	for _, batch := range e.Batches {
 		for _, command := range batch.Commands {
@@ -146,7 +147,7 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 		return &wire.Reply{Lease: m.leases.Grant(body.Grant), ClockUs: m.log.ClockUs}
 	case *wire.Command_Send:
 		m.handToOutbox(m.attempts.InFirstSend(body.Send.Effect))
-		if !m.outbox.LogSend(body.Send) {
+		if m.dispatch.Rewound() != nil || !m.outbox.LogSend(body.Send) {
 			return cluster.Failure(api.Error_UNAVAILABLE, "effect %d has gone to another relay", body.Send.Effect)
 		}
 		return &wire.Reply{}
@@ -173,6 +174,7 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 		return m.decideApproval(gateway+command.Id, body.ApprovalDecision)
 	case *wire.Command_Query:
 		if command.Attempt == nil {
+			m.noteRewind(body.Query.GetHasReached())
 			if body.Query.GetProbe().GetCongested() {
 				m.outbox.SlowDrains()
 			}
@@ -203,6 +205,17 @@ func (m *Machine) answer(gateway uint64, command *wire.Command, r *wire.Reply) {
 	}
 }
 
+// noteTimeOfDay notices that most replicas' clocks have been put back, by more than two leaders' may differ.
+func (m *Machine) noteTimeOfDay() {
+	if m.log.Level() < 3 {
+		return
+	}
+	if m.log.WallMs < m.log.LastWallMs-1000 {
+		m.submissions.FollowTimeBack()
+	}
+	m.log.LastWallMs = m.log.WallMs
+}
+
 func (m *Machine) passTime() {
 	m.fireTimers()
 	sweeps := m.log.ClockUs-m.log.SweptUs >= sweepEveryUs
@@ -222,7 +235,9 @@ func (m *Machine) passTime() {
 		m.abortIdlers()
 	}
 	m.resumeApproved()
-	m.submissions.Dispatch()
+	if m.dispatch.Rewound() == nil {
+		m.submissions.Dispatch()
+	}
 	m.resources.CacheUnused()
 	if sweeps {
 		m.approvals.NoteUnchanged()

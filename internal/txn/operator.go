@@ -61,6 +61,7 @@ func (m *Machine) Recover(certain uint64, takenMs, nowMs int64) {
 	m.outbox.Doubt(restored, loss.MayHaveSentSince)
 	m.doubtDeferred()
 	m.resources.DistrustAll()
+	m.resources.RaiseHorizon(restored) // a worker may still have a receipt for a load from the lost history (I8)
 	m.resources.CacheUnused()
 	// So much time then passes that every lease ends, and all that is in the record cache is forgotten.
 	s := m.log.Settings

@@ -58,6 +58,9 @@ func (m *Machine) logCall(t *attempts.Attempt, gateway, command uint64, logCall 
 	if c.FreshForMs != 0 {
 		c.MadeWallMs = m.log.WallMs
 	}
+	if m.log.Level() >= 3 {
+		c.MadeClockUs = m.log.ClockUs
+	}
 	m.claims.EndQuiet(t)
 	return m.sendFirst(c, gateway, command), nil
 }
@@ -94,12 +97,15 @@ func (m *Machine) askService(account string) *wire.Reply {
 // the very compensations that it waits for, and an attempt that yields would turn away all who made it yield.
 func (m *Machine) refusePendingCall(t *attempts.Attempt, logCall *wire.LogCall, waited bool) *api.Error {
 	p := logCall.PendingCall
+	if err := m.dispatch.Rewound(); err != nil {
+		return err
+	}
 	if err := m.outdatedPendingCall(p); err != nil {
 		return err
 	}
 	for _, name := range p.Resources {
 		if r := m.resources.Get(name); r != nil && r.External {
-			return r.ExternalWrite()
+			return m.resources.ExternalWrite(r, t.Id)
 		}
 	}
 	if !m.outbox.MayCall(p.Service) && m.serviceQueueFull(t, p.Service, waited) {

@@ -38,9 +38,12 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 			r.Position = m.log.Position
 		}
 	case *wire.Query_Assigned:
-		r.Jobs, r.Position = m.outbox.Assigned(body.Assigned.Gateway, body.Assigned.After), m.log.Position
+		if m.dispatch.Rewound() == nil {
+			r.Jobs, r.Position = m.outbox.Assigned(body.Assigned.Gateway, body.Assigned.After), m.log.Position
+		}
 	case *wire.Query_Outcome:
 		r.Outcome, r.Lookup = m.outcomeOf(body.Outcome.Workflow), m.dispatch.RequiredLookup(m.log.OutcomeHorizon)
+		r.Error = m.dispatch.Rewound()
 	case *wire.Query_Pull:
 		r = m.dispatch.Pull(body.Pull)
 	case *wire.Query_HasReached:

@@ -24,7 +24,7 @@ func (m *Machine) read(t *attempts.Attempt, read *wire.Read) (*wire.Reply, *clai
 	switch {
 	case r == nil:
 	case r.External:
-		return &wire.Reply{Error: r.ExternalWrite()}, nil
+		return &wire.Reply{Error: m.resources.ExternalWrite(r, t.Id)}, nil
 	case base.State == wire.Base_UNSETTLED:
 		return nil, &claims.Blocker{Resource: r.Name}
 	case read.Account:

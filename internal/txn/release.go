@@ -60,15 +60,17 @@ func (m *Machine) refusableWrites(seal *wire.Seal) (effects []dispatch.Ref) {
 	return effects
 }
 
-// restsOnLostWrite reports whether a run used a record whose write has been parked since its validation.
+// restsOnLostWrite reports whether a run used a record whose write has been given up since its validation.
 // That can happen only while an intent awaits its verdict, and there may be no effect left to follow:
 //
 //	A writes x, B reads that and gets an intent     the store refuses A's write, and an operator gives it up
 //	B's decider accepts                             B's mail would confirm a value that was never stored
+//
+// A write that is only parked is still there to follow, as for any other commit.
 func (m *Machine) restsOnLostWrite(seal *wire.Seal) bool {
 	return seal.Decider != nil && slices.ContainsFunc(seal.Records, func(a *wire.Access) bool {
 		r := m.resources.Get(a.Base.Resource)
-		return a.Refusable && r != nil && r.External
+		return a.Refusable && r != nil && r.External && !r.OnlyParked
 	})
 }
 
@@ -86,7 +88,10 @@ func (m *Machine) release(run sealedRun, decided []byte) {
 			}
 			e := m.effectOf(run, home, held.Service)
 			describeHeld(e, held)
-			e.Links.Hold, e.HoldExpiresWallMs = t.HoldOf(held), t.HoldExpiry(held)
+			e.Links.Hold, e.HoldExpiresWallMs = t.HoldOf(held), t.HoldExpiry(held, m.log)
+			if e.Links.Hold != nil && m.log.Level() >= 3 {
+				e.Links.Hold.FreshForMs = t.PendingCall(held.Hold).FreshForMs // with which the outbox makes it again
+			}
 			for _, resource := range held.Resources {
 				m.resources.Owe(e, m.resources.UseForEffect(resource))
 			}

@@ -128,7 +128,7 @@ func (m *Machine) advance(t *attempts.Attempt, w *wire.Wait, waited, mayRepair b
 }
 
 func (m *Machine) block(t *attempts.Attempt, w *wire.Wait, o *claims.Blocker) {
-	if reason := m.accounts.NeedsOperator(o); reason != nil && m.abort(t, reason) != nil {
+	if reason := m.accounts.NeedsOperator(t.Id, o); reason != nil && m.abort(t, reason) != nil {
 		return
 	}
 	w = keep(t, w)

@@ -24,6 +24,8 @@ import (
 // from a checkpoint after every entry, says the same, and that each commit saw
 // the state which the commits before it left.
 type world struct {
+	aheadMs int64 // how far the orderer's time of day is ahead of its clock
+
 	t         testing.TB
 	machine   *Machine // never restarted
 	twin      *Machine
@@ -141,7 +143,7 @@ func repliesOf(m stateMachine, entry *wire.Entry) (replies []addressed) {
 }
 
 func (w *world) apply(entry *wire.Entry) {
-	entry.WallMs = cmp.Or(entry.WallMs, (w.machine.log.ClockUs+entry.ElapsedUs)/1000)
+	entry.WallMs = cmp.Or(entry.WallMs, (w.machine.log.ClockUs+entry.ElapsedUs)/1000+w.aheadMs)
 	replies := w.applyToTwins(w.machine, w.twin, entry)
 	checkpoint(w.twin, w.twinStore)
 	w.twin = Load(w.twinStore)

@@ -63,6 +63,9 @@ type Call struct {
 
 	Job   *wire.Job // that it belongs to; nil for a read
 	Sends uint32    // how many sends have been logged for it, with this one
+	// Deadline is that of this send as it was logged, which a service with a lookup is told. It is by the log's time of day.
+	// If it is zero, the deadline of the request is used.
+	Deadline time.Time
 
 	Account string // the key of an entry's account
 	Amount  int64  // the entry's own signed amount, also in its undo

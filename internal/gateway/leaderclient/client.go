@@ -62,6 +62,7 @@ func Dial(cfg Config) *Link {
 	for id := range cfg.Replicas {
 		l.workers.Go(func() { l.watch(id) })
 	}
+	l.workers.Go(l.tellRewinds)
 	l.workers.Go(func() { l.follow(l.ordered) })
 	l.workers.Go(func() { l.follow(l.urgent) })
 	return l

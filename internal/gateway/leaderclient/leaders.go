@@ -25,6 +25,7 @@ type leaders struct {
 	terms                        map[uint64]uint64      // the highest that each replica has reported
 	latest                       map[uint64]core.Status // what each replica last reported
 	rewound                      reign                  // the last that was found to lack confirmed entries
+	refused                      chan struct{}          // has a token when that has changed
 }
 
 // reign is the newest leadership that was heard of.
@@ -34,7 +35,9 @@ type reign struct {
 }
 
 func newLeaders() *leaders {
-	return &leaders{changed: make(chan struct{}), terms: map[uint64]uint64{}, latest: map[uint64]core.Status{}}
+	return &leaders{
+		changed: make(chan struct{}), refused: make(chan struct{}, 1), terms: map[uint64]uint64{}, latest: map[uint64]core.Status{},
+	}
 }
 
 func (l *leaders) hear(s core.Status) {

@@ -10,6 +10,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/replica/link"
+	"sluice/internal/transport/wire"
 )
 
 // Replicas asks every replica how it is. One that is silent for a second or two counts as unreachable.
@@ -40,7 +41,7 @@ func (l *Link) describe(ctx context.Context, r *api.Replica) {
 	case cluster != 0 && status.Cluster != 0 && status.Cluster != cluster:
 		r.State, r.Reason = api.Replica_WRONG_CLUSTER, "its disk is from another founding, restore or recovery of a cluster with this name"
 	case l.leaders.isRewound(status):
-		r.State, r.Reason = api.Replica_WRONG_CLUSTER, rewoundReason
+		r.State, r.Reason = api.Replica_WRONG_CLUSTER, wire.RewoundReason
 	case status.Leading:
 		r.State = api.Replica_LEADER
 	case status.CaughtUp:

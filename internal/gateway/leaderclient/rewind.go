@@ -2,6 +2,7 @@ package leaderclient
 
 import (
 	"log/slog"
+	"math/rand/v2"
 
 	"sluice/internal/replica/core"
 	"sluice/internal/replica/link"
@@ -10,9 +11,6 @@ import (
 
 // A gateway never uses a leader whose log lacks something that the gateway was told. Otherwise, after all disks
 // are put back to an earlier time, it would call a confirmed commit unknown and run its id again. See txn/mark.go.
-
-const rewoundReason = "its log lacks entries that this gateway saw confirmed, as if the disks were put back to an earlier time. " +
-	"Stop all nodes, and start the replicas on their latest disks, or accept the loss with `sluice recover`"
 
 // see remembers how far the log had got when it gave a reply.
 func (l *leaders) see(reply *wire.Reply) {
@@ -23,12 +21,57 @@ func (l *leaders) see(reply *wire.Reply) {
 	}
 }
 
+func (l *leaders) seen() *wire.Mark {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return &wire.Mark{Leadership: l.seenLeadership, Position: l.seenPosition}
+}
+
+// tellRewinds has each leader that this gateway refuses log what the gateway has seen. Its group then stops
+// for the gateways that know no better, such as one that has been restarted.
+func (l *Link) tellRewinds() {
+	for {
+		select {
+		case <-l.leaders.refused:
+		case <-l.ctx.Done():
+			return
+		}
+		for l.ctx.Err() == nil && !l.tellRewind() {
+			pause(l.ctx)
+		}
+	}
+}
+
+func (l *Link) tellRewind() (done bool) {
+	l.leaders.mu.Lock()
+	refused, cluster := l.leaders.rewound, l.leaders.cluster
+	l.leaders.mu.Unlock()
+	// Under this gateway's own number, each new try of its other connections would end this one.
+	greeting := link.Greeting{Role: link.Ordered, Membership: l.membership, From: rand.Uint64() | 1, To: refused.leader}
+	conn, status, err := link.Dial(l.ctx, l.cfg.Locate(refused.leader), l.cfg.TLS, greeting)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	mark := l.leaders.seen()
+	if status.Cluster != cluster || !status.Leading || mark.Position == 0 {
+		return true
+	}
+	query := &wire.Query{Body: &wire.Query_HasReached{HasReached: mark}}
+	payload, err := core.EncodeCommand(&wire.Command{Id: l.nextID(), Body: &wire.Command_Query{Query: query}})
+	if err == nil {
+		err = conn.Write(link.Commands, link.Bytes(payload))
+	}
+	for kind := link.Taken; err == nil && kind != link.Reply; {
+		kind, _, err = conn.Read()
+	}
+	return err == nil
+}
+
 // verify asks a new connection's leader whether its log has all that was seen. What else arrives meanwhile
 // is dropped, since unanswered calls are sent again and jobs are asked for after each new connection.
 func (l *Link) verify(conn *link.Conn, leader core.Status) bool {
-	l.leaders.mu.Lock()
-	mark := &wire.Mark{Leadership: l.leaders.seenLeadership, Position: l.leaders.seenPosition}
-	l.leaders.mu.Unlock()
+	mark := l.leaders.seen()
 	if mark.Position == 0 {
 		return true
 	}
@@ -90,7 +133,11 @@ func (l *leaders) checkTerm(s core.Status) {
 func (l *leaders) reportRewound(s core.Status) {
 	if found := (reign{leader: s.ID, term: s.Term}); found != l.rewound {
 		l.rewound = found
-		slog.Error("this gateway refuses the leader: "+rewoundReason, "replica", s.ID, "term", s.Term)
+		slog.Error("this gateway refuses the leader: "+wire.RewoundReason, "replica", s.ID, "term", s.Term)
+		select {
+		case l.refused <- struct{}{}:
+		default:
+		}
 	}
 }
 

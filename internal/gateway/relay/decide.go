@@ -31,7 +31,7 @@ func (e *retryLoop) decide(ctx context.Context, job *wire.Job) (*wire.Result, er
 		if err := e.awaitRetry(ctx); err != nil {
 			return nil, err
 		}
-		if effect.FirstWallMs != 0 && e.deadline().After(forgotten) {
+		if effect.FirstWallMs != 0 && e.agingTime(e.deadline()).After(forgotten) {
 			e.breaker().forgo()
 			return ended(wire.Result_IN_DOUBT, "there was no verdict within the key's lifetime of %s", lifetime), nil
 		}

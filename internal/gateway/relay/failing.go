@@ -135,17 +135,18 @@ func (e *retryLoop) noteFailure(answer driver.Answer, now time.Time) {
 	if f.Count > 0 || !answer.Particular {
 		e.breaker().record(now, false)
 	}
+	wallMs := e.TimeOfDay(now).UnixMilli()
 	if f.Count == 0 {
-		f.FirstWallMs, f.LastWallMs = now.UnixMilli(), now.UnixMilli()
+		f.FirstWallMs, f.LastWallMs = wallMs, wallMs
 	}
 	// An answer is evidence for a quarter of retry_for, and one failure counts for no more than
 	// that. So the start and the end of an outage, however long, use up half of retry_for at most.
 	quarter := e.service.RetryFor / 4
 	singledOut := answer.Particular && e.isSingledOut(now)
 	if answer.RetryAfter == 0 && (singledOut || e.health.answeredSince(e.kind, now.Add(-quarter))) {
-		f.BlamedMs += min(max(now.UnixMilli()-f.LastWallMs, 0), quarter.Milliseconds())
+		f.BlamedMs += min(max(wallMs-f.LastWallMs, 0), quarter.Milliseconds())
 	}
-	f.Count, f.LastWallMs = f.Count+1, now.UnixMilli()
+	f.Count, f.LastWallMs = f.Count+1, wallMs
 }
 
 // isSingledOut notes that the retry loop's request has been turned away, and reports whether the fault is its own.
@@ -155,7 +156,7 @@ func (e *retryLoop) isSingledOut(now time.Time) bool {
 	if e.job == nil {
 		return false // a read is never parked
 	}
-	began := time.UnixMilli(e.failing.FirstWallMs)
+	began := now.Add(time.UnixMilli(e.failing.FirstWallMs).Sub(e.TimeOfDay(now)))
 	othersFailedAt := e.health.noteRejection(e.kind, e.job.Effects[0].Id, now)
 	return othersFailedAt.Before(began) || e.health.answeredOneSentSince(e.kind, began)
 }

@@ -8,13 +8,13 @@ import (
 
 // A purchase may wait long after its commit: for its service, or for an effect that it must follow. If its hold
 // expires meanwhile, the service might sell a seat that it has given to somebody else, or at another price.
-// So no request for it leaves from then on, and an operator decides.
+// So no request for it leaves from then on, and the outbox makes the hold again. If it cannot, an operator decides.
 
 // holdExpired ends a delivery whose hold may have expired, and no request of which has taken effect.
 type holdExpired struct{}
 
 func (holdExpired) Error() string {
-	return "its hold has expired; a retry sends it all the same, and giving it up undoes the hold"
+	return "its hold has expired, and could not be made again; a retry sends it all the same, and giving it up undoes the hold"
 }
 
 // sendUntil returns when an effect's hold may have expired by its service's clock, or zero if it never does.
@@ -26,7 +26,7 @@ func (d *delivery) sendUntil(effect *wire.Effect) time.Time {
 }
 
 func (d *delivery) holdExpiresBy(then time.Time) bool {
-	return !d.holdEnds.IsZero() && !then.Before(d.holdEnds)
+	return !d.holdEnds.IsZero() && !d.agingTime(then).Before(d.holdEnds)
 }
 
 // parkWithoutHold returns the result of an effect whose hold has expired.

@@ -35,3 +35,13 @@ func TestAPurchaseThatWasUnansweredWhenItsHoldExpiredIsNotCalledRefused(t *testi
 		}
 	}
 }
+
+// The first copy may have been made, and the service may refuse the second only because it names another hold.
+func TestAResentPurchaseThatIsRefusedUnderARenewedHoldIsInDoubt(t *testing.T) {
+	w := newWorld(t, "key", true)
+	w.job.Effects[0].RenewedHold, w.job.Effects[0].Grants, w.fates = []byte(`{"id":"second"}`), 1, []fate{refused}
+	result, err := w.deliver()
+	if err != nil || result.Kind != wire.Result_IN_DOUBT || string(w.calls[0].Hold) != `{"id":"second"}` {
+		t.Errorf("got %v, %v with the hold %s", result, err, w.calls[0].Hold)
+	}
+}

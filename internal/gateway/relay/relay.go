@@ -47,6 +47,7 @@ type Relay struct {
 	config   Config
 	breakers map[string]*health // by service
 	leaving  *atomic.Bool
+	day      *timeOfDay
 	latest   *atomic.Pointer[Relay]
 }
 
@@ -56,6 +57,7 @@ func New(config Config) *Relay {
 		config.Clock = SystemClock{}
 	}
 	c := &Relay{config: config, breakers: map[string]*health{}, leaving: new(atomic.Bool), latest: new(atomic.Pointer[Relay])}
+	c.day = new(timeOfDay)
 	c.latest.Store(c)
 	for name := range config.Catalog.Services {
 		if config.Drivers[name] == nil {
@@ -95,6 +97,11 @@ func (c *Relay) deliver(ctx context.Context, job *wire.Job, by waiter) (*wire.Re
 	}
 	var result *wire.Result
 	err := e.checkTerms(ctx)
+	if err == nil {
+		err = e.awaitTimeOfDay(ctx)
+	}
+	e.given = e.now()
+	e.givenAt = e.TimeOfDay(e.given)
 	switch {
 	case err != nil:
 	case len(first.Steps) > 0:

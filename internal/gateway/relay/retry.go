@@ -35,15 +35,16 @@ const (
 // retryLoop is the requests that one job or one read makes, and their pacing.
 type retryLoop struct {
 	*Relay
-	job     *wire.Job // nil for a read
-	service *catalog.Service
-	driver  driver.Driver
-	health  *health
-	kind    requestKind // of its next request
-	waiter  waiter
-	began   time.Time // only if a caller holds it
-	seed    uint64    // of its jitter
-	giveUp  time.Time // zero for never
+	job            *wire.Job // nil for a read
+	service        *catalog.Service
+	driver         driver.Driver
+	health         *health
+	kind           requestKind // of its next request
+	waiter         waiter
+	began          time.Time // only if a caller holds it
+	given, givenAt time.Time // when its job began, by the relay's clock and by the log's time of day
+	seed           uint64    // of its jitter
+	giveUp         time.Time // zero for never
 
 	waits      []*api.ServiceWait
 	failing    wire.Failing  // carried on from the job's earlier relays
@@ -82,7 +83,7 @@ func (e *retryLoop) awaitRetry(ctx context.Context) error {
 		pause := e.breaker().admit(e.now())
 		switch {
 		case pause == 0:
-			return ctx.Err()
+			return cmp.Or(e.awaitTimeOfDay(ctx), ctx.Err())
 		case e.waiter == pooled && e.leaving.Load():
 			return postponed(0)
 		}

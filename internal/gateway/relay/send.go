@@ -11,10 +11,14 @@ import (
 	"sluice/internal/transport/wire"
 )
 
-// firstSlack is how long logging a send is expected to take, at most.
-const firstSlack = 250 * time.Millisecond
+const (
+	// firstSlack is how long logging a send is expected to take, at most.
+	firstSlack = 250 * time.Millisecond
+	// maxSlack is the most that is ever allowed for that.
+	maxSlack = 16 * time.Second
+)
 
-// delivery is one opaque call or account entry, or its undo, on its way.
+// delivery is one opaque call or account entry, or its undo, on its way. Its times are the log's time of day.
 type delivery struct {
 	*retryLoop
 	effect, grant uint64
@@ -45,7 +49,7 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 		logged:     time.Unix(0, effect.DeadlineWallNs),
 	}
 	if effect.FirstWallMs == 0 {
-		d.firstGiven = e.now()
+		d.firstGiven = e.givenAt
 	}
 	d.holdEnds = d.sendUntil(effect)
 	result, err := d.deliverOnce(ctx, effect)
@@ -92,6 +96,9 @@ func (c *Relay) callOf(effect *wire.Effect) (*driver.Call, error) {
 		Key:       Key(c.config.Cluster, effect),
 		Hold:      payload.Hold,
 		Undo:      effect.Undo,
+	}
+	if effect.RenewedHold != nil {
+		call.Hold = effect.RenewedHold
 	}
 	if effect.Undo && len(effect.References) > 0 {
 		call.Result = effect.References[0].Result
@@ -144,7 +151,11 @@ func (d *delivery) underKey(ctx context.Context, copyInFlight bool) (*wire.Resul
 // remembered reports whether a refusal binds every copy under the key, as only one from the service
 // itself does. If a charge's reply is lost and an ingress answers the resend with 404, the charge stands.
 // The service's own refusal has an account's balance, or else a body that the configuration describes.
+// A purchase that an earlier copy made with another hold may be refused just for that difference.
 func (d *delivery) remembered(refusal driver.Answer) bool {
+	if e := d.job.Effects[0]; e.RenewedHold != nil || e.InheritedSend != 0 && e.HoldExpiresWallMs != 0 {
+		return false
+	}
 	return d.service.RemembersRefusals && (refusal.Balance != nil || !refusal.StatusOnly)
 }
 
@@ -154,7 +165,7 @@ func (d *delivery) keyLifetime() time.Duration {
 
 // forgottenBy reports whether the service may have forgotten the key by then.
 func (d *delivery) forgottenBy(then time.Time) bool {
-	return then.Add(d.service.ClockError).Sub(d.firstGiven) > d.keyLifetime()
+	return d.agingTime(then).Add(d.service.ClockError).Sub(d.firstGiven) > d.keyLifetime()
 }
 
 // withLookup logs a send only when every earlier one is known to be dead. It asks the
@@ -198,8 +209,9 @@ func (d *delivery) resolve(ctx context.Context) (*wire.Result, error) {
 			return nil, err
 		}
 		asked := d.now()
-		if !asked.After(dead) {
-			if err := d.sleep(ctx, min(dead.Sub(asked)+time.Millisecond, maxBackoff)); err != nil {
+		askedAt := d.TimeOfDay(asked)
+		if !askedAt.After(dead) {
+			if err := d.sleep(ctx, min(dead.Sub(askedAt)+time.Millisecond, maxBackoff)); err != nil {
 				return nil, err
 			}
 			continue
@@ -215,14 +227,25 @@ func (d *delivery) resolve(ctx context.Context) (*wire.Result, error) {
 		case answer.Kind != driver.NotSeen:
 		case d.forgottenBy(d.now()):
 			return ended(wire.Result_IN_DOUBT, "it was not answered, and a lookup only reaches back %s", d.keyLifetime()), nil
+		case !askedAt.After(d.lostSendEnds()):
+			dead = d.TimeOfDay(d.now()).Add(time.Second)
 		default:
 			early := d.tooEarlyBy(answer, asked)
 			if early == 0 {
 				return nil, nil
 			}
-			dead = d.now().Add(min(early, maxBackoff))
+			dead = d.TimeOfDay(d.now()).Add(min(early, maxBackoff))
 		}
 	}
+}
+
+// lostSendEnds returns until when a send that was logged in a lost history may take effect, or zero if there can be none.
+// Its deadline was lost with it, and the restore has logged its own time instead.
+func (d *delivery) lostSendEnds() time.Time {
+	if d.sends != d.job.Effects[0].InheritedSend {
+		return time.Time{}
+	}
+	return d.logged.Add(maxSlack + d.service.Timeout + d.service.ClockError)
 }
 
 // tooEarlyBy guards against clocks that differ by more than is allowed. The
@@ -267,7 +290,7 @@ func (d *delivery) logAndSend(ctx context.Context) (driver.Answer, error) {
 	if err := d.awaitRetry(ctx); err != nil {
 		return driver.Answer{}, err
 	}
-	for slack := firstSlack; ; slack = min(2*slack, time.Minute) {
+	for slack := firstSlack; ; slack = min(2*slack, maxSlack) {
 		sendBy := d.now().Add(slack)
 		if d.holdExpiresBy(sendBy) {
 			d.breaker().forgo()
@@ -277,12 +300,14 @@ func (d *delivery) logAndSend(ctx context.Context) (driver.Answer, error) {
 			return driver.Answer{}, err
 		}
 		if d.now().Before(sendBy) {
-			return d.sendOnce(ctx, d.logged), nil
+			d.call.Deadline = d.logged
+			return d.sendOnce(ctx, sendBy.Add(d.service.Timeout)), nil
 		}
 	}
 }
 
 func (d *delivery) logSend(ctx context.Context, deadline time.Time) error {
+	deadline = d.TimeOfDay(deadline)
 	send := &wire.Send{Effect: d.effect, Grant: d.grant, Number: d.sends + 1, DeadlineWallNs: deadline.UnixNano(), Home: d.job.Home}
 	reply, err := d.config.Log.Do(ctx, &wire.Command{Body: &wire.Command_Send{Send: send}})
 	switch {
@@ -297,7 +322,10 @@ func (d *delivery) logSend(ctx context.Context, deadline time.Time) error {
 
 func (d *delivery) sendOnce(ctx context.Context, deadline time.Time) driver.Answer {
 	if d.holdExpiresBy(deadline) { // this relay may be paused before it sends
-		deadline = d.holdEnds
+		early := d.agingTime(deadline).Sub(d.holdEnds)
+		if deadline = deadline.Add(-early); !d.call.Deadline.IsZero() {
+			d.call.Deadline = d.logged.Add(-early)
+		}
 	}
 	return d.ask(ctx, deadline, func(deadline time.Time) driver.Answer { return d.driver.Send(ctx, deadline, d.call) })
 }

@@ -39,7 +39,7 @@ func (c *Relay) Reconfigure(tools *catalog.Catalog, drivers map[string]driver.Dr
 			next.breakers[name] = before.breakers[name]
 		}
 	}
-	next.latest, next.leaving = c.latest, c.leaving
+	next.latest, next.leaving, next.day = c.latest, c.leaving, c.day
 	c.latest.Store(next)
 }
 

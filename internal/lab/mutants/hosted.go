@@ -18,7 +18,7 @@ func init() {
 		one("calls-take-the-slots-of-undos", workers+"host.go", "if r.awaited {", "if false {"),
 		one("forged-ticket-settles", workers+"ticket.go", "!hmac.Equal(signed[len(body):], w.sign(body)) || ", ""),
 		one("late-error-had-no-effect", workers+"ticket.go", "(r.Kind == api.Return_REFUSED || r.Kind == api.Return_RETRY) && ", ""),
-		one("forwarded-call-runs-twice", workers+"forward.go", "case s == nil && time.Now()", "case time.Now()"),
+		one("forwarded-call-runs-twice", workers+"forward.go", "case s == nil && now", "case time.Now()"),
 		one("result-of-another-history-counts", "internal/transport/wire/route.go", "r.Leadership == nil ||", "true ||"),
 		one("hosted-job-goes-to-any-gateway", "internal/txn/outbox/jobs.go", "if wire.IsHosted(e.Service) {", "if false {"),
 		one("old-offers-come-back", routing, " || offers.Number <= o.relays.Get(gateway).Offers.GetNumber()", ""),

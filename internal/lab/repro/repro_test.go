@@ -23,9 +23,6 @@ func TestRepairNeverEnds(t *testing.T) {
 }
 
 func TestClockStep(t *testing.T) {
-	if knownbug.Open(t, "clock-step") {
-		return
-	}
 	play(t,
 		"python3 $SCRIPTS/clock_step.py . duplicate",
 		"python3 $SCRIPTS/clock_step.py . hold",
@@ -57,9 +54,6 @@ func TestOldRelayAfterResolve(t *testing.T) {
 }
 
 func TestRewindNotStopped(t *testing.T) {
-	if knownbug.Open(t, "rewind-not-stopped") {
-		return
-	}
 	play(t, "python3 $SCRIPTS/old_disks.py $SLUICE a-gateway-knows")
 }
 

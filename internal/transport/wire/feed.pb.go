@@ -428,7 +428,8 @@ func (x *ChannelRow) GetTrouble() string {
 type DispatchRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Homes         []*HomeRow             `protobuf:"bytes,1,rep,name=homes,proto3" json:"homes,omitempty"`
-	Maps          []*MapRow              `protobuf:"bytes,2,rep,name=maps,proto3" json:"maps,omitempty"` // oldest first. The last is in force
+	Rewound       bool                   `protobuf:"varint,840,opt,name=rewound,proto3" json:"rewound,omitempty"` // a gateway has seen entries that this log lacks
+	Maps          []*MapRow              `protobuf:"bytes,2,rep,name=maps,proto3" json:"maps,omitempty"`          // oldest first. The last is in force
 	Tallies       []*Tally               `protobuf:"bytes,3,rep,name=tallies,proto3" json:"tallies,omitempty"`
 	LastTally     uint32                 `protobuf:"varint,4,opt,name=last_tally,json=lastTally,proto3" json:"last_tally,omitempty"`
 	PausedBy      uint64                 `protobuf:"fixed64,5,opt,name=paused_by,json=pausedBy,proto3" json:"paused_by,omitempty"` // the last backup that has paused the returns, and
@@ -474,6 +475,13 @@ func (x *DispatchRow) GetHomes() []*HomeRow {
 		return x.Homes
 	}
 	return nil
+}
+
+func (x *DispatchRow) GetRewound() bool {
+	if x != nil {
+		return x.Rewound
+	}
+	return false
 }
 
 func (x *DispatchRow) GetMaps() []*MapRow {
@@ -779,8 +787,9 @@ func (x *AwaitedRow) GetHomes() []uint32 {
 // HomeStateRow is what a home that is a group of its own knows, apart from its outbox and its outcomes.
 type HomeStateRow struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
-	Number            uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // 0 until its first chunk
-	Group             uint64                 `protobuf:"fixed64,2,opt,name=group,proto3" json:"group,omitempty"`  // the first leadership of its log
+	Number            uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`     // 0 until its first chunk
+	Rewound           bool                   `protobuf:"varint,840,opt,name=rewound,proto3" json:"rewound,omitempty"` // as in DispatchRow
+	Group             uint64                 `protobuf:"fixed64,2,opt,name=group,proto3" json:"group,omitempty"`      // the first leadership of its log
 	Settings          *Settings              `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	Leadership        uint64                 `protobuf:"fixed64,4,opt,name=leadership,proto3" json:"leadership,omitempty"`
 	ClockUs           int64                  `protobuf:"varint,5,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"` // by its own log
@@ -830,6 +839,13 @@ func (x *HomeStateRow) GetNumber() uint32 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *HomeStateRow) GetRewound() bool {
+	if x != nil {
+		return x.Rewound
+	}
+	return false
 }
 
 func (x *HomeStateRow) GetGroup() uint64 {
@@ -1039,9 +1055,10 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\rsent_position\x18\x04 \x01(\x04R\fsentPosition\x12+\n" +
 	"\x11received_position\x18\x05 \x01(\x04R\x10receivedPosition\x12\x18\n" +
 	"\apartial\x18\x06 \x01(\fR\apartial\x12\x18\n" +
-	"\atrouble\x18\a \x01(\tR\atrouble\"\xa8\x02\n" +
+	"\atrouble\x18\a \x01(\tR\atrouble\"\xc3\x02\n" +
 	"\vDispatchRow\x12*\n" +
-	"\x05homes\x18\x01 \x03(\v2\x14.sluice.wire.HomeRowR\x05homes\x12'\n" +
+	"\x05homes\x18\x01 \x03(\v2\x14.sluice.wire.HomeRowR\x05homes\x12\x19\n" +
+	"\arewound\x18\xc8\x06 \x01(\bR\arewound\x12'\n" +
 	"\x04maps\x18\x02 \x03(\v2\x13.sluice.wire.MapRowR\x04maps\x12,\n" +
 	"\atallies\x18\x03 \x03(\v2\x12.sluice.wire.TallyR\atallies\x12\x1d\n" +
 	"\n" +
@@ -1068,9 +1085,10 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\x04owed\x18\x06 \x01(\x04R\x04owed\"\"\n" +
 	"\n" +
 	"AwaitedRow\x12\x14\n" +
-	"\x05homes\x18\x01 \x03(\rR\x05homes\"\xb6\x03\n" +
+	"\x05homes\x18\x01 \x03(\rR\x05homes\"\xd1\x03\n" +
 	"\fHomeStateRow\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x19\n" +
+	"\arewound\x18\xc8\x06 \x01(\bR\arewound\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x121\n" +
 	"\bsettings\x18\x03 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\x12\x1e\n" +
 	"\n" +

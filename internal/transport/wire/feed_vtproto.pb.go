@@ -407,6 +407,18 @@ func (m *DispatchRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Rewound {
+		i--
+		if m.Rewound {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Sweeps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sweeps))
 		i--
@@ -751,6 +763,18 @@ func (m *HomeStateRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Rewound {
+		i--
+		if m.Rewound {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.OrdererRestoredAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OrdererRestoredAt))
 		i--
@@ -1093,6 +1117,9 @@ func (m *DispatchRow) SizeVT() (n int) {
 	if m.Sweeps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sweeps))
 	}
+	if m.Rewound {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1241,6 +1268,9 @@ func (m *HomeStateRow) SizeVT() (n int) {
 	}
 	if m.OrdererRestoredAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OrdererRestoredAt))
+	}
+	if m.Rewound {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2534,6 +2564,26 @@ func (m *DispatchRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rewound", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rewound = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3450,6 +3500,26 @@ func (m *HomeStateRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rewound", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rewound = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

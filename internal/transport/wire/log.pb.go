@@ -1410,7 +1410,8 @@ func (*Query_HasReached) isQuery_Body() {}
 
 type Reply struct {
 	state                protoimpl.MessageState       `protogen:"open.v1"`
-	Id                   uint64                       `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // 0 for jobs that are pushed to a relay
+	Id                   uint64                       `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`                         // 0 for jobs that are pushed to a relay
+	WallMs               int64                        `protobuf:"varint,840,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"` // to a Join or a HeartbeatBatch: the time of day in its entry
 	Error                *api.Error                   `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	Outcome              *api.Outcome                 `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"` // the attempt is decided
 	Position             uint64                       `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
@@ -1489,6 +1490,13 @@ func (*Reply) Descriptor() ([]byte, []int) {
 func (x *Reply) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *Reply) GetWallMs() int64 {
+	if x != nil {
+		return x.WallMs
 	}
 	return 0
 }
@@ -2926,6 +2934,7 @@ func (x *LogCall) GetInformed() bool {
 type PendingCall struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Name                 []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`                                                                // the same for the same call in any run of its attempt, and for no other call
+	MadeClockUs          int64                  `protobuf:"varint,840,opt,name=made_clock_us,json=madeClockUs,proto3" json:"made_clock_us,omitempty"`                          // when it was logged, by the log's clock; 0 below level 3
 	ConfigurationVersion uint64                 `protobuf:"varint,100,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // under which the call was made
 	Effect               uint64                 `protobuf:"varint,2,opt,name=effect,proto3" json:"effect,omitempty"`
 	Service              string                 `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
@@ -2981,6 +2990,13 @@ func (x *PendingCall) GetName() []byte {
 		return x.Name
 	}
 	return nil
+}
+
+func (x *PendingCall) GetMadeClockUs() int64 {
+	if x != nil {
+		return x.MadeClockUs
+	}
+	return 0
 }
 
 func (x *PendingCall) GetConfigurationVersion() uint64 {
@@ -6039,6 +6055,8 @@ func (x *Payload) GetHold() []byte {
 type Effect struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Id                   uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	InheritedSend        uint32                 `protobuf:"varint,840,opt,name=inherited_send,json=inheritedSend,proto3" json:"inherited_send,omitempty"`                      // unless 0, the logged send that stands for all that a lost history may have made in this generation
+	RenewedHold          []byte                 `protobuf:"bytes,841,opt,name=renewed_hold,json=renewedHold,proto3,oneof" json:"renewed_hold,omitempty"`                       // if its hold has been made again, the result that takes the place of the payload's
 	Leadership           uint64                 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"`                                                // of the entry that made it; part of its key
 	ConfigurationVersion uint64                 `protobuf:"varint,101,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // it is sent only on the terms that this version gave it
 	Workflow             string                 `protobuf:"bytes,2,opt,name=workflow,proto3" json:"workflow,omitempty"`
@@ -6101,6 +6119,20 @@ func (x *Effect) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *Effect) GetInheritedSend() uint32 {
+	if x != nil {
+		return x.InheritedSend
+	}
+	return 0
+}
+
+func (x *Effect) GetRenewedHold() []byte {
+	if x != nil {
+		return x.RenewedHold
+	}
+	return nil
 }
 
 func (x *Effect) GetLeadership() uint64 {
@@ -6260,9 +6292,13 @@ func (x *Effect) GetOps() []*Op {
 // Links is an effect's place in the outbox.
 type Links struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
-	Inherited         bool                   `protobuf:"varint,310,opt,name=inherited,proto3" json:"inherited,omitempty"`                        // it was owed at a restore, and no operator has let it go since
-	Resends           uint32                 `protobuf:"varint,311,opt,name=resends,proto3" json:"resends,omitempty"`                            // how often an operator had it sent again under the same key
-	OrderingKeys      []string               `protobuf:"bytes,1,rep,name=ordering_keys,json=orderingKeys,proto3" json:"ordering_keys,omitempty"` // it follows the effect before it under each
+	Inherited         bool                   `protobuf:"varint,310,opt,name=inherited,proto3" json:"inherited,omitempty"`                             // it was owed at a restore, and no operator has let it go since
+	FirstClockUs      int64                  `protobuf:"varint,843,opt,name=first_clock_us,json=firstClockUs,proto3" json:"first_clock_us,omitempty"` // unless 0, first_wall_ms by this log's clock
+	HoldRound         uint32                 `protobuf:"varint,840,opt,name=hold_round,json=holdRound,proto3" json:"hold_round,omitempty"`            // the generation of the next effect that makes its hold again, or releases it
+	HoldRefused       bool                   `protobuf:"varint,841,opt,name=hold_refused,json=holdRefused,proto3" json:"hold_refused,omitempty"`      // its hold had expired and was refused again, while nothing else kept it from being sent
+	HoldEndsUs        int64                  `protobuf:"varint,842,opt,name=hold_ends_us,json=holdEndsUs,proto3" json:"hold_ends_us,omitempty"`       // hold_expires_wall_ms by this log's clock
+	Resends           uint32                 `protobuf:"varint,311,opt,name=resends,proto3" json:"resends,omitempty"`                                 // how often an operator had it sent again under the same key
+	OrderingKeys      []string               `protobuf:"bytes,1,rep,name=ordering_keys,json=orderingKeys,proto3" json:"ordering_keys,omitempty"`      // it follows the effect before it under each
 	Followers         []uint64               `protobuf:"varint,2,rep,packed,name=followers,proto3" json:"followers,omitempty"`
 	Blockers          uint32                 `protobuf:"varint,3,opt,name=blockers,proto3" json:"blockers,omitempty"`
 	Successor         uint64                 `protobuf:"varint,4,opt,name=successor,proto3" json:"successor,omitempty"` // the follower that inherits its references and its result
@@ -6332,6 +6368,34 @@ func (x *Links) GetInherited() bool {
 		return x.Inherited
 	}
 	return false
+}
+
+func (x *Links) GetFirstClockUs() int64 {
+	if x != nil {
+		return x.FirstClockUs
+	}
+	return 0
+}
+
+func (x *Links) GetHoldRound() uint32 {
+	if x != nil {
+		return x.HoldRound
+	}
+	return 0
+}
+
+func (x *Links) GetHoldRefused() bool {
+	if x != nil {
+		return x.HoldRefused
+	}
+	return false
+}
+
+func (x *Links) GetHoldEndsUs() int64 {
+	if x != nil {
+		return x.HoldEndsUs
+	}
+	return 0
 }
 
 func (x *Links) GetResends() uint32 {
@@ -7491,9 +7555,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xd3\r\n" +
+	"\x04body\"\xed\r\n" +
 	"\x05Reply\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.sluice.v1.ErrorR\x05error\x12,\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x19\n" +
@@ -7632,9 +7697,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\trechecked\x18\x82\x01 \x01(\bR\trechecked\"b\n" +
 	"\aLogCall\x12;\n" +
 	"\fpending_call\x18\x01 \x01(\v2\x18.sluice.wire.PendingCallR\vpendingCall\x12\x1a\n" +
-	"\binformed\x18x \x01(\bR\binformed\"\xa1\x04\n" +
+	"\binformed\x18x \x01(\bR\binformed\"\xc6\x04\n" +
 	"\vPendingCall\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\fR\x04name\x123\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
+	"\rmade_clock_us\x18\xc8\x06 \x01(\x03R\vmadeClockUs\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12\x16\n" +
 	"\x06effect\x18\x02 \x01(\x04R\x06effect\x12\x18\n" +
 	"\aservice\x18\x03 \x01(\tR\aservice\x12\x18\n" +
@@ -7920,9 +7986,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1c\n" +
 	"\targuments\x18\x02 \x01(\fR\targuments\x12\x12\n" +
-	"\x04hold\x18\x03 \x01(\fR\x04hold\"\x9f\x06\n" +
+	"\x04hold\x18\x03 \x01(\fR\x04hold\"\x81\a\n" +
 	"\x06Effect\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
+	"\x0einherited_send\x18\xc8\x06 \x01(\rR\rinheritedSend\x12'\n" +
+	"\frenewed_hold\x18\xc9\x06 \x01(\fH\x00R\vrenewedHold\x88\x01\x01\x12\x1e\n" +
 	"\n" +
 	"leadership\x18d \x01(\x06R\n" +
 	"leadership\x123\n" +
@@ -7951,9 +8019,16 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05links\x18\x0e \x01(\v2\x12.sluice.wire.LinksR\x05links\x12\x15\n" +
 	"\x05steps\x18\x82\x01 \x01(\fR\x05steps\x12\x16\n" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
-	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03ops\"\x98\b\n" +
+	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
+	"\r_renewed_hold\"\xa6\t\n" +
 	"\x05Links\x12\x1d\n" +
-	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12\x19\n" +
+	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12%\n" +
+	"\x0efirst_clock_us\x18\xcb\x06 \x01(\x03R\ffirstClockUs\x12\x1e\n" +
+	"\n" +
+	"hold_round\x18\xc8\x06 \x01(\rR\tholdRound\x12\"\n" +
+	"\fhold_refused\x18\xc9\x06 \x01(\bR\vholdRefused\x12!\n" +
+	"\fhold_ends_us\x18\xca\x06 \x01(\x03R\n" +
+	"holdEndsUs\x12\x19\n" +
 	"\aresends\x18\xb7\x02 \x01(\rR\aresends\x12#\n" +
 	"\rordering_keys\x18\x01 \x03(\tR\forderingKeys\x12\x1c\n" +
 	"\tfollowers\x18\x02 \x03(\x04R\tfollowers\x12\x1a\n" +
@@ -8427,6 +8502,7 @@ func file_internal_transport_wire_log_proto_init() {
 	file_internal_transport_wire_log_proto_msgTypes[22].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[24].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[28].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[62].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[63].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[69].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[72].OneofWrappers = []any{}

@@ -1525,6 +1525,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WallMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallMs))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Digest != nil {
 		size, err := m.Digest.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3170,6 +3177,13 @@ func (m *PendingCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MadeClockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MadeClockUs))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Ceiling != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.Ceiling)<<1)^uint64((*m.Ceiling>>63))))
@@ -6391,6 +6405,22 @@ func (m *Effect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RenewedHold != nil {
+		i -= len(m.RenewedHold)
+		copy(dAtA[i:], m.RenewedHold)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RenewedHold)))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.InheritedSend != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedSend))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Detailed {
 		i--
 		if m.Detailed {
@@ -6613,6 +6643,39 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstClockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstClockUs))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.HoldEndsUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldEndsUs))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.HoldRefused {
+		i--
+		if m.HoldRefused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.HoldRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldRound))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Resends != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Resends))
@@ -8739,6 +8802,9 @@ func (m *Reply) SizeVT() (n int) {
 		l = m.Digest.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WallMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WallMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9210,6 +9276,9 @@ func (m *PendingCall) SizeVT() (n int) {
 	}
 	if m.Ceiling != nil {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(*m.Ceiling))
+	}
+	if m.MadeClockUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MadeClockUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10511,6 +10580,13 @@ func (m *Effect) SizeVT() (n int) {
 	if m.Detailed {
 		n += 3
 	}
+	if m.InheritedSend != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InheritedSend))
+	}
+	if m.RenewedHold != nil {
+		l = len(m.RenewedHold)
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10637,6 +10713,18 @@ func (m *Links) SizeVT() (n int) {
 	}
 	if m.Resends != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Resends))
+	}
+	if m.HoldRound != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldRound))
+	}
+	if m.HoldRefused {
+		n += 3
+	}
+	if m.HoldEndsUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldEndsUs))
+	}
+	if m.FirstClockUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstClockUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15249,6 +15337,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallMs", wireType)
+			}
+			m.WallMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18084,6 +18191,25 @@ func (m *PendingCall) UnmarshalVT(dAtA []byte) error {
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			v2 := int64(v)
 			m.Ceiling = &v2
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MadeClockUs", wireType)
+			}
+			m.MadeClockUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MadeClockUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26191,6 +26317,59 @@ func (m *Effect) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Detailed = bool(v != 0)
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedSend", wireType)
+			}
+			m.InheritedSend = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedSend |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 841:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewedHold", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RenewedHold = append(m.RenewedHold[:0], dAtA[iNdEx:postIndex]...)
+			if m.RenewedHold == nil {
+				m.RenewedHold = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27044,6 +27223,83 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Resends |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldRound", wireType)
+			}
+			m.HoldRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldRound |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 841:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldRefused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldRefused = bool(v != 0)
+		case 842:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldEndsUs", wireType)
+			}
+			m.HoldEndsUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldEndsUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 843:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstClockUs", wireType)
+			}
+			m.FirstClockUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstClockUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

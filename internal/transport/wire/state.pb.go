@@ -28,6 +28,7 @@ const (
 type ClusterRow struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Identity        *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	LastWallMs      int64                  `protobuf:"varint,840,opt,name=last_wall_ms,json=lastWallMs,proto3" json:"last_wall_ms,omitempty"` // the time of day in the last entry; 0 below level 3
 	Settings        *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	Leadership      uint64                 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"`                                // of the last entry that had one
 	PastLeaderships []*Mark                `protobuf:"bytes,310,rep,name=past_leaderships,json=pastLeaderships,proto3" json:"past_leaderships,omitempty"` // where each of the latest ended, oldest first
@@ -81,6 +82,13 @@ func (x *ClusterRow) GetIdentity() *Identity {
 		return x.Identity
 	}
 	return nil
+}
+
+func (x *ClusterRow) GetLastWallMs() int64 {
+	if x != nil {
+		return x.LastWallMs
+	}
+	return 0
 }
 
 func (x *ClusterRow) GetSettings() *Settings {
@@ -614,6 +622,8 @@ func (x *AttemptRow) GetContested() string {
 type SubmissionRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	DueSetMs      int64                  `protobuf:"varint,840,opt,name=due_set_ms,json=dueSetMs,proto3" json:"due_set_ms,omitempty"` // the time of day from which due_ms was counted; 0 below level 3
+	AtMs          int64                  `protobuf:"varint,841,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`               // as in its request, from level 3
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Digest        uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	Born          uint64                 `protobuf:"varint,4,opt,name=born,proto3" json:"born,omitempty"`
@@ -672,6 +682,20 @@ func (x *SubmissionRow) GetWorkflow() string {
 		return x.Workflow
 	}
 	return ""
+}
+
+func (x *SubmissionRow) GetDueSetMs() int64 {
+	if x != nil {
+		return x.DueSetMs
+	}
+	return 0
+}
+
+func (x *SubmissionRow) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
 }
 
 func (x *SubmissionRow) GetName() string {
@@ -2009,6 +2033,7 @@ func (x *Wait) GetForEverything() bool {
 type ResourceRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	OnlyParked    bool                   `protobuf:"varint,840,opt,name=only_parked,json=onlyParked,proto3" json:"only_parked,omitempty"`          // it is external only because a write is parked, which may yet be delivered
 	Changed       uint64                 `protobuf:"varint,2,opt,name=changed,proto3" json:"changed,omitempty"`                                    // the last commit, compensation or delivered write that touched it, and
 	ChangedBelow  uint64                 `protobuf:"varint,3,opt,name=changed_below,json=changedBelow,proto3" json:"changed_below,omitempty"`      // the last that touched anything under it, if it is watched
 	Owed          uint32                 `protobuf:"varint,4,opt,name=owed,proto3" json:"owed,omitempty"`                                          // committed effects and compensations not yet delivered
@@ -2063,6 +2088,13 @@ func (x *ResourceRow) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *ResourceRow) GetOnlyParked() bool {
+	if x != nil {
+		return x.OnlyParked
+	}
+	return false
 }
 
 func (x *ResourceRow) GetChanged() uint64 {
@@ -3374,10 +3406,12 @@ var File_internal_transport_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\"\xc1\x04\n" +
+	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\"\xe4\x04\n" +
 	"\n" +
 	"ClusterRow\x121\n" +
-	"\bidentity\x18\x01 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x121\n" +
+	"\bidentity\x18\x01 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12!\n" +
+	"\flast_wall_ms\x18\xc8\x06 \x01(\x03R\n" +
+	"lastWallMs\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\x12\x1e\n" +
 	"\n" +
 	"leadership\x18d \x01(\x06R\n" +
@@ -3436,9 +3470,12 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\vsnapshot_at\x18\x12 \x01(\x04R\n" +
 	"snapshotAt\x12\x14\n" +
 	"\x05since\x18\x13 \x01(\x04R\x05since\x12\x1c\n" +
-	"\tcontested\x18\x14 \x01(\tR\tcontested\"\xd1\x04\n" +
+	"\tcontested\x18\x14 \x01(\tR\tcontested\"\x86\x05\n" +
 	"\rSubmissionRow\x12\x1a\n" +
-	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1d\n" +
+	"\n" +
+	"due_set_ms\x18\xc8\x06 \x01(\x03R\bdueSetMs\x12\x14\n" +
+	"\x05at_ms\x18\xc9\x06 \x01(\x03R\x04atMs\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x12\n" +
 	"\x04born\x18\x04 \x01(\x04R\x04born\x121\n" +
@@ -3563,9 +3600,11 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\rin_read_queue\x18\t \x01(\bR\vinReadQueue\x12\x12\n" +
 	"\x04kept\x18\b \x01(\bR\x04kept\x12&\n" +
 	"\x0efor_everything\x18\xf0\x01 \x01(\bR\rforEverythingB\a\n" +
-	"\x05_need\"\xd1\x03\n" +
+	"\x05_need\"\xf3\x03\n" +
 	"\vResourceRow\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\vonly_parked\x18\xc8\x06 \x01(\bR\n" +
+	"onlyParked\x12\x18\n" +
 	"\achanged\x18\x02 \x01(\x04R\achanged\x12#\n" +
 	"\rchanged_below\x18\x03 \x01(\x04R\fchangedBelow\x12\x12\n" +
 	"\x04owed\x18\x04 \x01(\rR\x04owed\x12\x1d\n" +

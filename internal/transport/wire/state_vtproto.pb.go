@@ -51,6 +51,13 @@ func (m *ClusterRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastWallMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWallMs))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Digest != nil {
 		size, err := m.Digest.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -594,6 +601,20 @@ func (m *SubmissionRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AtMs))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.DueSetMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DueSetMs))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Attempted {
 		i--
@@ -1902,6 +1923,18 @@ func (m *ResourceRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyParked {
+		i--
+		if m.OnlyParked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.DeferredOps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeferredOps))
 		i--
@@ -3153,6 +3186,9 @@ func (m *ClusterRow) SizeVT() (n int) {
 		l = m.Digest.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LastWallMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastWallMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3394,6 +3430,12 @@ func (m *SubmissionRow) SizeVT() (n int) {
 	}
 	if m.Attempted {
 		n += 3
+	}
+	if m.DueSetMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DueSetMs))
+	}
+	if m.AtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3921,6 +3963,9 @@ func (m *ResourceRow) SizeVT() (n int) {
 	}
 	if m.DeferredOps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeferredOps))
+	}
+	if m.OnlyParked {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4741,6 +4786,25 @@ func (m *ClusterRow) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWallMs", wireType)
+			}
+			m.LastWallMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastWallMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6214,6 +6278,44 @@ func (m *SubmissionRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Attempted = bool(v != 0)
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DueSetMs", wireType)
+			}
+			m.DueSetMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DueSetMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 841:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AtMs", wireType)
+			}
+			m.AtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9398,6 +9500,26 @@ func (m *ResourceRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyParked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyParked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,7 +23,7 @@ import (
 func (ac *Table) Read(t *attempts.Attempt, read *wire.Read) (*wire.Reply, *claims.Blocker) {
 	r := ac.resources.Use(read.Base.GetResource())
 	if r.External {
-		return &wire.Reply{Error: r.ExternalWrite()}, nil
+		return &wire.Reply{Error: ac.resources.ExternalWrite(r, t.Id)}, nil
 	}
 	reading := ac.reading(t, r)
 	if loaded := read.Loaded; loaded != nil {

@@ -135,7 +135,7 @@ func (ac *Table) MarkParked(parked *wire.Effect) {
 }
 
 // NeedsOperator says why a wait for an account's service would last until an operator acts, or returns nil.
-func (ac *Table) NeedsOperator(o *claims.Blocker) *api.Error {
+func (ac *Table) NeedsOperator(id *wire.Attempt, o *claims.Blocker) *api.Error {
 	if o.Holder != nil || o.InServiceQueue || o.Behind {
 		return nil
 	}
@@ -143,11 +143,11 @@ func (ac *Table) NeedsOperator(o *claims.Blocker) *api.Error {
 	if r == nil {
 		return nil
 	}
-	for _, id := range ac.tracker(r).GetParked() {
-		e := ac.outbox.Parked(id)
+	for _, effect := range ac.tracker(r).GetParked() {
+		e := ac.outbox.Parked(effect)
 		if e != nil && (!o.ForAnswers || e.Links.Account && e.Links.Resources[0] == r.Name) {
-			reason := api.Errorf(api.Error_SERVICE_FAILED, "%s cannot be settled until an operator resolves parked effect %d", r.Name, id)
-			reason.Retryable = false
+			reason := api.Errorf(api.Error_SERVICE_FAILED, "%s cannot be settled until an operator resolves parked effect %d", r.Name, effect)
+			reason.Retryable = ac.log.OutwaitsOperator(id)
 			return reason
 		}
 	}

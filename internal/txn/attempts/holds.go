@@ -1,21 +1,30 @@
 package attempts
 
-import "sluice/internal/transport/wire"
+import (
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/cluster"
+)
 
 // A hold is a reversible call that reserves something for a held effect. Its service keeps it for a limited time.
 
 // AgedHolds returns the pending calls of a seal that are too near their expiry for a commit to rest on them.
 // Otherwise a hold could expire while its workflow waits for approval: the workflow would
 // commit, the customer would be charged, and the purchase would find no seat.
-//
-// They are aged by the leader's time of day, since the log's clock stands still while there is no leader.
-func (t *Attempt) AgedHolds(seal *wire.Seal, wallMs int64) (effects []uint64) {
+func (t *Attempt) AgedHolds(seal *wire.Seal, log *cluster.State) (effects []uint64) {
 	for _, id := range seal.PendingCalls {
-		if p := t.PendingCall(id).Message(); p.GetFreshForMs() != 0 && wallMs-p.MadeWallMs >= p.FreshForMs {
+		if p := t.PendingCall(id).Message(); p.GetFreshForMs() != 0 && ageMs(p, log) >= p.FreshForMs {
 			effects = append(effects, id)
 		}
 	}
 	return effects
+}
+
+// ageMs goes by whichever clock says more. The log's stands still while there is no leader, and the time of day can be put back.
+func ageMs(p *wire.PendingCall, log *cluster.State) int64 {
+	if p.MadeClockUs == 0 {
+		return log.WallMs - p.MadeWallMs
+	}
+	return max(log.WallMs-p.MadeWallMs, (log.ClockUs-p.MadeClockUs)/1000)
 }
 
 // HoldOf returns what is needed to release the hold of a held effect, or nil if it has none.
@@ -34,10 +43,13 @@ func (t *Attempt) HoldOf(held *wire.Held) *wire.PendingCall {
 
 // HoldExpiry returns the time of day at which a held effect's hold may expire, or 0 for never.
 // A hold is fresh for half of its lifetime, counted from before it was first sent.
-func (t *Attempt) HoldExpiry(held *wire.Held) int64 {
+func (t *Attempt) HoldExpiry(held *wire.Held, log *cluster.State) int64 {
 	if held.Hold == 0 {
 		return 0
 	}
 	p := t.PendingCall(held.Hold).Message()
-	return p.GetMadeWallMs() + 2*p.GetFreshForMs()
+	if p.GetFreshForMs() == 0 {
+		return 0
+	}
+	return log.WallMs - ageMs(p, log) + 2*p.FreshForMs
 }

@@ -75,7 +75,7 @@ func Load(set *table.Set, owner Owner) *Dispatcher {
 		recent:   outcome.LoadRecent(set, owner.ClockUs),
 	}
 	d.Outbox = outbox.Load(set, builtInOwner{owner, d})
-	d.outcomes = outcome.LoadStore(set, owner.ClockUs, d.Outbox.OwesAny)
+	d.outcomes = outcome.LoadStore(set, owner.ClockUs, d.owesAny)
 	d.row = d.rows.Get(0)
 	if d.row == nil {
 		d.row = d.rows.Insert(0)

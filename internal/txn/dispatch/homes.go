@@ -69,6 +69,9 @@ func diverged(home uint32, f *feed.Channel) *api.Error {
 // Diverged says why nothing may start or commit, or returns nil. A home that has seen another history of
 // the orderer may have outcomes and effects that this one has lost, and it would never be fed new ones.
 func (d *Dispatcher) Diverged() *api.Error {
+	if err := d.Rewound(); err != nil {
+		return err
+	}
 	for i, f := range d.feeds[:d.inForce().Homes] {
 		if f.Trouble() != "" {
 			return diverged(uint32(i+1), f)

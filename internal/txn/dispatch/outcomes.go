@@ -40,6 +40,15 @@ func (d *Dispatcher) LeaveRetryState(workflow string, retryState *wire.RetryStat
 	outcome.LeaveRetryState(source, workflow, retryState)
 }
 
+// owesAny says whether the built-in home must keep a commit past its time. Its effects need not be in the built-in home:
+// a deferred write goes to the home that its record has when the load arrives (H5).
+func (d *Dispatcher) owesAny(after, last uint64) bool {
+	if d.owner.Level() >= 3 && d.inForce().Homes > 0 {
+		return d.Outbox.OwedSpans().Overlap(after, last)
+	}
+	return d.Outbox.OwesAny(after, last)
+}
+
 // builtInHasOutcomes is false once the outcomes from before the first added home have expired.
 func (d *Dispatcher) builtInHasOutcomes() bool { return d.row.Maps[0].Homes == 0 }
 

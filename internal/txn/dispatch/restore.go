@@ -42,7 +42,7 @@ func unavailable(reason string) *wire.Reply {
 // Restored is EndEntry for the changes of a restore. It has every home doubt what it was fed until now.
 // Nothing starts until every home has taken these chunks, which shows that the home is not ahead of the backup.
 func (d *Dispatcher) Restored(loss *wire.Loss) {
-	d.row.PausedUntilUs = 0
+	d.row.PausedUntilUs, d.row.Rewound = 0, false
 	d.ShareSettings()
 	for i := range d.feeds {
 		d.feedLoss(uint32(i+1), loss)
@@ -80,4 +80,15 @@ func (d *Dispatcher) Resend(r *api.ResolveRequest) bool {
 		}
 	}
 	return true
+}
+
+// NoteRewind stops the orderer until it is recovered.
+func (d *Dispatcher) NoteRewind() { d.row.Rewound = true }
+
+// Rewound says why nothing may start, commit or be sent after NoteRewind, or returns nil.
+func (d *Dispatcher) Rewound() *api.Error {
+	if !d.row.Rewound {
+		return nil
+	}
+	return api.Errorf(api.Error_UNAVAILABLE, "the orderer has stopped: %s", wire.RewoundReason)
 }

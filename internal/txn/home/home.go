@@ -97,6 +97,7 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 		m.outbox.Report(gateway, body.Report)
 		return m.blank()
 	case *wire.Command_Query:
+		m.noteRewind(body.Query.GetHasReached())
 		return m.Query(body.Query)
 	}
 	return failure(api.Error_INVALID, "command %d is for the orderer, and this is a home", command.Id)
@@ -141,6 +142,9 @@ func (m *Machine) checkGroup(group uint64) *wire.Reply {
 }
 
 func (m *Machine) diverged() *wire.Reply {
+	if m.state.Rewound {
+		return failure(api.Error_UNAVAILABLE, "home %d has stopped: %s", m.state.Number, wire.RewoundReason)
+	}
 	if m.orderer.Trouble() == "" {
 		return nil
 	}
@@ -284,7 +288,7 @@ func (m owner) Limits(service string) *wire.ServiceLimits { return m.state.Setti
 
 // Push sends nothing for a home that may have been put back in time, since that may have been sent under other keys.
 func (m owner) Push(gateway uint64, job *wire.Job) {
-	if m.reply != nil && m.orderer.Trouble() == "" {
+	if m.reply != nil && m.orderer.Trouble() == "" && !m.state.Rewound {
 		job.Home = m.state.Number
 		m.pushed.Jobs = append(m.pushed.Jobs[:0], job)
 		m.reply(gateway, m.marked(&m.pushed))

@@ -40,3 +40,11 @@ func (m *Machine) hasReached(seen *wire.Mark) *wire.Reply {
 	}
 	return failure(api.Error_NOT_FOUND, "this home's log does not have entry %d of that leadership", seen.Position)
 }
+
+// noteRewind stops the home if a gateway has logged a mark that it lacks, as the orderer's does.
+func (m *Machine) noteRewind(seen *wire.Mark) {
+	s := m.state
+	if seen != nil && s.Settings.Level >= 3 && m.hasReached(seen).Error != nil && !seen.MayBeForgotten(s.PastLeaderships, keptLeaderships) {
+		s.Rewound = true
+	}
+}

@@ -19,7 +19,7 @@ import (
 func (m *Machine) Recover(sinceMs, nowMs int64) {
 	m.states.Edit(0)
 	m.wallMs, m.reply = nowMs, nil
-	m.state.Recovering = uint64(nowMs)
+	m.state.Recovering, m.state.Rewound = uint64(nowMs), false
 	m.endRelayLeases()
 	loss := &wire.Loss{History: m.state.Recovering, SinceWallMs: sinceMs, Certain: math.MaxUint64}
 	m.orderer.Send(&wire.Item{Kind: wire.Item_RECOVERED, Loss: loss})

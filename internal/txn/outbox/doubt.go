@@ -27,6 +27,10 @@ func (o *Outbox) Doubt(grants uint64, sinceMs func(*wire.Effect) int64) {
 		e := o.edit(id)
 		e.FirstWallMs = min(cmp.Or(e.FirstWallMs, sinceMs(e)), sinceMs(e))
 		e.Grants, e.Sends, e.DeadlineWallNs = e.Grants+1, e.Sends+1, max(e.DeadlineWallNs, o.owner.WallMs()*1e6)
+		if o.owner.Level() >= 3 {
+			e.InheritedSend = e.Sends
+			skipHoldRounds(e)
+		}
 		e.Links.Inherited = e.Links.Inherited || e.Parked == nil
 		if e.Parked != nil {
 			e.Parked = doubted(e.Parked)
@@ -41,6 +45,19 @@ func (o *Outbox) Doubt(grants uint64, sinceMs func(*wire.Effect) int64) {
 		if e := o.edit(id); e != nil && e.Parked == nil && e.Links.Blockers == 0 {
 			o.parkInherited(e)
 		}
+	}
+}
+
+// inDoubtIfInherited turns a refusal into doubt, where a lost history may have made the effect all the same:
+//
+//	a mail follows a write, and both are delivered     after a restore the write is given up, so the mail is "not sent"
+//	an undo is refused, and the log makes it again     after a restore the service remembers only that it refused the old key
+func inDoubtIfInherited(e *wire.Effect, result *wire.Result) *wire.Result {
+	if e.InheritedSend == 0 || result.Kind != wire.Result_REFUSED {
+		return result
+	}
+	return &wire.Result{
+		Kind: wire.Result_IN_DOUBT, Reason: "the cluster was restored, and the history that was lost may have made it; since then: " + result.Reason,
 	}
 }
 

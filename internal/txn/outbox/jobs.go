@@ -16,7 +16,10 @@ const (
 	maxJobBytes   = 1 << 20
 )
 
-func (o *Outbox) ready(e *wire.Effect) {
+func (o *Outbox) ready(e *wire.Effect) { o.enqueue(e, false) }
+
+// enqueue takes an effect that has nothing left to follow. With first, it goes ahead of its service's queue.
+func (o *Outbox) enqueue(e *wire.Effect, first bool) {
 	if e.Links.Noop {
 		o.finish(e, &wire.Result{Kind: wire.Result_DONE}, 0)
 		return
@@ -28,17 +31,23 @@ func (o *Outbox) ready(e *wire.Effect) {
 	e.Links.Inherited = false
 	if e.Links.Orphaned {
 		e.Links.Orphaned = false // a retry is the operator's word that it may go
-		o.Park(e, &wire.Result{Kind: wire.Result_REFUSED, Reason: "it was not sent, since a write that it had to follow was given up"})
+		unsent := &wire.Result{Kind: wire.Result_REFUSED, Reason: "it was not sent, since a write that it had to follow was given up"}
+		o.Park(e, inDoubtIfInherited(e, unsent))
 		return
 	}
 	s := o.service(e.Service)
-	if s.Head == s.Tail && o.hasRoom(s) {
+	if (first || s.Head == s.Tail) && o.hasRoom(s) {
 		o.push(e)
 		return
 	}
 	o.watchFill(s)
-	o.queues.Insert(queueKey(s.Name, s.Tail)).Effect = e.Id
-	s.Tail++
+	if first && s.Head > 0 {
+		s.Head--
+		o.queues.Insert(queueKey(s.Name, s.Head)).Effect = e.Id
+	} else {
+		o.queues.Insert(queueKey(s.Name, s.Tail)).Effect = e.Id
+		s.Tail++
+	}
 	o.dirty[s.Name] = true
 }
 
@@ -54,7 +63,9 @@ func (o *Outbox) Dispatch() {
 				break
 			}
 			// While it queued, a late report may have finished it, or a resumed call taken it.
-			if e := o.edit(id); e != nil && e.Parked == nil && o.jobs.Get(id) == nil {
+			if e := o.edit(id); e != nil && o.awaitsRenewal(e) {
+				o.resume(e)
+			} else if e != nil && e.Parked == nil && o.jobs.Get(id) == nil {
 				o.push(e)
 			}
 		}
@@ -133,9 +144,14 @@ func (o *Outbox) Reclaim(gateway uint64, workflow string, payload []byte) {
 func (o *Outbox) grant(e *wire.Effect, gateway uint64, direct bool) (grant uint64) {
 	o.resume(e)
 	e.Grants++
+	o.correctHoldExpiry(e)
 	if e.FirstWallMs == 0 {
 		e.FirstWallMs = o.owner.WallMs()
+		if o.owner.Level() >= 3 {
+			e.Links.FirstClockUs = o.owner.ClockUs()
+		}
 	}
+	o.correctFirstSend(e)
 	if e.Links.JobSize == 0 {
 		e.Links.JobSize = o.measure(e)
 	}
@@ -145,6 +161,15 @@ func (o *Outbox) grant(e *wire.Effect, gateway uint64, direct bool) (grant uint6
 	*job = wire.JobRow{Effect: e.Id, Grant: s.Grants, Service: e.Service, Gateway: gateway, Direct: direct}
 	o.index(s, job)
 	return s.Grants
+}
+
+// correctFirstSend keeps a key at least as old as the log's clock says. Otherwise, if the time of day were put back after
+// its first send, it would seem young for that much longer, and be resent after its service had forgotten it.
+func (o *Outbox) correctFirstSend(e *wire.Effect) {
+	if since := e.Links.FirstClockUs; since != 0 {
+		byClock := o.owner.WallMs() - (o.owner.ClockUs()-since)/1000
+		e.FirstWallMs = min(e.FirstWallMs, max(byClock, wire.BeforeAnyKey+1))
+	}
 }
 
 func (o *Outbox) index(s *service, job *wire.JobRow) {
@@ -228,6 +253,7 @@ func (o *Outbox) describe(job *wire.Job, head *wire.Effect, grant uint64) *wire.
 			Undo: e.Undo, References: e.References, Generation: e.Generation, FirstWallMs: e.FirstWallMs,
 			Sends: e.Sends, DeadlineWallNs: e.DeadlineWallNs, Grants: e.Grants, Detailed: e.Detailed,
 			Record: e.Record, Failing: e.Failing, HarmlessSends: e.HarmlessSends, HoldExpiresWallMs: e.HoldExpiresWallMs,
+			InheritedSend: e.InheritedSend, RenewedHold: e.RenewedHold,
 		}
 	}
 	return job
@@ -298,6 +324,11 @@ func (o *Outbox) Report(gateway uint64, r *wire.Report) {
 	case r.Result == nil:
 		o.startDetour(job.Gateway, e)
 		o.postpone(e, r.Postponement)
+		o.yieldToPurchase(e)
+	case r.Result.HoldExpired && o.mayRenew(e):
+		o.renewExpired(e, kind)
+	case e.Undo && e.Links.Account:
+		o.Park(e, inDoubtIfInherited(e, r.Result))
 	case kind == wire.Result_REFUSED && (isCall(e) || e.Links.Intent != 0):
 		o.finishJob(e, r.Result) // an answer to a call, which owes nothing
 	default:

@@ -49,9 +49,11 @@ type Outbox struct {
 	jobs      *table.Table[uint64, wire.JobRow, *wire.JobRow]
 	relays    *table.Table[uint64, wire.RelayRow, *wire.RelayRow]
 	postponed *table.Table[uint64, wire.PostponedRow, *wire.PostponedRow]
+	holds     *table.Table[uint64, wire.PostponedRow, *wire.PostponedRow] // when each purchase's hold is to be made again
 	spans     *table.Table[uint64, wire.SpanRow, *wire.SpanRow]
 
 	due     map[string]*btree.BTreeG[dueEffect] // the postponed effects, by service
+	aging   *btree.BTreeG[dueEffect]            // the rows of holds
 	load    map[uint64]int                      // jobs by gateway
 	direct  map[string][]uint64                 // the effects of direct jobs, by workflow
 	dirty   map[string]bool                     // services that may have work and room for it
@@ -74,6 +76,8 @@ func Load(set *table.Set, owner Owner) *Outbox {
 		relays:    table.Resident[uint64, wire.RelayRow](set, 'C'),
 		postponed: table.Resident[uint64, wire.PostponedRow](set, 'W'),
 		spans:     table.Resident[uint64, wire.SpanRow](set, 'N'),
+		holds:     table.Resident[uint64, wire.PostponedRow](set, 'H'),
+		aging:     btree.NewG(16, dueEffect.before),
 		due:       map[string]*btree.BTreeG[dueEffect]{},
 		load:      map[uint64]int{},
 		direct:    map[string][]uint64{},
@@ -84,6 +88,9 @@ func Load(set *table.Set, owner Owner) *Outbox {
 	}
 	for row := range o.postponed.All() {
 		o.indexPostponed(row)
+	}
+	for row := range o.holds.All() {
+		o.aging.ReplaceOrInsert(dueEffect{row.DueUs, row.Effect})
 	}
 	o.listStaying()
 	return o
@@ -118,7 +125,9 @@ func (o *Outbox) New(id uint64, service string) *wire.Effect { return &o.insert(
 func (o *Outbox) insert(id uint64, service string) *effect {
 	s := o.service(service)
 	s.Owed++
-	o.CountInSpan(id, +1)
+	if !isRenewal(id) {
+		o.CountInSpan(id, +1)
+	}
 	e := o.effects.Insert(id)
 	e.Id, e.Service, e.Links = id, s.Name, &e.links // all its effects share one copy of a service's name
 	return e
@@ -143,6 +152,7 @@ func (e *effect) overwrite(other *wire.Effect, s *service) {
 func (o *Outbox) Add(e *wire.Effect, ancestor uint64, after ...uint64) {
 	e.Detach()
 	o.earn(o.service(e.Service))
+	o.watchHold(e)
 	if first := o.follow(e, ancestor); first != nil {
 		first.Links.Successor = e.Id
 	}
@@ -188,11 +198,16 @@ func (o *Outbox) finishJob(head *wire.Effect, result *wire.Result) {
 // finish removes one effect. Its follower inJob is finished next, and needs no release.
 func (o *Outbox) finish(e *wire.Effect, result *wire.Result, inJob uint64) {
 	o.resume(e)
-	if !isCall(e) {
+	if !isCall(e) && !isRenewal(e.Id) {
 		o.CountInSpan(e.Id, -1)
 	}
 	o.effects.Delete(e.Id)
 	o.service(e.Service).Owed--
+	if isRenewal(e.Id) {
+		o.finishRenewal(e, result)
+		return
+	}
+	o.cancelRenewal(e)
 	o.flow.Count()
 	o.owner.Finished(e, result)
 	if e.Links.Successor != 0 {
@@ -261,6 +276,7 @@ func (o *Outbox) Status() (services []*api.ServiceStatus) {
 // PassTime is called a few times a second, and followed by Dispatch.
 func (o *Outbox) PassTime() {
 	o.Expire(o.owner.ClockUs())
+	o.renewHolds()
 	o.MarkAllDirty()
 	o.Fit()
 }

@@ -9,6 +9,10 @@ import (
 
 // Park leaves an effect, which waits for no other, to an operator.
 func (o *Outbox) Park(e *wire.Effect, reason *wire.Result) {
+	if isRenewal(e.Id) { // its purchase is parked instead, if it ends up with no hold
+		o.finishJob(e, reason)
+		return
+	}
 	o.recall(e.Id)
 	e.Detach()
 	e.Parked = wire.Copy(reason)
@@ -94,6 +98,7 @@ func (o *Outbox) Retry(id, configurationVersion uint64) {
 	if e.Parked.HoldExpired { // the operator has been told so
 		e.HoldExpiresWallMs = 0
 	}
+	e.InheritedSend = 0
 	e.Generation++
 	e.Links.Inherited = false
 	e.FirstWallMs = 0

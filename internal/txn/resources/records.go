@@ -116,20 +116,34 @@ func (t *Table) ValueSince(a *wire.Access, position uint64) *wire.Base {
 func (r *Row) MarkExternal() {
 	cluster.Assert(r.InUse(), "only a record that is in use is marked as external")
 	r.Edit()
-	r.External = true
+	r.External, r.OnlyParked = true, false
+}
+
+// MarkParked is MarkExternal for a record whose write is parked. Unlike one that is given up, that write may yet be delivered.
+func (t *Table) MarkParked(r *Row) {
+	onlyParked := t.log.Level() >= 3 && (!r.External || r.OnlyParked)
+	r.MarkExternal()
+	r.OnlyParked = onlyParked
 }
 
 // ExternalWrite is why a run that uses an external record is refused.
-func (r *Row) ExternalWrite() *api.Error {
-	return api.Errorf(api.Error_EXTERNAL_WRITE, "%s does not hold what Sluice committed; see the parked effects", r.Name)
+func (t *Table) ExternalWrite(r *Row, id *wire.Attempt) *api.Error {
+	reason := api.Errorf(api.Error_EXTERNAL_WRITE, "%s does not hold what Sluice committed; see the parked effects", r.Name)
+	reason.Retryable = t.log.OutwaitsOperator(id)
+	return reason
 }
 
 // DistrustAll follows a restore, after which what is known of records and accounts is old.
-// Those that are in use are refused until that use has ended, and the others are forgotten as time passes.
+// Those that are in use are refused until that use has ended, and the others are forgotten at once: a row
+// that has another below it would not go to the cache, and so not expire.
 func (t *Table) DistrustAll() {
 	for r := range t.rows.All() {
-		if r.InUse() && (r.Known || r.Tracker != 0) {
+		switch {
+		case !r.Known && r.Tracker == 0:
+		case r.InUse():
 			r.MarkExternal()
+		default:
+			t.forget(r)
 		}
 	}
 }

@@ -133,7 +133,7 @@ func (t *Table) noteUnused(r *Row) {
 func (t *Table) forget(r *Row) {
 	t.RaiseHorizon(r.Changed)
 	r.Set(false, nil, 0)
-	r.External, r.RepairTimesUs = false, nil
+	r.External, r.OnlyParked, r.RepairTimesUs = false, false, nil
 	t.dropTracker(r)
 	t.noteUnused(r)
 }

@@ -17,6 +17,9 @@ func (s *Table) requeue(row *Row, afterMs int64, change func()) {
 		// Without a delay it keeps its place, ahead of all that was submitted since.
 		if afterMs > 0 {
 			row.DueMs = s.log.WallMs + afterMs
+			if s.log.Level() >= 3 {
+				row.DueSetMs = s.log.WallMs
+			}
 		}
 		change()
 	})

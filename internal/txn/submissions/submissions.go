@@ -128,6 +128,9 @@ func (s *Table) Add(submit *wire.Submit) *Row {
 		Workflow: strings.Clone(r.Workflow), Name: s.queue(r.Name).name, Digest: submit.Digest, Born: s.log.Next(),
 		State: api.Submission_WAITING, DueMs: max(r.AtMs, s.log.WallMs+r.DelayMs),
 	}
+	if s.log.Level() >= 3 {
+		row.DueSetMs, row.AtMs = s.log.WallMs, r.AtMs
+	}
 	s.blobs.Insert(blobKey(row, nil)).Text = strings.Clone(r.InputJson)
 	s.index(row)
 	return row

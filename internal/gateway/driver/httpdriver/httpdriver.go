@@ -163,6 +163,9 @@ func (d *Driver) dedupeHeaders(call *driver.Call, deadline time.Time) []header {
 	case catalog.DedupeKey:
 		return []header{{d.service.HTTP.KeyHeader, call.Key}}
 	case catalog.DedupeLookup:
+		if !call.Deadline.IsZero() {
+			deadline = call.Deadline
+		}
 		return []header{
 			{d.service.HTTP.ReferenceHeader, call.Key},
 			{d.service.HTTP.DeadlineHeader, strconv.FormatInt(deadline.UnixMilli(), 10)},

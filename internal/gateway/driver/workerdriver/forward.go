@@ -48,7 +48,7 @@ func (w *Workers) forward(ctx context.Context, deadline time.Time, r *request) (
 	defer w.forwarding.forget(number)
 	f := &wire.Forward{
 		From: w.cluster.Gateway, To: reply.Gateways[rand.IntN(len(reply.Gateways))], Number: number,
-		Invocation: r.invocation, Contract: r.function.contract, DeadlineWallMs: deadline.UnixMilli(),
+		Invocation: r.invocation, Contract: r.function.contract, DeadlineWallMs: w.timeOfDay(deadline).UnixMilli(),
 	}
 	for ctx.Err() == nil {
 		if reply, err := w.cluster.Log.Do(ctx, forwardCommand(f)); err != nil || reply.Error != nil {
@@ -62,6 +62,13 @@ func (w *Workers) forward(ctx context.Context, deadline time.Time, r *request) (
 		}
 	}
 	return &api.Return{Message: "the gateway of its worker did not answer"}, nil
+}
+
+func (w *Workers) timeOfDay(t time.Time) time.Time {
+	if w.cluster.TimeOfDay == nil {
+		return t
+	}
+	return w.cluster.TimeOfDay(t)
 }
 
 func forwardCommand(f *wire.Forward) *wire.Command {
@@ -94,9 +101,10 @@ func (w *Workers) Forwarded(message *wire.Forward) {
 		}
 		return
 	}
-	id, deadline := forwardID{message.From, message.Number}, time.UnixMilli(message.DeadlineWallMs)
+	id, now := forwardID{message.From, message.Number}, time.Now()
+	deadline := now.Add(time.UnixMilli(message.DeadlineWallMs).Sub(w.timeOfDay(now)))
 	switch s := f.served[id]; {
-	case s == nil && time.Now().Before(deadline): // after that, an earlier copy may have run and been forgotten
+	case s == nil && now.Before(deadline): // after that, an earlier copy may have run and been forgotten
 		f.served[id] = &served{deadline: deadline}
 		go w.serve(message, f.served[id])
 	case s != nil && s.answer != nil:

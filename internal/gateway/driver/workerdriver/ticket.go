@@ -15,6 +15,9 @@ import (
 func TicketOf(call *driver.Call, deadline time.Time) *wire.Ticket {
 	e, home := call.Job.Effects[0], call.Job.Home
 	ticket := &wire.Ticket{Report: &wire.Report{Effect: e.Id, Generation: e.Generation, Leadership: &e.Leadership, Home: home}}
+	if !call.Deadline.IsZero() {
+		deadline = call.Deadline
+	}
 	if call.Sends > 0 {
 		ticket.Send = &wire.Send{Effect: e.Id, Number: call.Sends, DeadlineWallNs: deadline.UnixNano(), NoEffect: true, Home: home}
 	}

@@ -33,6 +33,9 @@ type Log interface {
 
 // Cluster is what Workers needs of a gateway that has joined.
 type Cluster struct {
+	// TimeOfDay turns a reading of this machine's clock into the log's time of day, which two gateways have in common. It may be nil.
+	TimeOfDay func(time.Time) time.Time
+
 	Gateway uint64
 	Log     Log
 	Secret  []byte // signs tickets

@@ -1,0 +1,188 @@
+package outbox
+
+import "sluice/internal/transport/wire"
+
+// A committed purchase may wait for longer than its hold lasts: behind a mail, in a backlog, or for its own service.
+// So the outbox makes the hold again for as long as the purchase is owed (I28). Otherwise:
+//
+//	a workflow charges, mails and buys, and commits     the mail service is down, and the hold expires
+//	the mail goes out                                    the purchase is never sent
+//
+// Each request for that is a renewal: an effect that the purchase waits for, and that nobody else hears of.
+//
+//   - After two thirds of its lifetime the hold is made again, so that what it reserves is never free. The old hold is left
+//     to expire, since its undo may name the seat and so release the new hold too.
+//   - A service may refuse that, because the old hold has the seat. The purchase then keeps the old hold. When that
+//     expires it is undone, and at once made again.
+//   - If that is refused too, the hold is tried once more at the purchase's turn. Only then is the purchase parked.
+//
+// The purchase keeps its key throughout, so it is never made twice.
+
+const (
+	// renewalBit turns a purchase's id into that of its renewals, whose generations tell them apart. No position is so high.
+	renewalBit = 1 << 62
+	// expiryMarginUs is how long before its end a hold counts as expired, which allows for the time between sweeps.
+	expiryMarginUs = 250_000
+	// maxRenewalsAtOnce bounds the work of one sweep.
+	maxRenewalsAtOnce = 1024
+	// lostHoldRounds is more renewals than a lost history can have made for one purchase.
+	lostHoldRounds = 1 << 20
+)
+
+func isRenewal(id uint64) bool { return id&renewalBit != 0 }
+
+// lifetimeMs is 0 unless an effect has a hold that can be made again.
+func lifetimeMs(e *wire.Effect) int64 {
+	if e.HoldExpiresWallMs == 0 {
+		return 0
+	}
+	return 2 * e.Links.Hold.GetFreshForMs()
+}
+
+func (o *Outbox) awaitsRenewal(e *wire.Effect) bool {
+	return lifetimeMs(e) != 0 && o.get(e.Id|renewalBit) != nil
+}
+
+// holdLeftUs goes by whichever clock leaves less. The log's stands still while there is no leader, and the time of day can be put back.
+func (o *Outbox) holdLeftUs(e *wire.Effect) int64 {
+	return min((e.HoldExpiresWallMs-o.owner.WallMs())*1000, e.Links.HoldEndsUs-o.owner.ClockUs())
+}
+
+func (o *Outbox) correctHoldExpiry(e *wire.Effect) {
+	if lifetimeMs(e) != 0 {
+		e.HoldExpiresWallMs = max(1, o.owner.WallMs()+o.holdLeftUs(e)/1000)
+	}
+}
+
+// watchHold takes a purchase whose hold is new.
+func (o *Outbox) watchHold(e *wire.Effect) {
+	if lifetime := lifetimeMs(e); lifetime != 0 {
+		left := min(e.HoldExpiresWallMs-o.owner.WallMs(), lifetime)
+		e.Links.HoldEndsUs = o.owner.ClockUs() + left*1000
+		o.renewAt(e, e.Links.HoldEndsUs-lifetime*1000/3)
+	}
+}
+
+func (o *Outbox) renewAt(e *wire.Effect, us int64) {
+	o.cancelRenewal(e)
+	*o.holds.Insert(e.Id) = wire.PostponedRow{Effect: e.Id, DueUs: us}
+	o.aging.ReplaceOrInsert(dueEffect{us, e.Id})
+}
+
+func (o *Outbox) cancelRenewal(e *wire.Effect) {
+	if e.Links.Hold == nil {
+		return
+	}
+	if row := o.holds.Get(e.Id); row != nil {
+		o.aging.Delete(dueEffect{row.DueUs, e.Id})
+		o.holds.Delete(e.Id)
+	}
+}
+
+// renewHolds starts the renewals that are due. A purchase that is parked may have been made, and one that is
+// withheld may be a copy's, so neither reserves anything more until it is let go.
+func (o *Outbox) renewHolds() {
+	now := o.owner.ClockUs()
+	for range maxRenewalsAtOnce {
+		first, found := o.aging.Min()
+		if !found || first.us > now {
+			return
+		}
+		switch e := o.edit(first.effect); {
+		case lifetimeMs(e) == 0:
+			o.cancelRenewal(e)
+		case e.Parked != nil || o.withholds(e):
+			o.renewAt(e, now+lifetimeMs(e)*1000/6)
+		case o.jobs.Get(e.Id) != nil: // until its relay hands it back
+			o.renewAt(e, now+expiryMarginUs)
+		default:
+			o.renew(e)
+		}
+	}
+}
+
+// mayRenew reports whether a purchase whose relay has found its hold expired gets another. If a renewed hold
+// is still young, the relay's clock or clock_error is at fault, and the next hold would fare no better.
+func (o *Outbox) mayRenew(e *wire.Effect) bool {
+	lifetime := lifetimeMs(e)
+	return lifetime != 0 && !e.Links.HoldRefused && (e.RenewedHold == nil || o.holdLeftUs(e) < lifetime*1000*9/10)
+}
+
+// renewExpired takes such a purchase back from its relay.
+func (o *Outbox) renewExpired(e *wire.Effect, kind wire.Result_Kind) {
+	o.recall(e.Id)
+	if kind == wire.Result_REFUSED && e.Grants == 1 {
+		e.Grants = 0 // none of its requests took effect
+	}
+	e.Links.HoldEndsUs = min(e.Links.HoldEndsUs, o.owner.ClockUs())
+	o.renew(e)
+}
+
+// renew has a purchase wait while its hold is made again. An expired hold is undone first, since its service may keep it for
+// longer than it has promised. But not if the purchase may have been made, which the undo could cancel.
+func (o *Outbox) renew(e *wire.Effect) {
+	o.cancelRenewal(e)
+	e.Links.Blockers++
+	o.addRenewal(e, o.holdLeftUs(e) <= expiryMarginUs && e.Links.Hold.Result != nil && e.Grants == 0)
+}
+
+func (o *Outbox) addRenewal(e *wire.Effect, undo bool) {
+	hold := e.Links.Hold
+	r := o.New(e.Id|renewalBit, hold.Service)
+	r.Workflow, r.Leadership, r.Detailed, r.Generation = e.Workflow, e.Leadership, e.Detailed, e.Links.HoldRound
+	r.Payload, r.ConfigurationVersion, r.Undo = hold.Payload, hold.ConfigurationVersion, undo
+	e.Links.HoldRound++
+	if undo {
+		r.References = []*wire.Reference{{Result: hold.Result.Value}}
+		hold.Result, e.Links.HoldEndsUs = nil, min(e.Links.HoldEndsUs, o.owner.ClockUs())
+	}
+	o.Add(r, 0)
+}
+
+// yieldToPurchase ends a renewal that has just been handed back, if it alone holds up a purchase whose hold is still good.
+func (o *Outbox) yieldToPurchase(r *wire.Effect) {
+	if !isRenewal(r.Id) {
+		return
+	}
+	if e := o.get(r.Id &^ renewalBit); e == nil || e.Links.Blockers == 1 && o.holdLeftUs(e) > expiryMarginUs {
+		o.finishJob(r, &wire.Result{Kind: wire.Result_IN_DOUBT})
+	}
+}
+
+func (o *Outbox) finishRenewal(r *wire.Effect, result *wire.Result) {
+	e := o.edit(r.Id &^ renewalBit)
+	switch {
+	case e == nil: // a late report has shown that it was made
+		return
+	case r.Links.Inherited: // a restore has ended it, and says nothing of the hold
+		o.resume(e)
+		o.renewAt(e, o.owner.ClockUs())
+	case r.Undo:
+		o.addRenewal(e, false)
+		return
+	case result.Kind == wire.Result_DONE:
+		e.Links.Hold.Result = wire.Copy(&wire.Result{Value: result.Value})
+		e.RenewedHold = append([]byte{}, result.Value...)
+		o.correctFirstSend(r)
+		e.HoldExpiresWallMs = r.FirstWallMs + lifetimeMs(e)
+		o.watchHold(e)
+	case o.holdLeftUs(e) > expiryMarginUs:
+		o.renewAt(e, o.owner.ClockUs()+o.holdLeftUs(e)-expiryMarginUs)
+	case e.Links.Hold.Result != nil && e.Grants == 0: // it expired meanwhile, and has not been undone
+		o.addRenewal(e, true)
+		return
+	default:
+		e.Links.HoldRefused = e.Links.Blockers == 1
+	}
+	// In a backlog that is longer than a hold's lifetime, a purchase that queued again would never have a good hold at its turn.
+	if e.Links.Blockers--; e.Links.Blockers == 0 && o.postponed.Get(e.Id) == nil {
+		o.enqueue(e, true)
+	}
+}
+
+// skipHoldRounds follows a restore. Under a key that the lost history has used, a service would answer with a hold that has expired.
+func skipHoldRounds(e *wire.Effect) {
+	if lifetimeMs(e) != 0 {
+		e.Links.HoldRound += lostHoldRounds
+	}
+}

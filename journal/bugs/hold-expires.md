@@ -1,0 +1,29 @@
+# A hold ran out after the commit
+
+## How it showed
+
+A workflow charged, mailed and booked. The mail service was down for longer than the hold's `lifetime`. The mail then went out, and the booking was parked unsent, although its service was up and the seat was free.
+
+## Cause
+
+Nothing renewed a hold after the commit, and a purchase follows its run's earlier irreversible effects.
+
+## Fix
+
+From level 3 the outbox that owes the purchase makes the hold again (`internal/txn/outbox/hold.go`, I28). A renewal is an effect of its own, so it has the usual key, logged sends and retries, but it is never parked.
+
+- After two thirds of the lifetime a new hold is made beside the old one, so the seat is never free. The old one is left to expire, because an undo that names the seat would release the new hold too.
+- If that is refused, the old hold is kept until it expires, and is then undone and made again at once.
+- If that is refused too, the hold is tried once more at the purchase's turn, and only then is the purchase parked.
+
+The purchase keeps its key. If an earlier copy was unanswered, a refusal under the new hold is parked in doubt, and the old hold is not undone.
+
+What stays: a seat that is sold while its own service cannot be reached, or in the one round trip between an undo and the next hold at a service that gives only one hold for a seat. A purchase that committed at level 2 does not know its hold's lifetime, and is parked as before.
+
+## Tests
+
+`TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresBehindAnotherEffect` and `TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresInAnOutage` in `internal/node`. The scripts `hold_is_renewed_behind_a_mail`, `hold_is_in_the_way_of_its_renewal`, `hold_that_cannot_be_renewed`, `hold_renewal_yields_to_its_purchase` and `home_renews_a_hold`. `TestAResentPurchaseThatIsRefusedUnderARenewedHoldIsInDoubt` in the relay.
+
+## Cost
+
+A waiting purchase costs one more request for each two thirds of a lifetime, and reserves twice for a third of one. Each owed purchase with a finite hold has a small row in memory. New fields and one new table, at level 3.

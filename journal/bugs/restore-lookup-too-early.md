@@ -1,0 +1,21 @@
+# After a restore, a resend booked twice
+
+## How it showed
+
+The lost history had sent a booking to a slow service with a lookup. After `sluice resend` the lookup found nothing, the booking was sent again, and both landed.
+
+## Cause
+
+The restore logged its own time as the deadline of the unknown send, whose real deadline could be later by the service's `timeout` and the slack for logging it.
+
+## Fix
+
+From level 3 the effect notes which send stands for the lost history's. A lookup that finds the effect counts at once. One that finds nothing counts only after the restore plus `timeout`, the largest slack and `clock_error`. The largest slack is now 16 s, and was a minute.
+
+## Tests
+
+`TestAnInheritedEffectIsLookedUpOnlyAfterAnyDeadlineOfTheLostHistory` in `internal/node`.
+
+## Cost
+
+An inherited effect that was never made goes out no sooner than 27 s after the restore, by default. A relay makes no logged send while logging one takes over 16 s.
