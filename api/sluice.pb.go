@@ -3727,7 +3727,8 @@ type Outcome struct {
 	// Set in a COMMITTED answer to a Call, Commit or Abort if the gateway no longer has the attempt,
 	// and so could not compare inputs. If it is not the one that Begin gave, the id has
 	// committed with other input: treat that as ID_REUSED, and not as a success.
-	InputDigest   *uint64 `protobuf:"fixed64,70,opt,name=input_digest,json=inputDigest,proto3,oneof" json:"input_digest,omitempty"`
+	InputDigest   *uint64  `protobuf:"fixed64,70,opt,name=input_digest,json=inputDigest,proto3,oneof" json:"input_digest,omitempty"`
+	AnswerDigests []uint64 `protobuf:"fixed64,410,rep,packed,name=answer_digests,json=answerDigests,proto3" json:"answer_digests,omitempty"` // of the last answers that a submitted workflow was given, by which a repeat of one is known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3816,6 +3817,13 @@ func (x *Outcome) GetInputDigest() uint64 {
 		return *x.InputDigest
 	}
 	return 0
+}
+
+func (x *Outcome) GetAnswerDigests() []uint64 {
+	if x != nil {
+		return x.AnswerDigests
+	}
+	return nil
 }
 
 // SubmitRequest may be repeated: an id that is known is not submitted again. With another name or input it is ID_REUSED.
@@ -8898,7 +8906,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x15\n" +
 	"\x05grant\x18\x90\x03 \x01(\x04R\x05grant\"/\n" +
 	"\x11GetOutcomeRequest\x12\x1a\n" +
-	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\xe4\x02\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\x8c\x03\n" +
 	"\aOutcome\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.sluice.v1.Outcome.StateR\x05state\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -8909,7 +8917,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\bdeclined\x18< \x01(\bR\bdeclined\x12\x1f\n" +
 	"\vapproved_by\x18\x06 \x01(\tR\n" +
 	"approvedBy\x12&\n" +
-	"\finput_digest\x18F \x01(\x06H\x00R\vinputDigest\x88\x01\x01\":\n" +
+	"\finput_digest\x18F \x01(\x06H\x00R\vinputDigest\x88\x01\x01\x12&\n" +
+	"\x0eanswer_digests\x18\x9a\x03 \x03(\x06R\ranswerDigests\":\n" +
 	"\x05State\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\r\n" +

@@ -171,9 +171,6 @@ func TestReuseBugAPauseInAStepIsNotGivenAnEarlierAnswer(t *testing.T) {
 }
 
 func TestReuseBugAnAnswerThatDidNotCountIsRefused(t *testing.T) {
-	if knownbug.Open(t, "late-answer") {
-		return
-	}
 	r := startReuseRig(t, nil)
 	id, question := r.serveAndAnswer(t, func(ctx context.Context, tx *client.Tx, _ any) (any, error) {
 		return client.Pause[bool](ctx, tx, "Refund it?")

@@ -127,6 +127,7 @@ func Await[T any](ctx context.Context, c *Client, id string) (value T, err error
 }
 
 // Answer answers the question of a paused workflow, as [Client.Status] gave it. Some worker then runs the workflow again.
+// An answer that does not count, because another came first or the workflow has ended, is NOT_FOUND. The one that did may be repeated.
 func (c *Client) Answer(ctx context.Context, id string, question *api.Question, answer any) error {
 	text, err := encode(answer)
 	if err != nil {

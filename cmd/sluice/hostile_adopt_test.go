@@ -13,14 +13,10 @@ import (
 	"time"
 
 	"sluice/api"
-	"sluice/internal/lab/knownbug"
 )
 
 // Machine.adopt ends the waits of an attempt that has an intent, and so drops the seal that the verdict needs.
 func TestHostileAdoptingAnAttemptThatHasAnIntentDoesNotStopEveryReplica(t *testing.T) {
-	if knownbug.Open(t, "adopted-intent") {
-		return
-	}
 	arrived, answer := make(chan struct{}, 100), make(chan struct{})
 	release := sync.OnceFunc(func() { close(answer) })
 	service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

@@ -37,6 +37,8 @@ type Attempt struct {
 	bases           map[string]*base
 	mustLoad        []string // the records on which the log has refused to defer blind writes
 	opaqueReads     map[callName]*opaqueRead
+	buriedReads     map[callName]*wire.BuriedRead // from before it was adopted, until the run makes them
+	refusedBefore   [][]byte                      // the names of the calls whose refusals were dropped when it was adopted
 	listings        map[listingName]*listing
 	pendingCalls    pendingCalls
 	approvalRequest string // the digest of the approval request that was open when the attempt came here, until its first commit
@@ -110,6 +112,7 @@ func (g *Gateway) Begin(ctx context.Context, r *api.BeginRequest, permits func(t
 	}
 	t.pendingCalls.add(reply.PendingCalls...)
 	t.approvalRequest = reply.ApprovalRequest
+	t.takeWhatWasKept(reply)
 	t.takeName(reply.WorkflowName)
 	return t, nil, nil
 }

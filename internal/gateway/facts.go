@@ -147,6 +147,9 @@ func (t *Attempt) callService(ctx context.Context, c *Call, request func() ([]*a
 
 // opaqueRead makes an opaque read, once nobody else has an effect under way on its resources.
 func (t *Attempt) opaqueRead(ctx context.Context, c *Call) (err error) {
+	if stands, err := t.buriedReadStands(ctx, c); stands || err != nil {
+		return err
+	}
 	l := &opaqueRead{OpaqueRead: &wire.OpaqueRead{Resources: c.Resources}}
 	if len(c.Resources) > 0 {
 		if l.Since, err = t.awaitQuiet(ctx, c); err != nil {

@@ -105,6 +105,7 @@ func Join(life context.Context, config Config) (*Gateway, error) {
 	}
 	g.Relay.HearTime(sent, reply.WallMs)
 	g.clockUs.Store(reply.ClockUs)
+	g.status.Store(reply.Status)
 	return g, nil
 }
 

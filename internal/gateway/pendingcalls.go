@@ -58,7 +58,7 @@ func (t *Attempt) undoConflicting(ctx context.Context, c *Call) error {
 	if len(t.pendingCalls.list) == 0 {
 		return nil
 	}
-	repeated := slices.ContainsFunc(t.previous, func(old *Call) bool { return old != nil && old.digest == c.digest })
+	repeated := slices.ContainsFunc(t.previous, func(old *Call) bool { return old != nil && old.digest == c.digest }) || t.wasRefusedBefore(c)
 	replaces := func(p *wire.PendingCall) bool {
 		return c.reversible != nil && !repeated && p.Tool == c.reversible.Tool.Name
 	}

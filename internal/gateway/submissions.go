@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -146,7 +147,13 @@ func (g *Gateway) Steer(ctx context.Context, r *api.SteerRequest) (*api.Submissi
 	default:
 		return nil, api.Errorf(api.Error_INVALID, "action must be ANSWER, CANCEL or RETRY")
 	}
-	return g.logForSubmission(ctx, r.Workflow, &wire.Command{Body: &wire.Command_Steer{Steer: r}})
+	s, err := g.logForSubmission(ctx, r.Workflow, &wire.Command{Body: &wire.Command_Steer{Steer: r}})
+	// The log has no question of a workflow that has ended. Only a repeat of an answer that counted is a success then.
+	if final := s.GetOutcome(); final != nil && r.Action == api.SteerRequest_ANSWER &&
+		!slices.Contains(final.AnswerDigests, submissions.AnswerDigest(r.Key, r.AnswerJson)) {
+		return nil, api.Errorf(api.Error_NOT_FOUND, "workflow %q is %v already, so this answer is too late", r.Workflow, s.State)
+	}
+	return s, err
 }
 
 // dropIfEnded removes a submission whose id had ended before it was made. A commit submits without asking the id's
@@ -194,8 +201,8 @@ func (g *Gateway) RecordSteps(ctx context.Context, r *api.RecordSteps, done func
 	return g.LeaderClient.Start(ctx, command, func(_ *wire.Reply, err error) { done(err) })
 }
 
-// Release ends a worker's grant.
-func (g *Gateway) Release(ctx context.Context, r *api.Release) error {
+// Release ends a worker's grant. t is the attempt that it ran, or nil if this gateway does not have that.
+func (g *Gateway) Release(ctx context.Context, r *api.Release, t *Attempt) error {
 	r.Reason = clip(r.Reason)
 	if r.Kind == api.Release_PAUSE {
 		if err := cmp.Or(checkStepKey(r.Question.GetKey()), g.checkJSON("question", r.Question.GetValueJson())); err != nil {
@@ -205,7 +212,13 @@ func (g *Gateway) Release(ctx context.Context, r *api.Release) error {
 	if err := g.dropIfEnded(ctx, r.Workflow); err != nil {
 		return err
 	}
-	_, err := g.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Release{Release: r}})
+	command := &wire.Command{Body: &wire.Command_Release{Release: r}}
+	if r.Kind == api.Release_PAUSE && t != nil && t.id.Grant == r.Grant {
+		if reads := t.readsToKeepOverPause(ctx); len(reads) > 0 {
+			command.Body = &wire.Command_PauseWithReads{PauseWithReads: &wire.PauseWithReads{Release: r, Reads: reads}}
+		}
+	}
+	_, err := g.LeaderClient.Do(ctx, command)
 	return err
 }
 

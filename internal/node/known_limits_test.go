@@ -194,9 +194,6 @@ func TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresBehindAnotherEffect(t *te
 
 // Two people are shown one question. The first says yes, and the workflow ends. The second's no is taken without an error.
 func TestKnownLimitAnAnswerThatDidNotCountIsReportedAsTaken(t *testing.T) {
-	if knownbug.Open(t, "late-answer") {
-		return
-	}
 	t.Parallel()
 	c := start(t)
 	worker := c.dial(c.gateways...)
@@ -311,9 +308,6 @@ func TestKnownLimitAWorkflowCommitsOnUnknownToolAfterTheToolWasApplied(t *testin
 
 // The mail quotes a record that others change while the person reads. The person says yes to everything.
 func TestKnownLimitAWorkflowThatIsAlwaysApprovedNeverEnds(t *testing.T) {
-	if knownbug.Open(t, "approval-starves") {
-		return
-	}
 	t.Parallel()
 	c := startApproving(t)
 	worker := c.dial(c.gateways...)

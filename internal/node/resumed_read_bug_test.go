@@ -13,7 +13,6 @@ import (
 	"sluice/api"
 	"sluice/client"
 	"sluice/client/clienttest"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/codec"
 )
 
@@ -61,9 +60,6 @@ func submitToOrderBook(t *testing.T, s *clienttest.Sluice, fn func(context.Conte
 
 // A workflow reads a customer, opens an order, and asks to ship it. Nothing changes, and a person says yes to all that is asked.
 func TestAWorkflowThatReadsAndThenOpensAnOrderCommitsAfterOneYes(t *testing.T) {
-	if knownbug.Open(t, "resumed-read-undoes-calls") {
-		return
-	}
 	for _, how := range []string{"run", "submitted"} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
@@ -113,9 +109,6 @@ func TestAWorkflowThatReadsAndThenOpensAnOrderCommitsAfterOneYes(t *testing.T) {
 
 // The same workflow pauses with a question about its order. Nobody else needs the order's resources, so it must stand.
 func TestAPausedWorkflowThatReadAndThenOpenedAnOrderIsAskedOnce(t *testing.T) {
-	if knownbug.Open(t, "resumed-read-undoes-calls") {
-		return
-	}
 	t.Parallel()
 	s, opened := startOrderBook(t)
 	submitToOrderBook(t, s, func(ctx context.Context, tx *client.Tx, _ any) (any, error) {

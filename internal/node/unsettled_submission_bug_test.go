@@ -13,16 +13,12 @@ import (
 
 	"sluice/api"
 	"sluice/client"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/replica"
 )
 
 // A submitted workflow reserves, and then charges a card with a function that has no key. Its worker dies just after the
 // card has been charged, so that call is parked in doubt. Until an operator has resolved it, the workflow must not run again.
 func TestASubmissionWaitsForACallInDoubtThatIsNotItsFirst(t *testing.T) {
-	if knownbug.Open(t, "submission-runs-again") {
-		return
-	}
 	t.Parallel()
 	for name, reserves := range map[string]bool{"only a charge": false, "a reservation and a charge": true} {
 		t.Run(name, func(t *testing.T) {
@@ -78,9 +74,6 @@ func TestASubmissionWaitsForACallInDoubtThatIsNotItsFirst(t *testing.T) {
 // A submitted workflow takes a seat and charges 30, and its model is down, so it is tried again. The bank takes charges
 // but fails refunds. The next attempt must wait for the refund.
 func TestASubmissionDoesNotChargeAgainWhileItsRefundIsFailing(t *testing.T) {
-	if knownbug.Open(t, "submission-runs-again") {
-		return
-	}
 	t.Parallel()
 	for name, sits := range map[string]bool{"only a charge": false, "a seat and a charge": true} {
 		t.Run(name, func(t *testing.T) {
@@ -119,9 +112,6 @@ func TestASubmissionDoesNotChargeAgainWhileItsRefundIsFailing(t *testing.T) {
 
 // Nothing dies. The function that has no key hangs, and the workflow's deadline comes no later than the function's timeout.
 func TestASubmissionWaitsForAHungCallThatIsNotItsFirst(t *testing.T) {
-	if knownbug.Open(t, "submission-runs-again") {
-		return
-	}
 	t.Parallel()
 	c := start(t, "timeout = '2s'")
 	var charges atomic.Int32

@@ -13,6 +13,13 @@ import (
 
 // requestApproval opens a valid seal's approval request. It returns nil if the attempt has aborted instead.
 func (m *Machine) requestApproval(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
+	if reason := m.approvals.Outrun(t); reason != nil {
+		row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant)
+		if m.abortLeaving(t, reason, turnOf(t)); row != nil {
+			m.submissions.Outrun(row, reason.Message)
+		}
+		return nil
+	}
 	limit := m.log.Settings.MaxApprovals
 	if !m.waitingLists.Admits(wire.ApprovalBound, t.Id.Workflow, uint64(m.approvals.Len()), uint64(limit)) {
 		m.abort(t, api.Errorf(api.Error_OVERLOADED, "%d workflows are waiting for approval already", limit))
@@ -23,6 +30,15 @@ func (m *Machine) requestApproval(t *attempts.Attempt, seal *wire.Seal) *claims.
 		return nil
 	}
 	return m.suspendForApproval(t)
+}
+
+// turnOf returns what an attempt that ends for want of a yes leaves to the next one of its id, which
+// then need not lose a deadlock to learn that it must take turns.
+func turnOf(t *attempts.Attempt) *wire.RetryState {
+	if t.Contested == "" {
+		return nil
+	}
+	return &wire.RetryState{Resource: t.Contested}
 }
 
 // suspendForApproval drops all of an attempt's claims while a person decides (P7). Its scope is not claimed again.
@@ -40,10 +56,51 @@ func (m *Machine) dropClaims(t *attempts.Attempt) {
 	m.claims.WakeWaitersFor(t)
 }
 
+func (m *Machine) awaitsPerson(t *attempts.Attempt) bool {
+	return m.approvals.AwaitsPerson(t) || detachedWithoutSeal(t)
+}
+
+// maxYields bounds the attempts that yield to waiting commands in one entry, so that they cannot hold up the log.
+const maxYields = 4096
+
+// makeWay has a blocker's holder yield, and reports whether that waits for a person. The holders that the command would
+// meet next yield with it. To find each by trying the command again would take a look at all the others.
+func (m *Machine) makeWay(o *claims.Blocker) bool {
+	switch {
+	case m.log.Level() < 3:
+		return m.yield(o.Holder)
+	case !m.awaitsPerson(o.Holder):
+		return false
+	case m.scratch.yields == maxYields:
+		return true // see resumeYields
+	}
+	holders := []*attempts.Attempt{o.Holder}
+	if o.Holders != nil {
+		holders = slices.Compact(wire.First(o.Holders, maxYields-m.scratch.yields, attempts.ByBirth))
+	}
+	for _, t := range holders {
+		if !m.yield(t) {
+			break
+		}
+		m.scratch.yields++
+	}
+	return true
+}
+
+// resumeYields wakes the commands for which an earlier entry had no time to make way.
+func (m *Machine) resumeYields() {
+	if m.log.Level() < 3 {
+		return
+	}
+	for _, t := range m.claims.Holders(m.awaitsPerson) {
+		m.claims.WakeWaitersFor(t)
+	}
+}
+
 // yield compensates the pending calls of an attempt if that waits for a person, and reports whether it does. It is
 // called when another attempt waits for one of those calls. All go, since each may have been made on top of the last.
 func (m *Machine) yield(t *attempts.Attempt) bool {
-	if !m.approvals.AwaitsPerson(t) && !detachedWithoutSeal(t) {
+	if !m.awaitsPerson(t) {
 		return false
 	}
 	t.Edit()
@@ -52,6 +109,16 @@ func (m *Machine) yield(t *attempts.Attempt) bool {
 	}
 	m.undoAll(t)
 	return true
+}
+
+// endWaitForPerson is the one rule for the end of a wait, be that for a yes or for an answer (I29): what a service
+// told the attempt before now must be asked again.
+func (m *Machine) endWaitForPerson(t *attempts.Attempt) {
+	if m.log.Level() >= 3 {
+		t.Edit()
+		t.ResumedAt = m.log.Position
+	}
+	m.accounts.ExpireReadings(t)
 }
 
 // redo sends a seal back to make its reversible calls again. Its yes stands if its effects stay the same,
@@ -67,7 +134,7 @@ func (m *Machine) decideApproval(command uint64, v *api.ApprovalDecision) *wire.
 	approved, denial, reply := m.approvals.Decide(command, v)
 	switch {
 	case approved != nil:
-		m.accounts.ExpireReadings(approved)
+		m.endWaitForPerson(approved)
 		m.claims.Wake(approved)
 		if row := m.awaitsApproval(approved); row != nil {
 			m.submissions.Approve(row)

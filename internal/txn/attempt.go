@@ -29,7 +29,7 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 	if t == nil {
 		t = m.attempts.Open(command.Attempt)
 		reason = m.unwelcome(t)
-		m.claims.Inherit(t, command.GetBegin().GetScope(), m.dispatch.LastOutcome(t.Id.Workflow).GetRetryState())
+		m.claims.Inherit(t, command.GetBegin().GetScope(), m.dispatch.RetryState(t.Id.Workflow))
 	}
 	t.Edit()
 	if m.deferCommand(t, gateway, command) {
@@ -49,10 +49,10 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 	case *wire.Command_Begin:
 		begun(t, gateway)
 		m.claims.ClaimScope(t, body.Begin.Scope)
-		return &wire.Reply{
+		return m.withWhatWasKept(t, &wire.Reply{
 			PendingCalls: briefPendingCalls(t), Undoing: t.Undoing > 0, WorkflowName: m.submittedName(t.Id),
 			ApprovalRequest: m.approvals.Request(t).GetAsk().GetDigest(), ClockUs: m.log.ClockUs,
-		}
+		})
 	case *wire.Command_Query: // true only while the attempt is open, since an abort undoes what it has seen
 		return m.Query(body.Query)
 	case *wire.Command_KeepAlive:
@@ -101,10 +101,19 @@ func (m *Machine) unwelcome(t *attempts.Attempt) *api.Error {
 		return leases.Lost(t.Id.Lease)
 	case t.Id.DeadlineUs <= m.log.ClockUs:
 		return m.tooLate(t)
-	case !m.waitingLists.Admits(wire.OpenBound, t.Id.Workflow, uint64(m.attempts.Len()-1), uint64(m.log.Settings.MaxOpen)):
+	case !m.waitingLists.Admits(wire.OpenBound, t.Id.Workflow, m.countOpen()-1, uint64(m.log.Settings.MaxOpen)):
 		return m.tooMany()
 	}
 	return nil
+}
+
+// countOpen counts the attempts that MaxOpen bounds. A detached attempt may wait for a day, and must keep nobody out
+// meanwhile. The bound on submissions covers those.
+func (m *Machine) countOpen() uint64 {
+	if m.log.Level() < 3 {
+		return uint64(m.attempts.Len())
+	}
+	return uint64(m.attempts.Len() - m.submissions.CountDetached())
 }
 
 func (m *Machine) tooMany() *api.Error {
@@ -203,6 +212,9 @@ func (m *Machine) remember(t *attempts.Attempt, decision *api.Outcome, tools wir
 	if decision.State == api.Outcome_COMMITTED {
 		row.LastEffect = m.log.Position
 	}
+	if outcome.Final(decision) {
+		decision.AnswerDigests = m.submissions.Get(t.Id.Workflow).GetAnswerDigests()
+	}
 	m.hashDecision(decision)
 	m.dispatch.Remember(t.Id.Workflow, &row)
 	if outcome.Final(decision) {
@@ -238,8 +250,8 @@ func (m *Machine) expire(t *attempts.Attempt) {
 		return
 	}
 	var retryState *wire.RetryState
-	if m.approvals.Request(t) != nil && t.Contested != "" {
-		retryState = &wire.RetryState{Resource: t.Contested}
+	if m.approvals.Request(t) != nil {
+		retryState = turnOf(t)
 	}
 	m.abortLeaving(t, m.tooLate(t), retryState)
 }

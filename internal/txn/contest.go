@@ -74,7 +74,7 @@ func (m *Machine) readsTooSoon(t *attempts.Attempt, opaqueRead *wire.OpaqueRead)
 		if m.claims.Blocker(nil, resource, frontier.LogCall) == nil {
 			return false
 		}
-		retryState := m.dispatch.LastOutcome(opaqueRead.Attempt.GetWorkflow()).GetRetryState()
+		retryState := m.dispatch.RetryState(opaqueRead.Attempt.GetWorkflow())
 		return retryState.GetResource() != "" && frontier.Overlap(retryState.Resource, resource)
 	})
 }

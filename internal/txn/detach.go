@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"bytes"
+
 	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
@@ -28,7 +30,10 @@ func (m *Machine) fenced(t *attempts.Attempt, command *wire.Command) *wire.Reply
 	if id.Grant == 0 && (t == nil || t.Id.Grant == 0 || command.GetAbort() != nil) {
 		return nil // it is no submission's, or an operator aborts it
 	}
-	if m.submissions.Holds(id.Workflow, id.Grant) != nil {
+	if row := m.submissions.Holds(id.Workflow, id.Grant); row != nil {
+		if t != nil && adopts(id, t) && t.Id.Attempt != row.Attempt && m.log.Level() >= 3 {
+			return suspended(id) // somebody runs the id directly, and this is their attempt
+		}
 		return nil
 	}
 	if t != nil && t.HasIntent && t.Id.Grant == id.Grant && !detached(t) {
@@ -42,10 +47,15 @@ func suspended(id *wire.Attempt) *wire.Reply {
 	return &wire.Reply{Outcome: &api.Outcome{State: api.Outcome_ABORTED, Attempt: id.Attempt, Error: reason}}
 }
 
+// adopts reports whether a command comes under another grant than its attempt has.
+func adopts(id *wire.Attempt, t *attempts.Attempt) bool {
+	return id.Grant != 0 && id.Grant != t.Id.Grant
+}
+
 // adopt gives a detached attempt to the worker whose first command this is. Incarnations start again, since the grant
 // fences all earlier ones.
 func (m *Machine) adopt(t *attempts.Attempt, id *wire.Attempt) {
-	if id.Grant == 0 || id.Grant == t.Id.Grant {
+	if !adopts(id, t) {
 		return
 	}
 	m.endWaits(t, suspended(t.Id))
@@ -54,6 +64,36 @@ func (m *Machine) adopt(t *attempts.Attempt, id *wire.Attempt) {
 	if id.DeadlineUs != 0 { // which an abort may lack
 		m.attempts.SetDeadline(t, id.DeadlineUs)
 	}
+	if m.log.Level() < 3 {
+		return
+	}
+	m.endWaitForPerson(t)
+	m.forgetRefusals(t)
+}
+
+// forgetRefusals has an adopted run make its refused calls again, since a refusal is the usual reason to pause:
+//
+//	a seat is refused, and the workflow asks a person to free it     the person does so, and answers
+//	the next run is given the old refusal                            it commits "sold out", and the service was never asked
+//
+// A call that is refused later, but was sent before now, is left to validation: see approvals.Stale.
+func (m *Machine) forgetRefusals(t *attempts.Attempt) {
+	refused := func(c *attempts.Call) bool { return c.Result != nil && c.Result.Kind != wire.Result_DONE }
+	t.RefusedBefore = nil
+	for _, c := range t.PendingCalls {
+		if refused(c) {
+			t.RefusedBefore = append(t.RefusedBefore, bytes.Clone(c.Name))
+		}
+	}
+	m.undo(t, refused)
+}
+
+// withWhatWasKept adds to the reply to a Begin what an adopted run needs in order to leave the attempt's calls standing.
+func (m *Machine) withWhatWasKept(t *attempts.Attempt, reply *wire.Reply) *wire.Reply {
+	if row := m.submissions.Get(t.Id.Workflow); row != nil && row.Attempt == t.Id.Attempt && m.log.Level() >= 3 {
+		reply.BuriedReads, reply.RefusedBefore, reply.ApprovedAt = m.submissions.BuriedReads(row), t.RefusedBefore, m.approvals.ApprovedAt(t)
+	}
+	return reply
 }
 
 // detachForApproval frees the worker of a submission whose attempt has asked for approval. The seal stays, so a yes
@@ -65,6 +105,10 @@ func (m *Machine) detachForApproval(t *attempts.Attempt) {
 	}
 	t.Id.Lease = 0
 	m.submissions.AwaitApproval(row, t.Id.Attempt)
+	if seal := t.Seal(); m.log.Level() >= 3 {
+		m.submissions.KeepBuriedReads(row, seal.BuriedReads)
+		seal.BuriedReads = nil // so that they need not stay in memory
+	}
 	for _, w := range t.Waits {
 		m.answer(w.Gateway, w.Command, suspended(t.Id))
 	}
@@ -83,13 +127,15 @@ func (m *Machine) resumeApproved() {
 }
 
 // pause detaches the attempt of a submission that has a question. t is nil if the log has not heard of the attempt.
-func (m *Machine) pause(row *submissions.Row, t *attempts.Attempt, question *api.Question) {
+func (m *Machine) pause(row *submissions.Row, t *attempts.Attempt, question *api.Question, buried []*wire.BuriedRead) {
 	switch {
 	case t == nil:
 		m.submissions.Pause(row, question, row.Attempt)
 	case t.Seal() == nil: // a run that is sealed has no question
 		m.detachWithoutSeal(t)
 		m.submissions.Pause(row, question, t.Id.Attempt)
+		m.submissions.KeepBuriedReads(row, buried)
+		m.approvals.NoteBuriedReads(t, buried)
 	}
 }
 

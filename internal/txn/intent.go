@@ -68,13 +68,14 @@ func routesAfterVerdict(t *attempts.Attempt) (routes []string) {
 	return routes
 }
 
-// deferCommand keeps an abort, or a command of a later incarnation, until the verdict, and reports whether it did.
+// deferCommand keeps an abort, or a command of a later incarnation or another grant, until the verdict, and reports whether it did.
 //
 // An abort cannot be answered sooner. And a gateway that resumed the attempt now might load the
 // intent's own writes from the database, take them for a change, and undo a charge that is about to commit.
+// To resume or adopt an attempt also drops its seal, which an intent must keep.
 func (m *Machine) deferCommand(t *attempts.Attempt, gateway uint64, command *wire.Command) bool {
 	abort := command.GetAbort()
-	if !t.HasIntent || abort == nil && command.Attempt.Incarnation <= t.Incarnation {
+	if !t.HasIntent || abort == nil && command.Attempt.Incarnation <= t.Incarnation && !adopts(command.Attempt, t) {
 		return false
 	}
 	if abort != nil {

@@ -25,7 +25,7 @@ func (m *Machine) join(gateway uint64, join *wire.Join) *wire.Reply {
 	m.renewRelay(gateway)
 	return &wire.Reply{
 		Identity: m.log.Identity, Configuration: m.configuration(), ClockUs: m.log.ClockUs,
-		WallMs: m.log.WallMs, Placement: m.dispatch.Placement(),
+		WallMs: m.log.WallMs, Placement: m.dispatch.Placement(), Status: &api.Status{Level: m.log.Level()},
 	}
 }
 

@@ -54,6 +54,7 @@ type scratch struct {
 	commands      []sentCommand
 	rows          []*resources.Row
 	waits         wire.Arena[wire.Wait]
+	yields        int // see makeWay
 
 	// The reply to a new reversible call.
 	call    wire.PendingCall
@@ -103,6 +104,7 @@ func (m *Machine) Apply(e *wire.Entry, reply func(gateway uint64, r *wire.Reply)
 	m.log.StartEntry(e.WallMs)
 	m.dispatch.StartEntry()
 	m.reply = reply
+	m.scratch.yields = 0
 	m.log.ClockUs += max(0, e.ElapsedUs)
 	m.noteLeadership(e.Leadership)
 	m.noteTimeOfDay()
@@ -231,6 +233,7 @@ func (m *Machine) passTime() {
 		m.intents.TendLanes()
 		m.embedded.BuildIndexes()
 		m.claims.TendReadQueues()
+		m.resumeYields()
 		m.settle()
 		m.abortIdlers()
 	}

@@ -62,7 +62,7 @@ func waitFor(resource string, found bool) *claims.Blocker {
 // holder returns the oldest other attempt with a pending call that overlaps resource and does not share it.
 func (m *Machine) holder(t *attempts.Attempt, resource string, shares func(*wire.PendingCall) bool) *claims.Blocker {
 	if oldest := m.attempts.OldestLocker(t, resource, shares); oldest != nil {
-		return &claims.Blocker{Resource: resource, Holder: oldest}
+		return &claims.Blocker{Resource: resource, Holder: oldest, Holders: m.attempts.Lockers(t, resource, shares)}
 	}
 	return nil
 }

@@ -62,7 +62,7 @@ func (m *Machine) peek(id *wire.Attempt) *wire.Reply {
 	if err := m.dispatch.Diverged(); err != nil {
 		return &wire.Reply{Error: err}
 	}
-	if !m.waitingLists.HasRoomFor(wire.OpenBound, id.Workflow, uint64(m.attempts.Len()), uint64(m.log.Settings.MaxOpen)) {
+	if !m.waitingLists.HasRoomFor(wire.OpenBound, id.Workflow, m.countOpen(), uint64(m.log.Settings.MaxOpen)) {
 		return &wire.Reply{Error: m.tooMany()}
 	}
 	r := m.blank()

@@ -28,7 +28,9 @@ func (m *Machine) serveSubmission(gateway uint64, command *wire.Command) (reply 
 			m.submissions.Record(row, body.RecordSteps.Steps)
 		}
 	case *wire.Command_Release:
-		m.releaseGrant(body.Release)
+		m.releaseGrant(body.Release, nil)
+	case *wire.Command_PauseWithReads:
+		m.releaseGrant(body.PauseWithReads.Release, body.PauseWithReads.Reads)
 	case *wire.Command_EndedBefore:
 		m.submissions.End(body.EndedBefore, nil)
 	default:
@@ -89,14 +91,14 @@ func (m *Machine) take(take *wire.Take, waiter *wire.Waiter) *wire.Reply {
 }
 
 // releaseGrant takes a worker's word that it no longer runs a submission. A late or repeated one names an old grant.
-func (m *Machine) releaseGrant(r *api.Release) {
+func (m *Machine) releaseGrant(r *api.Release, buried []*wire.BuriedRead) {
 	row := m.submissions.Holds(r.Workflow, r.Grant)
 	if row == nil {
 		return
 	}
 	t := m.attemptUnder(row)
 	if r.Kind == api.Release_PAUSE {
-		m.pause(row, t, r.Question)
+		m.pause(row, t, r.Question, buried)
 		return
 	}
 	if t != nil {
@@ -147,7 +149,7 @@ func (m *Machine) fail(row *submissions.Row, reason *api.Error) bool {
 	for _, t := range slices.Clone(m.attempts.Branches(row.Workflow)) {
 		m.abort(t, api.Errorf(api.Error_REQUESTED, "%s", reason.Message))
 	}
-	failure := &api.Outcome{State: api.Outcome_ABORTED, Epoch: m.log.Next(), Error: reason}
+	failure := &api.Outcome{State: api.Outcome_ABORTED, Epoch: m.log.Next(), Error: reason, AnswerDigests: row.AnswerDigests}
 	m.dispatch.Remember(row.Workflow, &wire.OutcomeRow{
 		Outcome: failure, Digest: row.Digest, ExpiresUs: m.log.ClockUs + m.log.Settings.OutcomeMemoryUs, Name: row.Name,
 	})
@@ -190,7 +192,7 @@ func (m owner) Tell(w *wire.Waiter, r *wire.Reply) {
 
 // Settled implements submissions.Owner. Otherwise a resumed workflow would charge again before its first charge was refunded.
 func (m owner) Settled(row *submissions.Row) bool {
-	return (row.LastUndo == 0 || !m.outbox.Has(row.LastUndo)) && !m.hasIntent(row.Workflow)
+	return row.OwedUndos == 0 && (row.LastUndo == 0 || !m.outbox.Has(row.LastUndo)) && !m.hasIntent(row.Workflow)
 }
 
 // Worker implements submissions.Owner.

@@ -53,6 +53,9 @@ func (m *Machine) compensate(t *attempts.Attempt, c *attempts.Call, after uint64
 		m.resources.Owe(e, c.Row(i))
 	}
 	t.Undoing++
+	if m.log.Level() >= 3 {
+		m.submissions.OweUndo(e)
+	}
 	e.Links.OrderingKeys = m.undoOrderingKeys(t, c)
 	m.outbox.Prefer(e, after)
 	if c.Result == nil {

@@ -134,7 +134,7 @@ func (m *Machine) block(t *attempts.Attempt, w *wire.Wait, o *claims.Blocker) {
 	w = keep(t, w)
 	m.claims.Enqueue(t, w, o)
 	m.accounts.Enqueue(t, w)
-	if w.Holder == 0 || m.yield(o.Holder) {
+	if w.Holder == 0 || m.makeWay(o) {
 		return
 	}
 	for victim, retryState := m.claims.Victim(t, o); victim != nil; victim, retryState = m.claims.Victim(t, o) {
@@ -167,6 +167,9 @@ const maxIdleWork = 50_000
 func (m *Machine) abortIdlers() {
 	for work := 0; work < maxIdleWork; m.settle() {
 		idlers, looked := m.claims.Idlers()
+		if m.log.Level() >= 3 {
+			idlers = slices.DeleteFunc(idlers, m.awaitsPerson) // those yield
+		}
 		work += looked
 		if len(idlers) == 0 {
 			return

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sluice/api"
+	"sluice/internal/gateway"
 	"sluice/internal/transport/auth"
 	"sluice/internal/transport/wire"
 )
@@ -94,10 +95,12 @@ func (st *stream) serveSubmission(request *api.Request) (response *api.Response,
 	case *api.Request_Release:
 		body.Release.Workflow = st.caller.Workflow(body.Release.Workflow)
 		key := attemptKey{body.Release.Workflow, body.Release.Attempt}
+		var ran *gateway.Attempt
 		if t := st.find(key); t != nil && t.grant == body.Release.Grant { // a later grant may have adopted the attempt
+			ran = t.Attempt
 			st.remove(key)
 		}
-		return &api.Response{Id: request.Id, Body: acknowledged}, st.gateway.Release(st.ctx, body.Release)
+		return &api.Response{Id: request.Id, Body: acknowledged}, st.gateway.Release(st.ctx, body.Release, ran)
 	case *api.Request_Submit:
 		submission, err = st.Submit(st.ctx, body.Submit)
 	case *api.Request_Submission:

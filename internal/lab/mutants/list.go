@@ -163,7 +163,7 @@ var mutants = []mutant{
 		{"case intent.Revoked != nil:", "case intent.Revoked != nil && v.Kind != wire.Verdict_BUSY:"},
 	}},
 	{name: "later-incarnation-passes-an-intent", file: "internal/txn/intent.go", edits: []edit{
-		{"abort == nil && command.Attempt.Incarnation <= t.Incarnation {", "abort == nil {"},
+		{"abort == nil && command.Attempt.Incarnation <= t.Incarnation &&", "abort == nil &&"},
 	}},
 	{name: "intent-pins-nothing", file: "internal/txn/intents/intents.go", edits: []edit{
 		{"\tin.pin(intent, seal)\n", ""},
@@ -237,7 +237,7 @@ var mutants = []mutant{
 		{"return version < k.Version &&", "return false &&"},
 	}},
 	{name: "refusal-outlasts-a-yes", file: "internal/txn/approvals/approvals.go", edits: []edit{
-		{"if effect <= row.GetApprovedAt() {", "if false {"},
+		{"if effect <= max(row.GetApprovedAt(), t.ResumedAt) {", "if false {"},
 	}},
 	{name: "opaque-read-outlasts-a-yes", file: "internal/txn/approvals/approvals.go", edits: []edit{
 		{"if seal.RereadAfter != nil", "if false && seal.RereadAfter != nil"},

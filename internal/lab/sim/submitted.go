@@ -191,7 +191,9 @@ func (k *worker) work(a *api.Assignment) {
 	case final:
 		release.Kind, flow.submitted.mayFail = api.Release_FAIL, true
 	}
-	k.insist(func(d *session) response { return respond(response{}, d.gateway.Release(d.ctx, wire.Copy(release))) })
+	k.insist(func(d *session) response {
+		return respond(response{}, d.gateway.Release(d.ctx, wire.Copy(release), d.attempts[t.number]))
+	})
 }
 
 // adopt makes a new attempt the continuation of one that has left its worker.

@@ -24,6 +24,7 @@ var hidden = map[protoreflect.FullName]bool{
 	"sluice.v1.Answer.receipt":           true,
 	"sluice.v1.Answer.waits":             true,
 	"sluice.v1.Answer.headroom":          true,
+	"sluice.v1.Outcome.answer_digests":   true,
 	"sluice.v1.AbortRequest.grant":       true,
 	"sluice.v1.BeginRequest.grant":       true,
 	"sluice.v1.BeginRequest.adopts":      true,

@@ -174,7 +174,7 @@ func (x Decider_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decider_Kind.Descriptor instead.
 func (Decider_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{36, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{38, 0}
 }
 
 type Verdict_Kind int32
@@ -232,7 +232,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44, 0}
 }
 
 type Result_Kind int32
@@ -284,7 +284,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -437,6 +437,7 @@ type Command struct {
 	//	*Command_Take
 	//	*Command_RecordSteps
 	//	*Command_Release
+	//	*Command_PauseWithReads
 	//	*Command_EndedBefore
 	//	*Command_Join
 	//	*Command_Configure
@@ -640,6 +641,15 @@ func (x *Command) GetRelease() *api.Release {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Release); ok {
 			return x.Release
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetPauseWithReads() *PauseWithReads {
+	if x != nil {
+		if x, ok := x.Body.(*Command_PauseWithReads); ok {
+			return x.PauseWithReads
 		}
 	}
 	return nil
@@ -876,6 +886,10 @@ type Command_Release struct {
 	Release *api.Release `protobuf:"bytes,405,opt,name=release,proto3,oneof"`
 }
 
+type Command_PauseWithReads struct {
+	PauseWithReads *PauseWithReads `protobuf:"bytes,410,opt,name=pause_with_reads,json=pauseWithReads,proto3,oneof"`
+}
+
 type Command_EndedBefore struct {
 	EndedBefore string `protobuf:"bytes,406,opt,name=ended_before,json=endedBefore,proto3,oneof"` // a submitted id that the gateway has found to have a final outcome
 }
@@ -979,6 +993,8 @@ func (*Command_Take) isCommand_Body() {}
 func (*Command_RecordSteps) isCommand_Body() {}
 
 func (*Command_Release) isCommand_Body() {}
+
+func (*Command_PauseWithReads) isCommand_Body() {}
 
 func (*Command_EndedBefore) isCommand_Body() {}
 
@@ -1423,6 +1439,9 @@ type Reply struct {
 	Stale                *Stale                       `protobuf:"bytes,9,opt,name=stale,proto3" json:"stale,omitempty"`
 	ApprovalRequest      string                       `protobuf:"bytes,60,opt,name=approval_request,json=approvalRequest,proto3" json:"approval_request,omitempty"` // to a Begin, the digest of the attempt's open approval request
 	WorkflowName         string                       `protobuf:"bytes,700,opt,name=workflow_name,json=workflowName,proto3" json:"workflow_name,omitempty"`         // to a Begin or a peek of a submitted workflow
+	BuriedReads          []*BuriedRead                `protobuf:"bytes,410,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`            // to a Begin under a grant, as are the next two
+	RefusedBefore        [][]byte                     `protobuf:"bytes,411,rep,name=refused_before,json=refusedBefore,proto3" json:"refused_before,omitempty"`      // as in AttemptRow
+	ApprovedAt           uint64                       `protobuf:"varint,412,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`              // the position of the attempt's latest yes
 	Undoing              bool                         `protobuf:"varint,130,opt,name=undoing,proto3" json:"undoing,omitempty"`                                      // to a Begin: some of the attempt's compensations are not delivered yet
 	LostLeases           []uint64                     `protobuf:"varint,10,rep,packed,name=lost_leases,json=lostLeases,proto3" json:"lost_leases,omitempty"`
 	Strangers            []uint32                     `protobuf:"varint,30,rep,packed,name=strangers,proto3" json:"strangers,omitempty"` // the heartbeats of a HeartbeatBatch, by index, that are not from their lease's owner
@@ -1576,6 +1595,27 @@ func (x *Reply) GetWorkflowName() string {
 		return x.WorkflowName
 	}
 	return ""
+}
+
+func (x *Reply) GetBuriedReads() []*BuriedRead {
+	if x != nil {
+		return x.BuriedReads
+	}
+	return nil
+}
+
+func (x *Reply) GetRefusedBefore() [][]byte {
+	if x != nil {
+		return x.RefusedBefore
+	}
+	return nil
+}
+
+func (x *Reply) GetApprovedAt() uint64 {
+	if x != nil {
+		return x.ApprovedAt
+	}
+	return 0
 }
 
 func (x *Reply) GetUndoing() bool {
@@ -3176,9 +3216,10 @@ type Seal struct {
 	Ask                  *Ask                   `protobuf:"bytes,9,opt,name=ask,proto3" json:"ask,omitempty"`                            // set if it may commit only after a person's yes
 	Decider              *Decider               `protobuf:"bytes,130,opt,name=decider,proto3" json:"decider,omitempty"`                  // set if it commits only if a service accepts it
 	// If a run that needs approval has opaque reads: the position of the yes after which they were made again, or 0.
-	RereadAfter   *uint64  `protobuf:"varint,230,opt,name=reread_after,json=rereadAfter,proto3,oneof" json:"reread_after,omitempty"`
-	ReadDigests   [][]byte `protobuf:"bytes,231,rep,name=read_digests,json=readDigests,proto3" json:"read_digests,omitempty"`  // see gateway/reread.go
-	WantsClaims   bool     `protobuf:"varint,240,opt,name=wants_claims,json=wantsClaims,proto3" json:"wants_claims,omitempty"` // a decline that is not to be accepted yet, but given a repair's claims: see gateway/recheck.go
+	RereadAfter   *uint64       `protobuf:"varint,230,opt,name=reread_after,json=rereadAfter,proto3,oneof" json:"reread_after,omitempty"`
+	ReadDigests   [][]byte      `protobuf:"bytes,231,rep,name=read_digests,json=readDigests,proto3" json:"read_digests,omitempty"`  // see gateway/reread.go
+	BuriedReads   []*BuriedRead `protobuf:"bytes,410,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`  // of a submitted workflow that needs approval
+	WantsClaims   bool          `protobuf:"varint,240,opt,name=wants_claims,json=wantsClaims,proto3" json:"wants_claims,omitempty"` // a decline that is not to be accepted yet, but given a repair's claims: see gateway/recheck.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3335,6 +3376,13 @@ func (x *Seal) GetRereadAfter() uint64 {
 func (x *Seal) GetReadDigests() [][]byte {
 	if x != nil {
 		return x.ReadDigests
+	}
+	return nil
+}
+
+func (x *Seal) GetBuriedReads() []*BuriedRead {
+	if x != nil {
+		return x.BuriedReads
 	}
 	return nil
 }
@@ -4146,6 +4194,129 @@ func (x *Submit) GetDigest() uint64 {
 	return 0
 }
 
+// PauseWithReads is a Release of the kind PAUSE, for a run that has buried reads.
+type PauseWithReads struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Release       *api.Release           `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	Reads         []*BuriedRead          `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseWithReads) Reset() {
+	*x = PauseWithReads{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseWithReads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseWithReads) ProtoMessage() {}
+
+func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseWithReads.ProtoReflect.Descriptor instead.
+func (*PauseWithReads) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *PauseWithReads) GetRelease() *api.Release {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
+func (x *PauseWithReads) GetReads() []*BuriedRead {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+// BuriedRead is an opaque read on whose resources its run has since made a reversible call. The log keeps it for the
+// gateway that adopts the attempt: see gateway/reread.go.
+type BuriedRead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	OpaqueRead    *OpaqueRead            `protobuf:"bytes,2,opt,name=opaque_read,json=opaqueRead,proto3" json:"opaque_read,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"` // of what it returned just before the wait, and of the calls that stood then
+	Result        *Result                `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"` // what the run was told, unless that is the same
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuriedRead) Reset() {
+	*x = BuriedRead{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuriedRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuriedRead) ProtoMessage() {}
+
+func (x *BuriedRead) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuriedRead.ProtoReflect.Descriptor instead.
+func (*BuriedRead) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *BuriedRead) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *BuriedRead) GetOpaqueRead() *OpaqueRead {
+	if x != nil {
+		return x.OpaqueRead
+	}
+	return nil
+}
+
+func (x *BuriedRead) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *BuriedRead) GetResult() *Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
 // Take is a request whose names start with their owner's name.
 type Take struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4158,7 +4329,7 @@ type Take struct {
 
 func (x *Take) Reset() {
 	*x = Take{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4170,7 +4341,7 @@ func (x *Take) String() string {
 func (*Take) ProtoMessage() {}
 
 func (x *Take) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4183,7 +4354,7 @@ func (x *Take) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Take.ProtoReflect.Descriptor instead.
 func (*Take) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{35}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Take) GetRequest() *api.Take {
@@ -4220,7 +4391,7 @@ type Decider struct {
 
 func (x *Decider) Reset() {
 	*x = Decider{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4232,7 +4403,7 @@ func (x *Decider) String() string {
 func (*Decider) ProtoMessage() {}
 
 func (x *Decider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4245,7 +4416,7 @@ func (x *Decider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decider.ProtoReflect.Descriptor instead.
 func (*Decider) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{36}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Decider) GetKind() Decider_Kind {
@@ -4291,7 +4462,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4303,7 +4474,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4316,7 +4487,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{37}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Intents) GetService() string {
@@ -4375,7 +4546,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4387,7 +4558,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4400,7 +4571,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Intent) GetNumber() uint64 {
@@ -4453,7 +4624,7 @@ type Verdicts struct {
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4465,7 +4636,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4478,7 +4649,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{39}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Verdicts) GetService() string {
@@ -4533,7 +4704,7 @@ type Steps struct {
 
 func (x *Steps) Reset() {
 	*x = Steps{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4545,7 +4716,7 @@ func (x *Steps) String() string {
 func (*Steps) ProtoMessage() {}
 
 func (x *Steps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4558,7 +4729,7 @@ func (x *Steps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steps.ProtoReflect.Descriptor instead.
 func (*Steps) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Steps) GetSteps() []*Step {
@@ -4585,7 +4756,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4597,7 +4768,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4610,7 +4781,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Step) GetResource() string {
@@ -4673,7 +4844,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4685,7 +4856,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4698,7 +4869,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Verdict) GetKind() Verdict_Kind {
@@ -4760,7 +4931,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4772,7 +4943,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4785,7 +4956,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Row) GetResource() string {
@@ -4815,7 +4986,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4827,7 +4998,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4840,7 +5011,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Join) GetSettings() *Settings {
@@ -4882,7 +5053,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4894,7 +5065,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4907,7 +5078,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Configure) GetRequest() *api.ConfigureRequest {
@@ -4940,7 +5111,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4952,7 +5123,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4965,7 +5136,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -5032,7 +5203,7 @@ type Declare struct {
 
 func (x *Declare) Reset() {
 	*x = Declare{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5044,7 +5215,7 @@ func (x *Declare) String() string {
 func (*Declare) ProtoMessage() {}
 
 func (x *Declare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5057,7 +5228,7 @@ func (x *Declare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declare.ProtoReflect.Descriptor instead.
 func (*Declare) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Declare) GetReplaces() uint64 {
@@ -5107,7 +5278,7 @@ type EarlierLifetime struct {
 
 func (x *EarlierLifetime) Reset() {
 	*x = EarlierLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5119,7 +5290,7 @@ func (x *EarlierLifetime) String() string {
 func (*EarlierLifetime) ProtoMessage() {}
 
 func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5132,7 +5303,7 @@ func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
 func (*EarlierLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *EarlierLifetime) GetService() string {
@@ -5165,7 +5336,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5177,7 +5348,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5190,7 +5361,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
 }
 
 type Identity struct {
@@ -5203,7 +5374,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5215,7 +5386,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5228,7 +5399,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Identity) GetCluster() string {
@@ -5267,7 +5438,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5279,7 +5450,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5292,7 +5463,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -5404,7 +5575,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5416,7 +5587,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5429,7 +5600,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -5459,7 +5630,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5471,7 +5642,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5484,7 +5655,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Route) GetName() string {
@@ -5529,7 +5700,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5541,7 +5712,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5554,7 +5725,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -5615,7 +5786,7 @@ type HeartbeatBatch struct {
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5627,7 +5798,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5640,7 +5811,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -5696,7 +5867,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5708,7 +5879,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5721,7 +5892,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -5748,7 +5919,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5760,7 +5931,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5773,7 +5944,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Offer) GetService() string {
@@ -5807,7 +5978,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5819,7 +5990,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5832,7 +6003,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -5895,7 +6066,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5907,7 +6078,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5920,7 +6091,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -5948,7 +6119,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5960,7 +6131,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5973,7 +6144,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Grant) GetWorker() string {
@@ -6002,7 +6173,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6014,7 +6185,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6027,7 +6198,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Payload) GetTool() string {
@@ -6086,7 +6257,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6098,7 +6269,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6111,7 +6282,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -6313,8 +6484,9 @@ type Links struct {
 	Noop              bool                   `protobuf:"varint,10,opt,name=noop,proto3" json:"noop,omitempty"`                         // an undo of something that never took effect
 	Gateway           uint64                 `protobuf:"fixed64,11,opt,name=gateway,proto3" json:"gateway,omitempty"`                  // the preferred relay
 	Resources         []string               `protobuf:"bytes,12,rep,name=resources,proto3" json:"resources,omitempty"`
-	Attempt           uint64                 `protobuf:"varint,13,opt,name=attempt,proto3" json:"attempt,omitempty"` // for a pending call or an undo, when its attempt was born
-	Account           bool                   `protobuf:"varint,14,opt,name=account,proto3" json:"account,omitempty"` // it makes or undoes an entry of
+	Attempt           uint64                 `protobuf:"varint,13,opt,name=attempt,proto3" json:"attempt,omitempty"`        // for a pending call or an undo, when its attempt was born
+	Submission        uint64                 `protobuf:"varint,410,opt,name=submission,proto3" json:"submission,omitempty"` // for an undo, the birth of the submission that counts it as owed
+	Account           bool                   `protobuf:"varint,14,opt,name=account,proto3" json:"account,omitempty"`        // it makes or undoes an entry of
 	Delta             int64                  `protobuf:"zigzag64,15,opt,name=delta,proto3" json:"delta,omitempty"`
 	SentAt            uint64                 `protobuf:"varint,60,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"` // for an entry or its undo, when a relay first got it
 	Reissued          bool                   `protobuf:"varint,61,opt,name=reissued,proto3" json:"reissued,omitempty"`           // it takes the place of a credit's undo that was refused for want of funds
@@ -6335,7 +6507,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6347,7 +6519,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6360,7 +6532,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Links) GetInherited() bool {
@@ -6517,6 +6689,13 @@ func (x *Links) GetAttempt() uint64 {
 	return 0
 }
 
+func (x *Links) GetSubmission() uint64 {
+	if x != nil {
+		return x.Submission
+	}
+	return 0
+}
+
 func (x *Links) GetAccount() bool {
 	if x != nil {
 		return x.Account
@@ -6634,7 +6813,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6646,7 +6825,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6659,7 +6838,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Write) GetResource() string {
@@ -6695,7 +6874,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6707,7 +6886,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6720,7 +6899,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -6766,7 +6945,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6778,7 +6957,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6791,7 +6970,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -6841,7 +7020,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6853,7 +7032,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6866,7 +7045,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -6906,7 +7085,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6918,7 +7097,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6931,7 +7110,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -6992,7 +7171,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7004,7 +7183,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7017,7 +7196,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -7083,7 +7262,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7095,7 +7274,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7108,7 +7287,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -7160,7 +7339,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7172,7 +7351,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7185,7 +7364,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -7240,7 +7419,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7252,7 +7431,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7265,7 +7444,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -7345,7 +7524,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7357,7 +7536,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7370,7 +7549,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -7420,7 +7599,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7432,7 +7611,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7445,7 +7624,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -7484,7 +7663,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xec\r\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xb6\x0e\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\aattempt\x18\x02 \x01(\v2\x14.sluice.wire.AttemptR\aattempt\x12+\n" +
@@ -7505,7 +7684,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05steer\x18\x92\x03 \x01(\v2\x17.sluice.v1.SteerRequestH\x00R\x05steer\x12(\n" +
 	"\x04take\x18\x93\x03 \x01(\v2\x11.sluice.wire.TakeH\x00R\x04take\x12<\n" +
 	"\frecord_steps\x18\x94\x03 \x01(\v2\x16.sluice.v1.RecordStepsH\x00R\vrecordSteps\x12/\n" +
-	"\arelease\x18\x95\x03 \x01(\v2\x12.sluice.v1.ReleaseH\x00R\arelease\x12$\n" +
+	"\arelease\x18\x95\x03 \x01(\v2\x12.sluice.v1.ReleaseH\x00R\arelease\x12H\n" +
+	"\x10pause_with_reads\x18\x9a\x03 \x01(\v2\x1b.sluice.wire.PauseWithReadsH\x00R\x0epauseWithReads\x12$\n" +
 	"\fended_before\x18\x96\x03 \x01(\tH\x00R\vendedBefore\x12'\n" +
 	"\x04join\x18\v \x01(\v2\x11.sluice.wire.JoinH\x00R\x04join\x126\n" +
 	"\tconfigure\x18d \x01(\v2\x16.sluice.wire.ConfigureH\x00R\tconfigure\x121\n" +
@@ -7555,7 +7735,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xed\r\n" +
+	"\x04body\"\xf4\x0e\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -7569,7 +7749,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04jobs\x18\b \x03(\v2\x10.sluice.wire.JobR\x04jobs\x12(\n" +
 	"\x05stale\x18\t \x01(\v2\x12.sluice.wire.StaleR\x05stale\x12)\n" +
 	"\x10approval_request\x18< \x01(\tR\x0fapprovalRequest\x12$\n" +
-	"\rworkflow_name\x18\xbc\x05 \x01(\tR\fworkflowName\x12\x19\n" +
+	"\rworkflow_name\x18\xbc\x05 \x01(\tR\fworkflowName\x12;\n" +
+	"\fburied_reads\x18\x9a\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\x12&\n" +
+	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x12 \n" +
+	"\vapproved_at\x18\x9c\x03 \x01(\x04R\n" +
+	"approvedAt\x12\x19\n" +
 	"\aundoing\x18\x82\x01 \x01(\bR\aundoing\x12\x1f\n" +
 	"\vlost_leases\x18\n" +
 	" \x03(\x04R\n" +
@@ -7725,7 +7909,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"\b_ceiling\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xf8\x05\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xb5\x06\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
@@ -7745,7 +7929,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x03ask\x18\t \x01(\v2\x10.sluice.wire.AskR\x03ask\x12/\n" +
 	"\adecider\x18\x82\x01 \x01(\v2\x14.sluice.wire.DeciderR\adecider\x12'\n" +
 	"\freread_after\x18\xe6\x01 \x01(\x04H\x00R\vrereadAfter\x88\x01\x01\x12\"\n" +
-	"\fread_digests\x18\xe7\x01 \x03(\fR\vreadDigests\x12\"\n" +
+	"\fread_digests\x18\xe7\x01 \x03(\fR\vreadDigests\x12;\n" +
+	"\fburied_reads\x18\x9a\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\x12\"\n" +
 	"\fwants_claims\x18\xf0\x01 \x01(\bR\vwantsClaimsB\x0f\n" +
 	"\r_reread_after\"\x85\x01\n" +
 	"\x03Ask\x12,\n" +
@@ -7827,7 +8012,17 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05tools\x18\x02 \x01(\fR\x05tools\"T\n" +
 	"\x06Submit\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.sluice.v1.SubmitRequestR\arequest\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"f\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"m\n" +
+	"\x0ePauseWithReads\x12,\n" +
+	"\arelease\x18\x01 \x01(\v2\x12.sluice.v1.ReleaseR\arelease\x12-\n" +
+	"\x05reads\x18\x02 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"\x9f\x01\n" +
+	"\n" +
+	"BuriedRead\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x128\n" +
+	"\vopaque_read\x18\x02 \x01(\v2\x17.sluice.wire.OpaqueReadR\n" +
+	"opaqueRead\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12+\n" +
+	"\x06result\x18\x04 \x01(\v2\x13.sluice.wire.ResultR\x06result\"f\n" +
 	"\x04Take\x12)\n" +
 	"\arequest\x18\x01 \x01(\v2\x0f.sluice.v1.TakeR\arequest\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1d\n" +
@@ -8020,7 +8215,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05steps\x18\x82\x01 \x01(\fR\x05steps\x12\x16\n" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
-	"\r_renewed_hold\"\xa6\t\n" +
+	"\r_renewed_hold\"\xc7\t\n" +
 	"\x05Links\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12%\n" +
 	"\x0efirst_clock_us\x18\xcb\x06 \x01(\x03R\ffirstClockUs\x12\x1e\n" +
@@ -8048,7 +8243,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x01(\bR\x04noop\x12\x18\n" +
 	"\agateway\x18\v \x01(\x06R\agateway\x12\x1c\n" +
 	"\tresources\x18\f \x03(\tR\tresources\x12\x18\n" +
-	"\aattempt\x18\r \x01(\x04R\aattempt\x12\x18\n" +
+	"\aattempt\x18\r \x01(\x04R\aattempt\x12\x1f\n" +
+	"\n" +
+	"submission\x18\x9a\x03 \x01(\x04R\n" +
+	"submission\x12\x18\n" +
 	"\aaccount\x18\x0e \x01(\bR\aaccount\x12\x14\n" +
 	"\x05delta\x18\x0f \x01(\x12R\x05delta\x12\x17\n" +
 	"\asent_at\x18< \x01(\x04R\x06sentAt\x12\x1a\n" +
@@ -8162,7 +8360,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
@@ -8204,80 +8402,82 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*KeepAlive)(nil),                   // 37: sluice.wire.KeepAlive
 	(*Abort)(nil),                       // 38: sluice.wire.Abort
 	(*Submit)(nil),                      // 39: sluice.wire.Submit
-	(*Take)(nil),                        // 40: sluice.wire.Take
-	(*Decider)(nil),                     // 41: sluice.wire.Decider
-	(*Intents)(nil),                     // 42: sluice.wire.Intents
-	(*Intent)(nil),                      // 43: sluice.wire.Intent
-	(*Verdicts)(nil),                    // 44: sluice.wire.Verdicts
-	(*Steps)(nil),                       // 45: sluice.wire.Steps
-	(*Step)(nil),                        // 46: sluice.wire.Step
-	(*Verdict)(nil),                     // 47: sluice.wire.Verdict
-	(*Row)(nil),                         // 48: sluice.wire.Row
-	(*Join)(nil),                        // 49: sluice.wire.Join
-	(*Configure)(nil),                   // 50: sluice.wire.Configure
-	(*Configuration)(nil),               // 51: sluice.wire.Configuration
-	(*Declare)(nil),                     // 52: sluice.wire.Declare
-	(*EarlierLifetime)(nil),             // 53: sluice.wire.EarlierLifetime
-	(*Leave)(nil),                       // 54: sluice.wire.Leave
-	(*Identity)(nil),                    // 55: sluice.wire.Identity
-	(*Settings)(nil),                    // 56: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 57: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 58: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 59: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 60: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 61: sluice.wire.Offers
-	(*Offer)(nil),                       // 62: sluice.wire.Offer
-	(*Forward)(nil),                     // 63: sluice.wire.Forward
-	(*Ticket)(nil),                      // 64: sluice.wire.Ticket
-	(*Grant)(nil),                       // 65: sluice.wire.Grant
-	(*Payload)(nil),                     // 66: sluice.wire.Payload
-	(*Effect)(nil),                      // 67: sluice.wire.Effect
-	(*Links)(nil),                       // 68: sluice.wire.Links
-	(*Write)(nil),                       // 69: sluice.wire.Write
-	(*Reference)(nil),                   // 70: sluice.wire.Reference
-	(*Job)(nil),                         // 71: sluice.wire.Job
-	(*Assigned)(nil),                    // 72: sluice.wire.Assigned
-	(*Send)(nil),                        // 73: sluice.wire.Send
-	(*Report)(nil),                      // 74: sluice.wire.Report
-	(*Postponement)(nil),                // 75: sluice.wire.Postponement
-	(*Failing)(nil),                     // 76: sluice.wire.Failing
-	(*Result)(nil),                      // 77: sluice.wire.Result
-	(*Receipt)(nil),                     // 78: sluice.wire.Receipt
-	(*Digest)(nil),                      // 79: sluice.wire.Digest
-	(*api.GetSubmissionRequest)(nil),    // 80: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 81: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 82: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 83: sluice.v1.Release
-	(*api.ResolveRequest)(nil),          // 84: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 85: sluice.v1.ApprovalDecision
-	(*api.GetOutcomeRequest)(nil),       // 86: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 87: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 88: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 89: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 90: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 91: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 92: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 93: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 94: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 95: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 96: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 97: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 98: sluice.v1.Status
-	(*api.HotResource)(nil),             // 99: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 100: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 101: sluice.v1.ListWorkflowsResponse
-	(*api.Submission)(nil),              // 102: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 103: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 104: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 105: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 106: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 107: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 108: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 109: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 110: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 111: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 112: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 113: sluice.v1.Return
+	(*PauseWithReads)(nil),              // 40: sluice.wire.PauseWithReads
+	(*BuriedRead)(nil),                  // 41: sluice.wire.BuriedRead
+	(*Take)(nil),                        // 42: sluice.wire.Take
+	(*Decider)(nil),                     // 43: sluice.wire.Decider
+	(*Intents)(nil),                     // 44: sluice.wire.Intents
+	(*Intent)(nil),                      // 45: sluice.wire.Intent
+	(*Verdicts)(nil),                    // 46: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 47: sluice.wire.Steps
+	(*Step)(nil),                        // 48: sluice.wire.Step
+	(*Verdict)(nil),                     // 49: sluice.wire.Verdict
+	(*Row)(nil),                         // 50: sluice.wire.Row
+	(*Join)(nil),                        // 51: sluice.wire.Join
+	(*Configure)(nil),                   // 52: sluice.wire.Configure
+	(*Configuration)(nil),               // 53: sluice.wire.Configuration
+	(*Declare)(nil),                     // 54: sluice.wire.Declare
+	(*EarlierLifetime)(nil),             // 55: sluice.wire.EarlierLifetime
+	(*Leave)(nil),                       // 56: sluice.wire.Leave
+	(*Identity)(nil),                    // 57: sluice.wire.Identity
+	(*Settings)(nil),                    // 58: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 59: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 60: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 61: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 62: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 63: sluice.wire.Offers
+	(*Offer)(nil),                       // 64: sluice.wire.Offer
+	(*Forward)(nil),                     // 65: sluice.wire.Forward
+	(*Ticket)(nil),                      // 66: sluice.wire.Ticket
+	(*Grant)(nil),                       // 67: sluice.wire.Grant
+	(*Payload)(nil),                     // 68: sluice.wire.Payload
+	(*Effect)(nil),                      // 69: sluice.wire.Effect
+	(*Links)(nil),                       // 70: sluice.wire.Links
+	(*Write)(nil),                       // 71: sluice.wire.Write
+	(*Reference)(nil),                   // 72: sluice.wire.Reference
+	(*Job)(nil),                         // 73: sluice.wire.Job
+	(*Assigned)(nil),                    // 74: sluice.wire.Assigned
+	(*Send)(nil),                        // 75: sluice.wire.Send
+	(*Report)(nil),                      // 76: sluice.wire.Report
+	(*Postponement)(nil),                // 77: sluice.wire.Postponement
+	(*Failing)(nil),                     // 78: sluice.wire.Failing
+	(*Result)(nil),                      // 79: sluice.wire.Result
+	(*Receipt)(nil),                     // 80: sluice.wire.Receipt
+	(*Digest)(nil),                      // 81: sluice.wire.Digest
+	(*api.GetSubmissionRequest)(nil),    // 82: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 83: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 84: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 85: sluice.v1.Release
+	(*api.ResolveRequest)(nil),          // 86: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 87: sluice.v1.ApprovalDecision
+	(*api.GetOutcomeRequest)(nil),       // 88: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 89: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 90: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 91: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 92: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 93: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 94: sluice.v1.ListSubmissionsRequest
+	(*api.ListResolutionsRequest)(nil),  // 95: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 96: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 97: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 98: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 99: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 100: sluice.v1.Status
+	(*api.HotResource)(nil),             // 101: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 102: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 103: sluice.v1.ListWorkflowsResponse
+	(*api.Submission)(nil),              // 104: sluice.v1.Submission
+	(*api.Assignment)(nil),              // 105: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 106: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 107: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 108: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 109: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 110: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 111: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 112: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 113: sluice.v1.Declaration
+	(*api.Invocation)(nil),              // 114: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 115: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	6,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
@@ -8293,149 +8493,156 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	37,  // 10: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
 	38,  // 11: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
 	39,  // 12: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	80,  // 13: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	81,  // 14: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	40,  // 15: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	82,  // 16: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	83,  // 17: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	49,  // 18: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	50,  // 19: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	52,  // 20: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	63,  // 21: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	60,  // 22: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	65,  // 23: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	73,  // 24: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	74,  // 25: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	84,  // 26: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	8,   // 27: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	54,  // 28: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	36,  // 29: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	85,  // 30: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	44,  // 31: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	19,  // 32: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	12,  // 33: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	13,  // 34: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	20,  // 35: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	11,  // 36: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	18,  // 37: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	20,  // 38: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	23,  // 39: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	32,  // 40: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	25,  // 41: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	72,  // 42: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	86,  // 43: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	87,  // 44: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	88,  // 45: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	89,  // 46: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	90,  // 47: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	91,  // 48: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	92,  // 49: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	93,  // 50: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	94,  // 51: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	95,  // 52: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	10,  // 53: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	96,  // 54: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	97,  // 55: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	22,  // 56: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	27,  // 57: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	71,  // 58: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	35,  // 59: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	55,  // 60: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	51,  // 61: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	98,  // 62: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	99,  // 63: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	100, // 64: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	101, // 65: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	67,  // 66: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	102, // 67: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	102, // 68: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	103, // 69: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	104, // 70: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	105, // 71: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	11,  // 72: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	15,  // 73: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	19,  // 74: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	16,  // 75: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	79,  // 76: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	14,  // 77: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	12,  // 78: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	17,  // 79: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	16,  // 80: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	16,  // 81: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	0,   // 82: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	22,  // 83: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	22,  // 84: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	22,  // 85: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	20,  // 86: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	27,  // 87: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	77,  // 88: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	31,  // 89: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	25,  // 90: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	32,  // 91: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	34,  // 92: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	39,  // 93: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	96,  // 94: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	30,  // 95: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	41,  // 96: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	106, // 97: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	22,  // 98: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	33,  // 99: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,   // 100: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	47,  // 101: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	96,  // 102: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	107, // 103: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	108, // 104: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	2,   // 105: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	43,  // 106: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	47,  // 107: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	46,  // 108: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	33,  // 109: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	77,  // 110: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	3,   // 111: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	48,  // 112: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	56,  // 113: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	55,  // 114: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	109, // 115: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	56,  // 116: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	58,  // 117: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	110, // 118: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	53,  // 119: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	111, // 120: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	111, // 121: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	56,  // 122: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	59,  // 123: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	58,  // 124: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	57,  // 125: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	61,  // 126: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	79,  // 127: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	62,  // 128: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	112, // 129: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	113, // 130: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	74,  // 131: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	73,  // 132: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	69,  // 133: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	70,  // 134: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	77,  // 135: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	76,  // 136: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	68,  // 137: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	33,  // 138: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	27,  // 139: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	67,  // 140: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	42,  // 141: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	63,  // 142: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	77,  // 143: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	75,  // 144: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	76,  // 145: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	4,   // 146: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	47,  // 147: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	22,  // 148: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	25,  // 149: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	77,  // 150: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	151, // [151:151] is the sub-list for method output_type
-	151, // [151:151] is the sub-list for method input_type
-	151, // [151:151] is the sub-list for extension type_name
-	151, // [151:151] is the sub-list for extension extendee
-	0,   // [0:151] is the sub-list for field type_name
+	82,  // 13: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	83,  // 14: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	42,  // 15: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	84,  // 16: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	85,  // 17: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	40,  // 18: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	51,  // 19: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	52,  // 20: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	54,  // 21: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	65,  // 22: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	62,  // 23: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	67,  // 24: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	75,  // 25: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	76,  // 26: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	86,  // 27: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	8,   // 28: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	56,  // 29: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	36,  // 30: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	87,  // 31: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	46,  // 32: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	19,  // 33: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	12,  // 34: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	13,  // 35: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	20,  // 36: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	11,  // 37: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	18,  // 38: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	20,  // 39: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	23,  // 40: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	32,  // 41: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	25,  // 42: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	74,  // 43: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	88,  // 44: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	89,  // 45: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	90,  // 46: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	91,  // 47: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	92,  // 48: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	93,  // 49: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	94,  // 50: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	95,  // 51: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	96,  // 52: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	97,  // 53: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	10,  // 54: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	98,  // 55: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	99,  // 56: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	22,  // 57: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	27,  // 58: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	73,  // 59: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	35,  // 60: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	41,  // 61: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	57,  // 62: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	53,  // 63: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	100, // 64: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	101, // 65: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	102, // 66: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	103, // 67: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	69,  // 68: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	104, // 69: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	104, // 70: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	105, // 71: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	106, // 72: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	107, // 73: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	11,  // 74: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	15,  // 75: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	19,  // 76: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	16,  // 77: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	81,  // 78: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	14,  // 79: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	12,  // 80: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	17,  // 81: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	16,  // 82: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	16,  // 83: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	0,   // 84: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	22,  // 85: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	22,  // 86: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	22,  // 87: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	20,  // 88: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	27,  // 89: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	79,  // 90: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	31,  // 91: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	25,  // 92: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	32,  // 93: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	34,  // 94: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	39,  // 95: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	98,  // 96: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	30,  // 97: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	43,  // 98: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	41,  // 99: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	108, // 100: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	22,  // 101: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	33,  // 102: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	1,   // 103: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	49,  // 104: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	98,  // 105: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	109, // 106: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	85,  // 107: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	41,  // 108: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	25,  // 109: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	79,  // 110: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	110, // 111: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	2,   // 112: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	45,  // 113: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	49,  // 114: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	48,  // 115: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	33,  // 116: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	79,  // 117: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	3,   // 118: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	50,  // 119: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	58,  // 120: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	57,  // 121: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	111, // 122: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	58,  // 123: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	60,  // 124: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	112, // 125: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	55,  // 126: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	113, // 127: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	113, // 128: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	58,  // 129: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	61,  // 130: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	60,  // 131: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	59,  // 132: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	63,  // 133: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	81,  // 134: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	64,  // 135: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	114, // 136: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	115, // 137: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	76,  // 138: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	75,  // 139: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	71,  // 140: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	72,  // 141: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	79,  // 142: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	78,  // 143: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	70,  // 144: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	33,  // 145: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	27,  // 146: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	69,  // 147: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	44,  // 148: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	65,  // 149: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	79,  // 150: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	77,  // 151: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	78,  // 152: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	4,   // 153: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	49,  // 154: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	22,  // 155: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	25,  // 156: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	79,  // 157: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	158, // [158:158] is the sub-list for method output_type
+	158, // [158:158] is the sub-list for method input_type
+	158, // [158:158] is the sub-list for extension type_name
+	158, // [158:158] is the sub-list for extension extendee
+	0,   // [0:158] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -8458,6 +8665,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Command_Take)(nil),
 		(*Command_RecordSteps)(nil),
 		(*Command_Release)(nil),
+		(*Command_PauseWithReads)(nil),
 		(*Command_EndedBefore)(nil),
 		(*Command_Join)(nil),
 		(*Command_Configure)(nil),
@@ -8502,17 +8710,17 @@ func file_internal_transport_wire_log_proto_init() {
 	file_internal_transport_wire_log_proto_msgTypes[22].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[24].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[28].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[62].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[63].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[69].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[72].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[64].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[65].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[71].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[74].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   75,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

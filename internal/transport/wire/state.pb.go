@@ -444,6 +444,8 @@ type AttemptRow struct {
 	SnapshotAt     uint64                 `protobuf:"varint,18,opt,name=snapshot_at,json=snapshotAt,proto3" json:"snapshot_at,omitempty"`              // the position of the values with which its last decline was sent back
 	Since          uint64                 `protobuf:"varint,19,opt,name=since,proto3" json:"since,omitempty"`                                          // the birth of an earlier attempt whose seniority in a deadlock it has, or 0
 	Contested      string                 `protobuf:"bytes,20,opt,name=contested,proto3" json:"contested,omitempty"`                                   // a resource that it needs to itself, as a deadlock or a run of its id has shown, or empty
+	ResumedAt      uint64                 `protobuf:"varint,410,opt,name=resumed_at,json=resumedAt,proto3" json:"resumed_at,omitempty"`                // the position at which its last wait for a person ended
+	RefusedBefore  [][]byte               `protobuf:"bytes,411,rep,name=refused_before,json=refusedBefore,proto3" json:"refused_before,omitempty"`     // the names of the refused calls that were dropped when it was last adopted
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -618,33 +620,51 @@ func (x *AttemptRow) GetContested() string {
 	return ""
 }
 
+func (x *AttemptRow) GetResumedAt() uint64 {
+	if x != nil {
+		return x.ResumedAt
+	}
+	return 0
+}
+
+func (x *AttemptRow) GetRefusedBefore() [][]byte {
+	if x != nil {
+		return x.RefusedBefore
+	}
+	return nil
+}
+
 // SubmissionRow is a submitted workflow that has not ended. Its input and its steps are in BlobRows.
 type SubmissionRow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
-	DueSetMs      int64                  `protobuf:"varint,840,opt,name=due_set_ms,json=dueSetMs,proto3" json:"due_set_ms,omitempty"` // the time of day from which due_ms was counted; 0 below level 3
-	AtMs          int64                  `protobuf:"varint,841,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`               // as in its request, from level 3
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Digest        uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	Born          uint64                 `protobuf:"varint,4,opt,name=born,proto3" json:"born,omitempty"`
-	State         api.Submission_State   `protobuf:"varint,5,opt,name=state,proto3,enum=sluice.v1.Submission_State" json:"state,omitempty"`
-	DueMs         int64                  `protobuf:"varint,6,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"` // by the leader's time of day, which goes on during an outage
-	Grant         uint64                 `protobuf:"varint,7,opt,name=grant,proto3" json:"grant,omitempty"`              // while it is RUNNING, with
-	Lease         uint64                 `protobuf:"varint,8,opt,name=lease,proto3" json:"lease,omitempty"`
-	Attempt       uint32                 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`                    // an open attempt that has left its worker, or 0
-	LastUndo      uint64                 `protobuf:"varint,10,opt,name=last_undo,json=lastUndo,proto3" json:"last_undo,omitempty"` // the compensation that its next attempt waits for
-	Starts        uint32                 `protobuf:"varint,11,opt,name=starts,proto3" json:"starts,omitempty"`
-	Lost          uint32                 `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
-	Retries       uint32                 `protobuf:"varint,13,opt,name=retries,proto3" json:"retries,omitempty"` // in a row
-	Reason        string                 `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
-	Question      *api.Question          `protobuf:"bytes,15,opt,name=question,proto3" json:"question,omitempty"`
-	StepKeys      []byte                 `protobuf:"bytes,16,opt,name=step_keys,json=stepKeys,proto3" json:"step_keys,omitempty"` // one after another
-	StepBytes     uint64                 `protobuf:"varint,17,opt,name=step_bytes,json=stepBytes,proto3" json:"step_bytes,omitempty"`
-	Watchers      []*Waiter              `protobuf:"bytes,18,rep,name=watchers,proto3" json:"watchers,omitempty"`
-	ExpiresUs     int64                  `protobuf:"varint,19,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"` // when its grant ends unless it has an open attempt, and
-	Attempted     bool                   `protobuf:"varint,20,opt,name=attempted,proto3" json:"attempted,omitempty"`                  // whether it has had one
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Workflow       string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	DueSetMs       int64                  `protobuf:"varint,840,opt,name=due_set_ms,json=dueSetMs,proto3" json:"due_set_ms,omitempty"` // the time of day from which due_ms was counted; 0 below level 3
+	AtMs           int64                  `protobuf:"varint,841,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`               // as in its request, from level 3
+	Name           string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Digest         uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Born           uint64                 `protobuf:"varint,4,opt,name=born,proto3" json:"born,omitempty"`
+	State          api.Submission_State   `protobuf:"varint,5,opt,name=state,proto3,enum=sluice.v1.Submission_State" json:"state,omitempty"`
+	DueMs          int64                  `protobuf:"varint,6,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"` // by the leader's time of day, which goes on during an outage
+	Grant          uint64                 `protobuf:"varint,7,opt,name=grant,proto3" json:"grant,omitempty"`              // while it is RUNNING, with
+	Lease          uint64                 `protobuf:"varint,8,opt,name=lease,proto3" json:"lease,omitempty"`
+	Attempt        uint32                 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`                                            // an open attempt that has left its worker, or 0
+	LastUndo       uint64                 `protobuf:"varint,10,opt,name=last_undo,json=lastUndo,proto3" json:"last_undo,omitempty"`                         // before level 3, the compensation that its next attempt waits for
+	OwedUndos      uint32                 `protobuf:"varint,410,opt,name=owed_undos,json=owedUndos,proto3" json:"owed_undos,omitempty"`                     // the compensations of its attempts that are in the outbox
+	AnswerDigests  []uint64               `protobuf:"fixed64,411,rep,packed,name=answer_digests,json=answerDigests,proto3" json:"answer_digests,omitempty"` // as in Outcome
+	HasBuriedReads bool                   `protobuf:"varint,412,opt,name=has_buried_reads,json=hasBuriedReads,proto3" json:"has_buried_reads,omitempty"`    // a BlobRow has those of `attempt`
+	Outrun         uint32                 `protobuf:"varint,413,opt,name=outrun,proto3" json:"outrun,omitempty"`                                            // its attempts that ended because their effects changed after every yes
+	Starts         uint32                 `protobuf:"varint,11,opt,name=starts,proto3" json:"starts,omitempty"`
+	Lost           uint32                 `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
+	Retries        uint32                 `protobuf:"varint,13,opt,name=retries,proto3" json:"retries,omitempty"` // in a row
+	Reason         string                 `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
+	Question       *api.Question          `protobuf:"bytes,15,opt,name=question,proto3" json:"question,omitempty"`
+	StepKeys       []byte                 `protobuf:"bytes,16,opt,name=step_keys,json=stepKeys,proto3" json:"step_keys,omitempty"` // one after another
+	StepBytes      uint64                 `protobuf:"varint,17,opt,name=step_bytes,json=stepBytes,proto3" json:"step_bytes,omitempty"`
+	Watchers       []*Waiter              `protobuf:"bytes,18,rep,name=watchers,proto3" json:"watchers,omitempty"`
+	ExpiresUs      int64                  `protobuf:"varint,19,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"` // when its grant ends unless it has an open attempt, and
+	Attempted      bool                   `protobuf:"varint,20,opt,name=attempted,proto3" json:"attempted,omitempty"`                  // whether it has had one
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubmissionRow) Reset() {
@@ -757,6 +777,34 @@ func (x *SubmissionRow) GetAttempt() uint32 {
 func (x *SubmissionRow) GetLastUndo() uint64 {
 	if x != nil {
 		return x.LastUndo
+	}
+	return 0
+}
+
+func (x *SubmissionRow) GetOwedUndos() uint32 {
+	if x != nil {
+		return x.OwedUndos
+	}
+	return 0
+}
+
+func (x *SubmissionRow) GetAnswerDigests() []uint64 {
+	if x != nil {
+		return x.AnswerDigests
+	}
+	return nil
+}
+
+func (x *SubmissionRow) GetHasBuriedReads() bool {
+	if x != nil {
+		return x.HasBuriedReads
+	}
+	return false
+}
+
+func (x *SubmissionRow) GetOutrun() uint32 {
+	if x != nil {
+		return x.Outrun
 	}
 	return 0
 }
@@ -1025,6 +1073,7 @@ func (x *WorkflowNameRow) GetName() string {
 type BlobRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Text          string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	BuriedReads   []*BuriedRead          `protobuf:"bytes,410,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1064,6 +1113,13 @@ func (x *BlobRow) GetText() string {
 		return x.Text
 	}
 	return ""
+}
+
+func (x *BlobRow) GetBuriedReads() []*BuriedRead {
+	if x != nil {
+		return x.BuriedReads
+	}
+	return nil
 }
 
 // ClaimsRow is the claims of an attempt that has made some.
@@ -1204,7 +1260,7 @@ func (x *ReadQueueRow) GetReaders() uint32 {
 	return 0
 }
 
-// ApprovalRow is about an attempt that has put an approval request.
+// ApprovalRow is about an attempt that has put an approval request, or has paused with buried reads.
 type ApprovalRow struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Attempt            uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`                                                   // its birth
@@ -1213,8 +1269,8 @@ type ApprovalRow struct {
 	ApprovedAt         uint64                 `protobuf:"varint,4,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`                           // the position of its latest yes
 	UnansweredUs       int64                  `protobuf:"varint,5,opt,name=unanswered_us,json=unansweredUs,proto3" json:"unanswered_us,omitempty"`                     // how long the requests that it has withdrawn since its last yes were open
 	ReadDigests        [][]byte               `protobuf:"bytes,6,rep,name=read_digests,json=readDigests,proto3" json:"read_digests,omitempty"`                         // of the seal that put its latest request
-	YesesBeforeRepeats uint32                 `protobuf:"varint,7,opt,name=yeses_before_repeats,json=yesesBeforeRepeats,proto3" json:"yeses_before_repeats,omitempty"` // how many of its yeses had calls made again
-	Unchanged          []*Unchanged           `protobuf:"bytes,8,rep,name=unchanged,proto3" json:"unchanged,omitempty"`                                                // for the opaque reads of the seal that put its latest request
+	YesesBeforeRepeats uint32                 `protobuf:"varint,7,opt,name=yeses_before_repeats,json=yesesBeforeRepeats,proto3" json:"yeses_before_repeats,omitempty"` // how many yeses it has had. Before level 3, only those that had calls made again
+	Unchanged          []*Unchanged           `protobuf:"bytes,8,rep,name=unchanged,proto3" json:"unchanged,omitempty"`                                                // for the opaque reads of the seal that put its latest request, or of its pause
 	UnchangedUs        int64                  `protobuf:"varint,9,opt,name=unchanged_us,json=unchangedUs,proto3" json:"unchanged_us,omitempty"`                        // when those were last renewed
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -3445,7 +3501,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xf1\x04\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xb9\x05\n" +
 	"\n" +
 	"AttemptRow\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.sluice.wire.AttemptR\x02id\x12\x12\n" +
@@ -3470,7 +3526,10 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\vsnapshot_at\x18\x12 \x01(\x04R\n" +
 	"snapshotAt\x12\x14\n" +
 	"\x05since\x18\x13 \x01(\x04R\x05since\x12\x1c\n" +
-	"\tcontested\x18\x14 \x01(\tR\tcontested\"\x86\x05\n" +
+	"\tcontested\x18\x14 \x01(\tR\tcontested\x12\x1e\n" +
+	"\n" +
+	"resumed_at\x18\x9a\x03 \x01(\x04R\tresumedAt\x12&\n" +
+	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\"\x92\x06\n" +
 	"\rSubmissionRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1d\n" +
 	"\n" +
@@ -3485,7 +3544,12 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x05lease\x18\b \x01(\x04R\x05lease\x12\x18\n" +
 	"\aattempt\x18\t \x01(\rR\aattempt\x12\x1b\n" +
 	"\tlast_undo\x18\n" +
-	" \x01(\x04R\blastUndo\x12\x16\n" +
+	" \x01(\x04R\blastUndo\x12\x1e\n" +
+	"\n" +
+	"owed_undos\x18\x9a\x03 \x01(\rR\towedUndos\x12&\n" +
+	"\x0eanswer_digests\x18\x9b\x03 \x03(\x06R\ranswerDigests\x12)\n" +
+	"\x10has_buried_reads\x18\x9c\x03 \x01(\bR\x0ehasBuriedReads\x12\x17\n" +
+	"\x06outrun\x18\x9d\x03 \x01(\rR\x06outrun\x12\x16\n" +
 	"\x06starts\x18\v \x01(\rR\x06starts\x12\x12\n" +
 	"\x04lost\x18\f \x01(\rR\x04lost\x12\x18\n" +
 	"\aretries\x18\r \x01(\rR\aretries\x12\x16\n" +
@@ -3512,9 +3576,10 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"timeout_us\x18\a \x01(\x03R\ttimeoutUs\"%\n" +
 	"\x0fWorkflowNameRow\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x1d\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"Z\n" +
 	"\aBlobRow\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\tR\x04text\"\xfa\x01\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\x12;\n" +
+	"\fburied_reads\x18\x9a\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\"\xfa\x01\n" +
 	"\tClaimsRow\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12(\n" +
 	"\x05scope\x18\x02 \x03(\v2\x12.sluice.wire.ClaimR\x05scope\x12*\n" +
@@ -3803,14 +3868,15 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*Attempt)(nil),              // 44: sluice.wire.Attempt
 	(api.Submission_State)(0),    // 45: sluice.v1.Submission.State
 	(*api.Question)(nil),         // 46: sluice.v1.Question
-	(*api.ApprovalDecision)(nil), // 47: sluice.v1.ApprovalDecision
-	(*Base)(nil),                 // 48: sluice.wire.Base
-	(*api.Error)(nil),            // 49: sluice.v1.Error
-	(*Ask)(nil),                  // 50: sluice.wire.Ask
-	(*Op)(nil),                   // 51: sluice.wire.Op
-	(*Command)(nil),              // 52: sluice.wire.Command
-	(*api.Outcome)(nil),          // 53: sluice.v1.Outcome
-	(*Offers)(nil),               // 54: sluice.wire.Offers
+	(*BuriedRead)(nil),           // 47: sluice.wire.BuriedRead
+	(*api.ApprovalDecision)(nil), // 48: sluice.v1.ApprovalDecision
+	(*Base)(nil),                 // 49: sluice.wire.Base
+	(*api.Error)(nil),            // 50: sluice.v1.Error
+	(*Ask)(nil),                  // 51: sluice.wire.Ask
+	(*Op)(nil),                   // 52: sluice.wire.Op
+	(*Command)(nil),              // 53: sluice.wire.Command
+	(*api.Outcome)(nil),          // 54: sluice.v1.Outcome
+	(*Offers)(nil),               // 55: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	39, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
@@ -3826,29 +3892,30 @@ var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	46, // 10: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
 	7,  // 11: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
 	7,  // 12: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	21, // 13: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	21, // 14: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	20, // 15: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	47, // 16: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	29, // 17: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	47, // 18: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	30, // 19: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	48, // 20: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	49, // 21: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	22, // 22: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	50, // 23: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	51, // 24: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	52, // 25: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	28, // 26: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	53, // 27: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	19, // 28: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	54, // 29: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	38, // 30: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	47, // 13: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	21, // 14: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	21, // 15: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	20, // 16: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	48, // 17: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	29, // 18: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	48, // 19: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	30, // 20: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	49, // 21: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	50, // 22: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	22, // 23: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	51, // 24: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	52, // 25: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	53, // 26: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	28, // 27: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	54, // 28: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	19, // 29: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	55, // 30: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	38, // 31: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }

@@ -428,6 +428,24 @@ func (m *AttemptRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RefusedBefore) > 0 {
+		for iNdEx := len(m.RefusedBefore) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RefusedBefore[iNdEx])
+			copy(dAtA[i:], m.RefusedBefore[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusedBefore[iNdEx])))
+			i--
+			dAtA[i] = 0x19
+			i--
+			dAtA[i] = 0xda
+		}
+	}
+	if m.ResumedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumedAt))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.Contested) > 0 {
 		i -= len(m.Contested)
 		copy(dAtA[i:], m.Contested)
@@ -615,6 +633,43 @@ func (m *SubmissionRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x34
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.Outrun != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outrun))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.HasBuriedReads {
+		i--
+		if m.HasBuriedReads {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xe0
+	}
+	if len(m.AnswerDigests) > 0 {
+		for iNdEx := len(m.AnswerDigests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AnswerDigests[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AnswerDigests)*8))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xda
+	}
+	if m.OwedUndos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwedUndos))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Attempted {
 		i--
@@ -957,6 +1012,20 @@ func (m *BlobRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.BuriedReads) > 0 {
+		for iNdEx := len(m.BuriedReads) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.BuriedReads[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x19
+			i--
+			dAtA[i] = 0xd2
+		}
 	}
 	if len(m.Text) > 0 {
 		i -= len(m.Text)
@@ -3347,6 +3416,15 @@ func (m *AttemptRow) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ResumedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumedAt))
+	}
+	if len(m.RefusedBefore) > 0 {
+		for _, b := range m.RefusedBefore {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3430,6 +3508,18 @@ func (m *SubmissionRow) SizeVT() (n int) {
 	}
 	if m.Attempted {
 		n += 3
+	}
+	if m.OwedUndos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwedUndos))
+	}
+	if len(m.AnswerDigests) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.AnswerDigests)*8)) + len(m.AnswerDigests)*8
+	}
+	if m.HasBuriedReads {
+		n += 3
+	}
+	if m.Outrun != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Outrun))
 	}
 	if m.DueSetMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DueSetMs))
@@ -3515,6 +3605,12 @@ func (m *BlobRow) SizeVT() (n int) {
 	l = len(m.Text)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.BuriedReads) > 0 {
+		for _, e := range m.BuriedReads {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5761,6 +5857,57 @@ func (m *AttemptRow) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Contested = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumedAt", wireType)
+			}
+			m.ResumedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 411:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedBefore", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RefusedBefore = append(m.RefusedBefore, make([]byte, postIndex-iNdEx))
+			copy(m.RefusedBefore[len(m.RefusedBefore)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6278,6 +6425,116 @@ func (m *SubmissionRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Attempted = bool(v != 0)
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwedUndos", wireType)
+			}
+			m.OwedUndos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OwedUndos |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 411:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.AnswerDigests = append(m.AnswerDigests, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.AnswerDigests) == 0 {
+					m.AnswerDigests = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.AnswerDigests = append(m.AnswerDigests, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnswerDigests", wireType)
+			}
+		case 412:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasBuriedReads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasBuriedReads = bool(v != 0)
+		case 413:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outrun", wireType)
+			}
+			m.Outrun = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Outrun |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 840:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DueSetMs", wireType)
@@ -6775,6 +7032,40 @@ func (m *BlobRow) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Text = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 410:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BuriedReads", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BuriedReads = append(m.BuriedReads, &BuriedRead{})
+			if err := m.BuriedReads[len(m.BuriedReads)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

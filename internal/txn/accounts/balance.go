@@ -62,6 +62,9 @@ func (ac *Table) reading(t *attempts.Attempt, r *resources.Row) *wire.Reading {
 	reading := readingOf(use, r)
 	if reading == nil {
 		reading = &wire.Reading{Account: strings.Clone(r.Name), AnsweredAt: ac.answeredAt(t, r)}
+		if reading.AnsweredAt <= t.ResumedAt {
+			reading.AnsweredAt = 0 // its entry was answered before it waited for a person
+		}
 		use.Readings = append(use.Readings, reading)
 		ac.resources.Pin(r)
 	}
@@ -79,8 +82,12 @@ func readingOf(use *wire.BalanceUseRow, account *resources.Row) *wire.Reading {
 
 // ExpireReadings has the attempt ask the service again, as it must after it has waited for a person.
 func (ac *Table) ExpireReadings(t *attempts.Attempt) {
-	for _, reading := range ac.uses.Edit(t.Born).GetReadings() {
+	use := ac.uses.Edit(t.Born)
+	for _, reading := range use.GetReadings() {
 		reading.AnsweredAt = 0
+	}
+	if use != nil && ac.log.Level() >= 3 {
+		use.LastBalance = nil
 	}
 }
 

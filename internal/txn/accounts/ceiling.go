@@ -27,7 +27,7 @@ func (ac *Table) awaitOppositeEntries(t *attempts.Attempt, p *wire.PendingCall, 
 	opposite := func(other *attempts.Call) bool {
 		return other.Account && other.Delta != 0 && (other.Delta < 0) != (p.Delta < 0)
 	}
-	o := &claims.Blocker{Resource: r.Name, Holder: ac.attempts.OldestOn(r, t, opposite)}
+	o := &claims.Blocker{Resource: r.Name, Holder: ac.attempts.OldestOn(r, t, opposite), Holders: ac.attempts.AllOn(r, t, opposite)}
 	oppositeUndos := len(ac.tracker(r).GetRefunds())
 	if p.Delta < 0 {
 		oppositeUndos = int(r.OwedUndos) - oppositeUndos

@@ -125,7 +125,8 @@ func (ac *Table) QueueDebit(t *attempts.Attempt, logCall *wire.LogCall, waited b
 	ac.claims.TakeTimestamp(t)
 	o := &claims.Blocker{Resource: r.Name, Need: new(need), Behind: behind, Urgent: urgent}
 	if !behind {
-		o.Holder = ac.attempts.OldestOn(r, t, func(c *attempts.Call) bool { return c.Delta < 0 })
+		debit := func(c *attempts.Call) bool { return c.Delta < 0 }
+		o.Holder, o.Holders = ac.attempts.OldestOn(r, t, debit), ac.attempts.AllOn(r, t, debit)
 	}
 	return o
 }

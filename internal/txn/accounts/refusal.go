@@ -33,7 +33,8 @@ func (ac *Table) Admit(t *attempts.Attempt, p *wire.PendingCall) *claims.Blocker
 	if !p.Exclusive {
 		return ac.awaitOppositeEntries(t, p, r)
 	}
-	o := &claims.Blocker{Resource: r.Name, Holder: ac.attempts.OldestOn(r, t, func(*attempts.Call) bool { return true })}
+	every := func(*attempts.Call) bool { return true }
+	o := &claims.Blocker{Resource: r.Name, Holder: ac.attempts.OldestOn(r, t, every), Holders: ac.attempts.AllOn(r, t, every)}
 	if o.Holder == nil && r.Owed == 0 {
 		return nil
 	}

@@ -16,8 +16,8 @@ const (
 	Person = "(approval)"
 	// keptDecisions is how many of the latest answers are remembered.
 	keptDecisions = cluster.MaxPage
-	// maxSpoiledYeses ends an attempt whose effects change each time that its calls are made again after a yes.
-	// A refusal may have a new request id each time, and a workflow that mails its text could never commit.
+	// maxSpoiledYeses ends an attempt whose effects change after every yes. They may quote a record that is written
+	// while the person reads, or a refusal that has a new request id each time. Such a workflow could never commit.
 	maxSpoiledYeses = 4
 )
 
@@ -75,15 +75,26 @@ func (ap *Table) ApprovedBy(t *attempts.Attempt, seal *wire.Seal) string {
 	return ap.rows.Get(t.Born).GetYes().GetBy()
 }
 
+// ApprovedAt returns the position of an attempt's latest yes, or 0.
+func (ap *Table) ApprovedAt(t *attempts.Attempt) uint64 { return ap.rows.Get(t.Born).GetApprovedAt() }
+
+// Outrun says why an attempt that needs another yes must abort instead, or returns nil. The next attempt may find
+// its records quiet, so the error is retryable.
+func (ap *Table) Outrun(t *attempts.Attempt) *api.Error {
+	yeses := ap.rows.Get(t.Born).GetYesesBeforeRepeats()
+	if yeses < maxSpoiledYeses || ap.log.Level() < 3 {
+		return nil
+	}
+	return api.Errorf(api.Error_SERVICE_FAILED, "the effects of workflow %q changed after each of %d approvals: they follow from something "+
+		"that changes while a person decides. Keep a busy record's value, the time and request ids out of its effects, "+
+		"or commit the value to a record of its own first, and quote that", t.Id.Workflow, yeses)
+}
+
 // Open records the request of a seal that has just been validated, or says why its attempt must abort instead.
 // It keeps parts of the seal.
 func (ap *Table) Open(t *attempts.Attempt, seal *wire.Seal) *api.Error {
-	row, ask := ap.rows.Edit(t.Born), seal.Ask
-	if row == nil {
-		row = ap.rows.Insert(t.Born)
-		row.Attempt = t.Born
-	}
-	if row.YesesBeforeRepeats >= maxSpoiledYeses {
+	row, ask := ap.edit(t), seal.Ask
+	if row.YesesBeforeRepeats >= maxSpoiledYeses && ap.log.Level() < 3 {
 		reason := api.Errorf(api.Error_SERVICE_FAILED, "the effects of workflow %q changed after each of %d approvals, "+
 			"when its refused calls and opaque reads were made again; keep what differs each time, "+
 			"such as a request id or the time, out of its effects", t.Id.Workflow, row.YesesBeforeRepeats)
@@ -101,6 +112,16 @@ func (ap *Table) Open(t *attempts.Attempt, seal *wire.Seal) *api.Error {
 	}
 	ap.attempts.SetDeadline(t, expiresUs)
 	return nil
+}
+
+// edit returns an attempt's row, and starts it if need be.
+func (ap *Table) edit(t *attempts.Attempt) *wire.ApprovalRow {
+	row := ap.rows.Edit(t.Born)
+	if row == nil {
+		row = ap.rows.Insert(t.Born)
+		row.Attempt = t.Born
+	}
+	return row
 }
 
 func (ap *Table) close(t *attempts.Attempt) *wire.ApprovalRow {
@@ -140,7 +161,7 @@ func Undone(t *attempts.Attempt, seal *wire.Seal) bool {
 	return seal.Yielded || seal.Ask != nil && (slices.ContainsFunc(seal.PendingCalls, gone) || slices.ContainsFunc(seal.Refusals, gone))
 }
 
-// Stale adds to a repair the refused calls and the opaque reads that must be made again after a yes, and reports
+// Stale adds to a repair the refused calls and the opaque reads that must be made again after a wait, and reports
 // whether there are any. Otherwise:
 //
 //	a charge is refused, because the account is frozen     the workflow asks to mail "payment declined"
@@ -148,7 +169,7 @@ func Undone(t *attempts.Attempt, seal *wire.Seal) bool {
 func (ap *Table) Stale(t *attempts.Attempt, seal *wire.Seal, repair *wire.Stale) (stale bool) {
 	row := ap.rows.Get(t.Born)
 	for _, effect := range seal.Refusals {
-		if effect <= row.GetApprovedAt() {
+		if effect <= max(row.GetApprovedAt(), t.ResumedAt) {
 			repair.Aged, stale = append(repair.Aged, effect), true
 		}
 	}

@@ -11,5 +11,5 @@
 //   - An answer counts once, however often it is sent.
 //
 // The caller drops the claims of an attempt that asks, wakes it after a yes, and aborts every branch after a no.
-// Only an attempt that has asked has a row here.
+// Only an attempt that has asked, or has paused with buried reads, has a row here.
 package approvals

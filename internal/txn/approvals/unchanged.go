@@ -2,6 +2,7 @@ package approvals
 
 import (
 	"slices"
+	"strings"
 
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
@@ -11,14 +12,16 @@ import (
 // stale. A person takes longer than that. Without the rule here, each yes would have the read repeated, which
 // undoes the reversible calls made on top of it; those would get new ids, and the person would be asked again.
 //
-// So before anything is forgotten, an attempt with an approval request notes that its reads' resources have not
+// So before anything is forgotten, an attempt that waits for a person notes that its reads' resources have not
 // changed. The note belongs to the attempt, so it also serves a seal that another gateway makes from old receipts.
 
 // NoteUnchanged must be called before resources are forgotten. Notes are renewed
 // once in half a record memory, which keeps them ahead of the horizon.
 func (ap *Table) NoteUnchanged() {
 	for row := range ap.rows.All() {
-		if row.Request == nil || ap.log.ClockUs < row.UnchangedUs+ap.log.Settings.RecordMemoryUs/2 {
+		// After a yes or an answer, a submitted workflow may still have to wait for a worker.
+		waits := row.Request != nil || len(row.Unchanged) > 0 && ap.log.Level() >= 3
+		if !waits || ap.log.ClockUs < row.UnchangedUs+ap.log.Settings.RecordMemoryUs/2 {
 			continue
 		}
 		ap.rows.Edit(row.Attempt).UnchangedUs = ap.log.ClockUs
@@ -38,6 +41,24 @@ func (ap *Table) startUnchanged(row *wire.ApprovalRow, seal *wire.Seal) {
 			row.Unchanged = append(row.Unchanged, &wire.Unchanged{Resource: resource, Since: opaqueRead.Since, Through: ap.log.Position})
 		}
 	}
+}
+
+// NoteBuriedReads starts the notes for an attempt that pauses. Its reads have not been validated, so one that is stale gets none.
+func (ap *Table) NoteBuriedReads(t *attempts.Attempt, reads []*wire.BuriedRead) {
+	if len(reads) == 0 {
+		return
+	}
+	var notes []*wire.Unchanged
+	for _, read := range reads {
+		since := read.OpaqueRead.GetSince()
+		for _, resource := range read.OpaqueRead.GetResources() {
+			if last := ap.resources.LastChange(resource); last <= since || ap.Unchanged(t, resource, since, last) {
+				notes = append(notes, &wire.Unchanged{Resource: strings.Clone(resource), Since: since, Through: ap.log.Position})
+			}
+		}
+	}
+	row := ap.edit(t)
+	row.Unchanged, row.UnchangedUs = notes, ap.log.ClockUs
 }
 
 // Unchanged reports whether an attempt has noted that a resource did not change between two positions.

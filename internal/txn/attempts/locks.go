@@ -1,6 +1,7 @@
 package attempts
 
 import (
+	"iter"
 	"slices"
 
 	"sluice/internal/transport/wire"
@@ -38,6 +39,29 @@ func (a *Table) OldestLocker(t *Attempt, resource string, shares func(*wire.Pend
 		}
 	})
 	return oldest
+}
+
+// Lockers yields the attempts of which OldestLocker returns the oldest, once for each of their locks.
+func (a *Table) Lockers(t *Attempt, resource string, shares func(*wire.PendingCall) bool) iter.Seq[*Attempt] {
+	return func(yield func(*Attempt) bool) {
+		more := true
+		a.resources.EachLock(resource, shares, func(l *resources.Lock) {
+			if c := a.calls.At(l.Call); more && c.Attempt != t && (shares == nil || !shares(&c.PendingCall)) {
+				more = yield(c.Attempt)
+			}
+		})
+	}
+}
+
+// AllOn is to OldestOn what Lockers is to OldestLocker.
+func (a *Table) AllOn(r *resources.Row, t *Attempt, chosen func(*Call) bool) iter.Seq[*Attempt] {
+	return func(yield func(*Attempt) bool) {
+		for _, l := range r.Locks() {
+			if c := a.calls.At(l.Call); c.Attempt != t && chosen(c) && !yield(c.Attempt) {
+				return
+			}
+		}
+	}
 }
 
 // OldestOn returns the oldest attempt but t that has a chosen call on a resource itself, or nil.

@@ -17,14 +17,15 @@ import (
 // Blocker is why a command has no reply yet.
 type Blocker struct {
 	Resource       string
-	Holder         *attempts.Attempt // nil when it waits for a service
-	AtGate         bool              // for the holder's claim, and not for its pending call
-	ForAnswers     bool              // Resource is an account, and only the answers to requests in flight are needed
-	InServiceQueue bool              // Resource is a service
-	InReadQueue    bool              // for the advisory claims on the record that Resource names
-	Need           *int64            // it waits in the queue of the account that Resource names, for this balance
-	Reconciliation uint64            // as in wire.Wait
-	Behind, Urgent bool              // as in wire.Wait
+	Holder         *attempts.Attempt           // nil when it waits for a service
+	Holders        iter.Seq[*attempts.Attempt] // unless nil, all whose pending calls are in the way, of which Holder is the oldest
+	AtGate         bool                        // for the holder's claim, and not for its pending call
+	ForAnswers     bool                        // Resource is an account, and only the answers to requests in flight are needed
+	InServiceQueue bool                        // Resource is a service
+	InReadQueue    bool                        // for the advisory claims on the record that Resource names
+	Need           *int64                      // it waits in the queue of the account that Resource names, for this balance
+	Reconciliation uint64                      // as in wire.Wait
+	Behind, Urgent bool                        // as in wire.Wait
 }
 
 // Waiter is a command that waits, with its attempt.
@@ -167,6 +168,17 @@ func (c *Table) Awaited(t *attempts.Attempt) bool { return len(c.byHolder[t.Born
 
 // WakeWaitersFor wakes the waits that name an attempt as their holder.
 func (c *Table) WakeWaitersFor(t *attempts.Attempt) { c.wakeAll(c.byHolder[t.Born]) }
+
+// Holders returns, oldest first, the chosen attempts that some wait names.
+func (c *Table) Holders(chosen func(*attempts.Attempt) bool) (holders []*attempts.Attempt) {
+	for born := range c.byHolder {
+		if t := c.attempts.BornAt(born); t != nil && chosen(t) {
+			holders = append(holders, t)
+		}
+	}
+	slices.SortFunc(holders, attempts.ByBirth)
+	return holders
+}
 
 // WakeWaitersOn wakes the waits for a resource, and for those above it, that name no holder.
 func (c *Table) WakeWaitersOn(r *resources.Row) {

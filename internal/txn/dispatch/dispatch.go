@@ -50,8 +50,9 @@ type Dispatcher struct {
 	awaited *table.Table[uint64, wire.AwaitedRow, *wire.AwaitedRow]
 	flow    outbox.Flow
 
-	outcomes *outcome.Store // the built-in home's
-	recent   *outcome.Recent
+	outcomes    *outcome.Store // the built-in home's
+	recent      *outcome.Recent
+	retryStates *outcome.Recent // of the ids that have an added home
 
 	expectedKeys []table.Hash
 
@@ -67,12 +68,13 @@ type Dispatcher struct {
 // Load opens the dispatcher's tables and those of the built-in home.
 func Load(set *table.Set, owner Owner) *Dispatcher {
 	d := &Dispatcher{
-		owner:    owner,
-		rows:     table.Resident[uint64, wire.DispatchRow](set, 'd'),
-		channels: feed.Load(set),
-		keys:     loadOrderingKeys(set),
-		awaited:  table.Spilling[uint64, wire.AwaitedRow](set, 'A', outbox.LeastKept),
-		recent:   outcome.LoadRecent(set, owner.ClockUs),
+		owner:       owner,
+		rows:        table.Resident[uint64, wire.DispatchRow](set, 'd'),
+		channels:    feed.Load(set),
+		keys:        loadOrderingKeys(set),
+		awaited:     table.Spilling[uint64, wire.AwaitedRow](set, 'A', outbox.LeastKept),
+		recent:      outcome.LoadRecent(set, owner.ClockUs),
+		retryStates: outcome.LoadRetryStates(set, owner.ClockUs),
 	}
 	d.Outbox = outbox.Load(set, builtInOwner{owner, d})
 	d.outcomes = outcome.LoadStore(set, owner.ClockUs, d.owesAny)
@@ -189,5 +191,6 @@ func (d *Dispatcher) PassTime() (forgotten uint64) {
 	d.keys.age(d.row.Sweeps)
 	d.dropOldMaps()
 	d.dropEmptyTallies()
+	d.retryStates.Forget(nowUs - retryMemoryUs)
 	return d.recent.Forget(nowUs - d.owner.Settings().RecordMemoryUs)
 }

@@ -36,6 +36,8 @@ func (d *Dispatcher) LeaveRetryState(workflow string, retryState *wire.RetryStat
 	var source outcome.Source = d.recent
 	if d.HomeOf(workflow) == BuiltIn {
 		source = d.outcomes
+	} else if d.owner.Level() >= 3 {
+		d.retryStates.KeepRetryState(workflow, retryState)
 	}
 	outcome.LeaveRetryState(source, workflow, retryState)
 }
@@ -47,6 +49,19 @@ func (d *Dispatcher) owesAny(after, last uint64) bool {
 		return d.Outbox.OwedSpans().Overlap(after, last)
 	}
 	return d.Outbox.OwesAny(after, last)
+}
+
+// retryMemoryUs is far longer than a caller waits before it tries an id again.
+const retryMemoryUs = 60_000_000
+
+// RetryState returns what an id's last attempt has left to the next, or nil. With homes, the orderer may forget that
+// attempt's outcome before its caller is back. Were the retry state to go with it, the id could lose every deadlock.
+func (d *Dispatcher) RetryState(workflow string) *wire.RetryState {
+	row := d.LastOutcome(workflow)
+	if row == nil && len(d.feeds) > 0 {
+		row = d.retryStates.Get(workflow)
+	}
+	return row.GetRetryState()
 }
 
 // builtInHasOutcomes is false once the outcomes from before the first added home have expired.

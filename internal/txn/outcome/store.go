@@ -1,6 +1,7 @@
 package outcome
 
 import (
+	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/table"
 )
@@ -75,6 +76,16 @@ type Recent struct {
 // LoadRecent opens its pages, whose prefix is 'p'.
 func LoadRecent(set *table.Set, nowUs func() int64) *Recent {
 	return &Recent{pages: table.LoadPages(set, 'p'), nowUs: nowUs}
+}
+
+// LoadRetryStates opens other pages, whose prefix is 'u', for the rows that have a retry state.
+func LoadRetryStates(set *table.Set, nowUs func() int64) *Recent {
+	return &Recent{pages: table.LoadPages(set, 'u'), nowUs: nowUs}
+}
+
+// KeepRetryState stores a row that has only a retry state.
+func (r *Recent) KeepRetryState(workflow string, retryState *wire.RetryState) {
+	r.put(workflow, &wire.OutcomeRow{Outcome: &api.Outcome{}, RetryState: retryState})
 }
 
 // Get implements Source.

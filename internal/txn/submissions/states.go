@@ -50,8 +50,19 @@ func (s *Table) Lose(row *Row, reason string) {
 	}
 }
 
+// Outrun counts an attempt that was lost because its effects changed after every yes. Lost cannot count those, since each
+// request for approval clears it. Without a limit, a person would be asked about the workflow for ever.
+func (s *Table) Outrun(row *Row, reason string) {
+	s.rows.Edit(row.Workflow).Outrun++
+	if row.Outrun >= parkAfter {
+		s.move(row, api.Submission_PARKED, func() { row.Reason = fmt.Sprintf("it has lost %d attempts. The last: %s", row.Outrun, reason) })
+	}
+}
+
 // Unpark takes an operator's word that a parked submission may run.
-func (s *Table) Unpark(row *Row) { s.requeue(row, 0, func() { row.Lost, row.Retries = 0, 0 }) }
+func (s *Table) Unpark(row *Row) {
+	s.requeue(row, 0, func() { row.Lost, row.Retries, row.Outrun = 0, 0, 0 })
+}
 
 // ParkDue parks every submission whose time has come.
 func (s *Table) ParkDue(reason string) {
@@ -84,15 +95,38 @@ func (s *Table) Pause(row *Row, question *api.Question, attempt uint32) {
 	s.move(row, api.Submission_PAUSED, func() { row.Question, row.Attempt, row.Lost = question, attempt, 0 })
 }
 
+// OweUndo counts a new compensation, if its workflow is a submission. The undos of one attempt may end in any order,
+// so each is counted. Otherwise:
+//
+//	an attempt reserves and charges, and its worker dies     the charge is parked in doubt, so the reservation's undo passes it
+//	that undo was the last to be made, and has ended         the next worker charges again
+func (s *Table) OweUndo(undo *wire.Effect) {
+	if row := s.Get(undo.Workflow); row != nil {
+		s.rows.Edit(row.Workflow).OwedUndos++
+		undo.Links.Submission = row.Born
+	}
+}
+
+// UndoEnded takes any effect that has left the outbox.
+func (s *Table) UndoEnded(e *wire.Effect) {
+	if e.Links.Submission != 0 && s.Get(e.Workflow).GetBorn() == e.Links.Submission {
+		s.rows.Edit(e.Workflow).OwedUndos--
+	}
+}
+
 // AttemptEnded notes the end of an attempt of a submission, and the last of its compensations, if it has any.
 func (s *Table) AttemptEnded(row *Row, id *wire.Attempt, lastUndo uint64) {
 	s.rows.Edit(row.Workflow)
-	row.LastUndo = max(row.LastUndo, lastUndo)
+	row.LastUndo = max(row.LastUndo, lastUndo) // only undos from before level 3 are not in OwedUndos
 	if id.Grant != 0 && id.Grant == row.Grant {
 		row.ExpiresUs, row.Attempted = s.log.ClockUs+releaseWithinUs, true
 	}
 	if row.Attempt != id.Attempt {
 		return
+	}
+	s.KeepBuriedReads(row, nil)
+	if detached(row) {
+		s.detached--
 	}
 	row.Attempt = 0
 	if row.State == api.Submission_AWAITING_APPROVAL || row.State == api.Submission_APPROVED {

@@ -2,10 +2,13 @@ package submissions
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
 	"sluice/api"
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/cluster"
 )
 
 const (
@@ -17,6 +20,8 @@ const (
 	// answerSlack is how many times those bounds a submission may reach with answers, which cannot be worked out again.
 	answerSlack   = 2
 	blobsInMemory = 100_000
+	// keptAnswers is how many of a submission's last answers are known when they are sent again after its end.
+	keptAnswers = 256
 )
 
 // blobKey names a step of a submission, or its input if step is nil.
@@ -70,8 +75,39 @@ func (s *Table) Answer(row *Row, answer *api.RecordedStep) *api.Error {
 	case !s.keep(row, answer, answerSlack):
 		return api.Errorf(api.Error_TOO_LARGE, "workflow %q has no room for another answer", row.Workflow)
 	}
+	if s.log.Level() >= 3 {
+		row.AnswerDigests = cluster.KeepLast(row.AnswerDigests, AnswerDigest(answer.Key, answer.ResultJson), keptAnswers)
+	}
 	s.Resume(row)
 	return nil
+}
+
+// AnswerDigest stands for an answer to a question in the outcome of the workflow that was given it.
+func AnswerDigest(key []byte, answer string) uint64 {
+	sum := sha256.Sum256(slices.Concat(key, []byte(answer)))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// buriedReadsKey is shorter than the key of any step.
+var buriedReadsKey = []byte("reads")
+
+// KeepBuriedReads stores the buried reads of the attempt that is leaving its worker, in place of any others.
+func (s *Table) KeepBuriedReads(row *Row, reads []*wire.BuriedRead) {
+	if row.HasBuriedReads {
+		s.blobs.Delete(blobKey(row, buriedReadsKey))
+	}
+	s.rows.Edit(row.Workflow).HasBuriedReads = len(reads) > 0
+	if len(reads) > 0 {
+		s.blobs.Insert(blobKey(row, buriedReadsKey)).BuriedReads = wire.Copy(&wire.BlobRow{BuriedReads: reads}).BuriedReads
+	}
+}
+
+// BuriedReads returns those of the attempt that last left its worker, while that is open.
+func (s *Table) BuriedReads(row *Row) []*wire.BuriedRead {
+	if !row.HasBuriedReads {
+		return nil
+	}
+	return s.blobs.Get(blobKey(row, buriedReadsKey)).BuriedReads
 }
 
 func (s *Table) assignment(row *Row) *api.Assignment {
@@ -87,6 +123,7 @@ func (s *Table) assignment(row *Row) *api.Assignment {
 
 func (s *Table) deleteBlobs(row *Row) {
 	s.blobs.Delete(blobKey(row, nil))
+	s.KeepBuriedReads(row, nil)
 	for key := range slices.Chunk(row.StepKeys, KeyBytes) {
 		s.blobs.Delete(blobKey(row, key))
 	}

@@ -55,6 +55,7 @@ type Table struct {
 	held     map[uint64]*holding
 	approved map[*Row]bool
 	parked   int
+	detached int
 }
 
 // Load opens the tables, whose prefixes are 'B', 'D', 'F' and 'G'.
@@ -84,6 +85,11 @@ func (s *Table) Len() int { return s.rows.Len() }
 
 // CountParked counts those that need an operator.
 func (s *Table) CountParked() int { return s.parked }
+
+// CountDetached counts those that have an open attempt and no worker.
+func (s *Table) CountDetached() int { return s.detached }
+
+func detached(row *Row) bool { return row.Attempt != 0 && row.State != api.Submission_RUNNING }
 
 // Get returns an id's submission, or nil. It costs nothing while there are none.
 func (s *Table) Get(workflow string) *Row {
@@ -171,6 +177,9 @@ func needsPerson(row *Row) bool {
 }
 
 func (s *Table) index(row *Row) {
+	if detached(row) {
+		s.detached++
+	}
 	switch row.State {
 	case api.Submission_WAITING:
 		s.queue(row.Name).tree(row).ReplaceOrInsert(row)
@@ -184,6 +193,9 @@ func (s *Table) index(row *Row) {
 }
 
 func (s *Table) unindex(row *Row) {
+	if detached(row) {
+		s.detached--
+	}
 	switch row.State {
 	case api.Submission_WAITING:
 		s.queue(row.Name).tree(row).Delete(row)

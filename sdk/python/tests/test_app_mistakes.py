@@ -281,6 +281,7 @@ def test_an_answer_that_comes_after_the_end_is_refused(app, submit):
     assert handle.result(MAX_WAIT_SECONDS) == 7
     with pytest.raises(sluice.SluiceError, match="too late"):
         app.answer(status, 8)
+    app.answer(status, 7)  # a repeat of the answer that counted
 
 
 def test_an_index_on_a_list_is_refused():

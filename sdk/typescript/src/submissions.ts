@@ -89,9 +89,6 @@ export async function status(link: Link, id: string, waitMs: number, signal?: Ab
 export async function answer(link: Link, { id, state, questionKey }: Status, answer: unknown): Promise<void> {
   if (!state) throw new TypeError("an answer belongs to one question: pass the Status that has it, as from app.status(id)");
   if (state !== "PAUSED") throw new SluiceError("INVALID", `workflow "${id}" is ${state}, and has no question`);
-  // The cluster accepts any answer to a workflow that has ended, since that may be a request sent twice.
-  const now = pb.Submission_State[(await watch(link, id, 0)).state];
-  if (now === "COMMITTED" || now === "FAILED") throw new SluiceError("NOT_FOUND", `workflow "${id}" is ${now} already, so this answer is too late`);
   const value = { workflow: id, action: pb.SteerRequest_Action.ANSWER, key: Buffer.from(questionKey, "hex"), answerJson: encode(answer, "the answer") };
   await link.ask("Steer", () => ({ case: "steer", value }));
 }

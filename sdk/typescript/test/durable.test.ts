@@ -33,6 +33,7 @@ test("steps are reused after a pause, unless JSON would change their results", a
   await app.answer(status, 10);
   assert.equal(await handle.result(), 13);
   await assert.rejects(app.answer(status, 11), /too late/);
+  await app.answer(status, 10); // a repeat of the answer that counted
   assert.deepEqual(paid, ["now", "plan", "nothing", "date", "date"]);
 });
 

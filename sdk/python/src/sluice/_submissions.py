@@ -100,9 +100,6 @@ class Submissions:
             raise TypeError("an answer belongs to one question: pass the Status that has it, as from app.status(id)")
         if paused.state != "PAUSED":
             raise SluiceError(f"workflow {paused.id!r} is {paused.state}, and has no question", Code.INVALID)
-        # The cluster accepts any answer to a workflow that has ended, since that may be a request sent twice.
-        if (state := _state(await self._watch(paused.id, 0, None))) in ("COMMITTED", "FAILED"):
-            raise SluiceError(f"workflow {paused.id!r} is {state} already, so this answer is too late", Code.NOT_FOUND)
         steer = pb.SteerRequest(
             workflow=paused.id, action="ANSWER", key=paused.question_key, answer_json=encode(answer)
         )

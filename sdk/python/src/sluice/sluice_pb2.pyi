@@ -509,7 +509,7 @@ class GetOutcomeRequest(_message.Message):
     def __init__(self, workflow: _Optional[str] = ...) -> None: ...
 
 class Outcome(_message.Message):
-    __slots__ = ("state", "attempt", "epoch", "result_json", "error", "declined", "approved_by", "input_digest")
+    __slots__ = ("state", "attempt", "epoch", "result_json", "error", "declined", "approved_by", "input_digest", "answer_digests")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         UNKNOWN: _ClassVar[Outcome.State]
@@ -528,6 +528,7 @@ class Outcome(_message.Message):
     DECLINED_FIELD_NUMBER: _ClassVar[int]
     APPROVED_BY_FIELD_NUMBER: _ClassVar[int]
     INPUT_DIGEST_FIELD_NUMBER: _ClassVar[int]
+    ANSWER_DIGESTS_FIELD_NUMBER: _ClassVar[int]
     state: Outcome.State
     attempt: int
     epoch: int
@@ -536,7 +537,8 @@ class Outcome(_message.Message):
     declined: bool
     approved_by: str
     input_digest: int
-    def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., attempt: _Optional[int] = ..., epoch: _Optional[int] = ..., result_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., declined: bool = ..., approved_by: _Optional[str] = ..., input_digest: _Optional[int] = ...) -> None: ...
+    answer_digests: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., attempt: _Optional[int] = ..., epoch: _Optional[int] = ..., result_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., declined: bool = ..., approved_by: _Optional[str] = ..., input_digest: _Optional[int] = ..., answer_digests: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class SubmitRequest(_message.Message):
     __slots__ = ("workflow", "name", "input_json", "at_ms", "delay_ms", "first_tried_ms")

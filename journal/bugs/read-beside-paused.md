@@ -1,0 +1,22 @@
+# One read beside many paused workflows stopped all replicas
+
+## How it showed
+
+30,000 paused workflows each held a seat, and another listed the seats. Every workflow in the cluster waited for 8 s.
+
+## Cause
+
+A wait names its oldest holder. That holder yielded, which woke the reader, which looked through all the locks again. An exclusive entry, an entry under a ceiling and a debit on a dry account did the same.
+
+## Fix
+
+From level 3 a blocker can list all its holders, and those that wait for a person yield after one search, oldest first. At most 4,096 yield in one entry, and each sweep of the log goes on with the rest.
+The limit on idling leaves them alone meanwhile. The longest wait in the first case is now about 70 ms.
+
+## Tests
+
+`TestOneReadBesideManyPausedWorkflowsDoesNotStopTheCluster`. `TestOneEntryMakesOnlySoManyPausedWorkflowsYield` and `TestPausedWorkflowsYieldAfterOneSearch` count the work.
+
+## Cost
+
+The reader waits 100 ms for each 4,096 paused workflows in its way, beside the time that their undos take.

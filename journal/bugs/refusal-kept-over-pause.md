@@ -1,0 +1,25 @@
+# After a pause a workflow got a refusal from before it
+
+## How it showed
+
+A seat was refused, and the workflow asked a person to free it. The resumed run got the old refusal, and committed "sold out" or failed for good. The service was not asked.
+
+## Cause
+
+A refused call stays among its attempt's pending calls, and only a yes aged it.
+
+## Fix
+
+From level 3, adoption drops the attempt's refused calls, so the run makes them again. A call that was sent before the adoption and refused after it is stale at the seal, as after a yes.
+
+A gateway takes a new call for the replacement of a standing call of the same tool, unless the last run made it too. So the log tells the adopting gateway the names of the calls that it dropped.
+Otherwise asking again for the first seat would undo the second one, which the workflow took instead.
+
+## Tests
+
+`TestAResumedWorkflowDoesNotEndOnARefusalFromBeforeItsPause`, `TestARefusedCallIsMadeAgainWithoutUndoingTheOneThatTookItsPlace`, the script `submission_is_refused_anew_after_a_pause`,
+and the mutant `refusal-outlives-a-pause`.
+
+## Cost
+
+Each answer costs one request for each refused call. A later call on the refused call's own resources must be undone first, as after a yes, or it could be the reason for the new refusal.
