@@ -138,5 +138,8 @@ func (d *Dispatcher) Placement() *wire.Placement {
 // read the write, and that workflow's mail finds nothing to wait for.
 func (d *Dispatcher) Resolve(proxy *wire.Effect, r *api.ResolveRequest, configurationVersion uint64) {
 	d.send(proxy.Links.Home, &wire.Item{Kind: wire.Item_RESOLVE, Resolve: r, ConfigurationVersion: configurationVersion})
+	if r.Action == api.ResolveRequest_RETRY && d.owner.Level() >= 3 {
+		d.raiseTally(proxy, configurationVersion)
+	}
 	d.Outbox.UnparkProxy(proxy.Id)
 }

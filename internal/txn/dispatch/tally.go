@@ -40,6 +40,16 @@ func (d *Dispatcher) uncount(e *wire.Effect) {
 	d.Outbox.CountInSpan(e.Id, -1)
 }
 
+// raiseTally notes that an effect has been retried on the terms of a later version. Its home knows it by its tally,
+// so all the effects of that tally count as needing those terms. That can only refuse a change of them.
+func (d *Dispatcher) raiseTally(e *wire.Effect, configurationVersion uint64) {
+	for _, t := range d.row.Tallies {
+		if t.Id == e.Links.Tally {
+			t.ConfigurationVersion = configurationVersion
+		}
+	}
+}
+
 func (d *Dispatcher) dropEmptyTallies() {
 	d.row.Tallies = slices.DeleteFunc(d.row.Tallies, func(t *wire.Tally) bool { return t.Owed == 0 })
 }

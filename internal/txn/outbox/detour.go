@@ -15,7 +15,7 @@ import (
 //
 // A detour only chooses among the relays, any of which may be given any job. It takes no job away from a relay.
 
-// startDetour is called when a gateway's relay hands back an effect's job.
+// startDetour is called when a gateway's relay hands back an effect's job, or leaves it in doubt.
 func (o *Outbox) startDetour(gateway uint64, e *wire.Effect) {
 	if wire.IsHosted(e.Service) {
 		if o.owner.Level() >= 3 {

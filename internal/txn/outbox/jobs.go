@@ -332,6 +332,9 @@ func (o *Outbox) Report(gateway uint64, r *wire.Report) {
 	case kind == wire.Result_REFUSED && (isCall(e) || e.Links.Intent != 0):
 		o.finishJob(e, r.Result) // an answer to a call, which owes nothing
 	default:
+		if kind == wire.Result_IN_DOUBT && o.owner.Level() >= 3 {
+			o.startDetour(job.Gateway, e) // a request that cannot be repeated is never handed back
+		}
 		o.Park(e, r.Result)
 	}
 }

@@ -1,0 +1,24 @@
+# cut-off-gateway: a gateway that could not reach a service left every effect in doubt
+
+## How it showed
+
+One gateway's requests to a service with `dedupe = "none"` vanished. Every effect that it committed went to it, and was parked in doubt, although another gateway could
+have delivered them.
+
+## Cause
+
+Only a job that was handed back made the service's jobs go round a relay, and such a job is never handed back.
+
+## Fix
+
+From protocol level 3 a job that is left in doubt does so too. The gateway is then given one effect at a time, as a probe.
+
+It stays ready, and its clients stay with it. It cannot tell its own lost route from an outage, in which every gateway would stop being ready.
+
+## Tests
+
+The script `jobs_go_round_a_gateway_that_leaves_doubts`.
+
+## Cost
+
+None.
