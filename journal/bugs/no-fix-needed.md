@@ -8,9 +8,6 @@ Without one it holds others up for `idle`, which an operator may set to 5 s.
 
 **`lease` may be set above 5 s.** The default is 3 s. A longer one is an operator's explicit choice, and the tests that starve a worker on purpose depend on it.
 
-**One read that always outlasts `record_memory` is never believed.** Its attempt ends visibly, at its deadline, with nothing committed. The default of 30 s is
-above the default `timeout` of every driver, so it takes an operator's setting to meet this.
-
 **An abort is not validated, nor is MCP's `abort`.** Nothing of such a run commits, and both say in their answer that what it read may be stale.
 A caller that wants its reason validated declines, or commits its reads.
 
