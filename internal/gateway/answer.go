@@ -102,7 +102,7 @@ func (t *Attempt) evaluateRecord(c *Call) (*api.Answer, need) {
 		switch _, isRefused := record.Apply(value, c.Op); {
 		case isRefused && !b.confirmed:
 			return nil, needConfirmedBase
-		case isRefused && t.restsOnAGuess(c), t.declinesOnAGuess(c):
+		case isRefused && t.restsOnAGuess(c), t.declinesOnAGuess(c), t.keepsMisguessing(c):
 			return nil, needRehearsal
 		case isRefused:
 			return refused([]byte("false"), "%s on %s is refused: the value is out of bounds", c.Tool.Name, b.Resource), needNothing

@@ -29,6 +29,7 @@ const (
 // verdicts is what an attempt has learned from the verdicts that sent it back.
 type verdicts struct {
 	stale, busy int
+	misguessed  int                           // the stale verdicts that only showed what the run's own writes had stored, as far as is known
 	findings    map[[sha256.Size]byte]finding // by Attempt.history
 }
 
@@ -63,6 +64,10 @@ func (t *Attempt) checkDecider(c *Call) *api.Error {
 	if c.Tool.Decides && len(c.References) > 0 {
 		return api.Errorf(api.Error_INVALID, "%s decides the commit, so it is sent first and cannot reference another call's result", c.Tool.Name)
 	}
+	if earlier := t.overtaken(c); earlier != nil {
+		return api.Errorf(api.Error_INVALID, "%s is applied at the commit, so it would overtake call %d, %s, which has the same order "+
+			"and is sent afterwards: call it first, or give the two tools the same tier", c.Tool.Name, earlier.index, earlier.Tool.Name)
+	}
 	for _, earlier := range t.calls[:c.index] {
 		if !earlier.counts() {
 			continue
@@ -77,6 +82,19 @@ func (t *Attempt) checkDecider(c *Call) *api.Error {
 		case c.Tool.Decides && earlier.Tool.Held() && earlier.stands() && c.ordersWith(earlier):
 			return api.Errorf(api.Error_INVALID, "%s decides the commit, so it would be sent before call %d, %s, which it must follow: call it first",
 				c.Tool.Name, earlier.index, earlier.Tool.Name)
+		}
+	}
+	return nil
+}
+
+// overtaken returns an earlier call that a statement in a lane must follow and cannot, or nil.
+func (t *Attempt) overtaken(c *Call) *Call {
+	if c.OrderingKey == "" || !c.Tool.InLane() {
+		return nil
+	}
+	for _, earlier := range t.calls[:c.index] {
+		if earlier.stands() && earlier.OrderingKey == c.OrderingKey && !earlier.Tool.InLane() {
+			return earlier
 		}
 	}
 	return nil
@@ -244,7 +262,7 @@ func (t *Attempt) takeVerdict(ctx context.Context, reply *wire.Reply, steps []*C
 	}
 	switch v.GetKind() {
 	case wire.Verdict_STALE:
-		return t.takeStale(v, reply.Bases, c, steps)
+		return t.takeStale(ctx, v, reply.Bases, c, steps)
 	case wire.Verdict_BUSY:
 		return t.awaitUnlocked(ctx, c, steps)
 	}
@@ -252,7 +270,7 @@ func (t *Attempt) takeVerdict(ctx context.Context, reply *wire.Reply, steps []*C
 }
 
 // takeStale is given the call whose step was stale, or nil if the decider did not say.
-func (t *Attempt) takeStale(v *wire.Verdict, fresh []*wire.Base, c *Call, steps []*Call) error {
+func (t *Attempt) takeStale(ctx context.Context, v *wire.Verdict, fresh []*wire.Base, c *Call, steps []*Call) error {
 	t.verdicts.stale++
 	if t.verdicts.stale >= maxStaleVerdicts {
 		culprit := "what it read"
@@ -275,12 +293,15 @@ func (t *Attempt) takeStale(v *wire.Verdict, fresh []*wire.Base, c *Call, steps 
 	if !wrote {
 		return nil // the record itself has changed, and its new value is in the reply
 	}
+	if known, changed := t.newsOf(c, fresh); !known || !changed {
+		t.verdicts.misguessed++
+	}
 	found := finding{v.Found, t.verdicts.findings[history].proven}
 	isFound := func(value []byte) bool { return bytes.Equal(value, v.Found) }
 	if t.followsFromHistory(c, fresh) && !slices.ContainsFunc(found.proven, isFound) {
 		found.proven = append(found.proven, v.Found)
 	}
-	if len(found.proven) > maxFindings {
+	if len(found.proven) > maxFindings && t.varies(ctx, c) {
 		return api.Errorf(api.Error_REFUSED_AT_COMMIT, "call %d, %s, reads %s after the workflow's own writes, which leave another value "+
 			"each time, as a default of now() or a sequence does; read it in a later workflow", c.index, c.Tool.Name, c.Resources[0])
 	}
@@ -299,18 +320,27 @@ func (t *Attempt) followsFromHistory(c *Call, fresh []*wire.Base) bool {
 		return true
 	}
 	unchanged := func(c *Call) bool {
-		if c.Op == nil {
-			return false // a statement may read any row
-		}
-		sealed := t.bases[c.Resources[0]]
-		return sealed != nil && slices.ContainsFunc(fresh, func(b *wire.Base) bool {
-			isNews := b.State == wire.Base_KNOWN && b.Position > sealed.Position // the log repeats a base that the verdict left out
-			return b.Resource == sealed.Resource && isNews && bytes.Equal(b.Value, sealed.Value)
-		})
+		known, changed := t.newsOf(c, fresh)
+		return known && !changed
 	}
 	return unchanged(c) && !slices.ContainsFunc(t.calls[:c.index], func(earlier *Call) bool {
 		return earlier.writesToDecider() && !unchanged(earlier)
 	})
+}
+
+// newsOf reports whether a verdict has shown c's record, and if so whether that has changed since the run saw it.
+func (t *Attempt) newsOf(c *Call, fresh []*wire.Base) (known, changed bool) {
+	if c.Op == nil {
+		return false, false // a statement may read any row
+	}
+	sealed := t.bases[c.Resources[0]]
+	for _, b := range fresh {
+		// The log repeats a base that the verdict left out.
+		if sealed != nil && b.Resource == sealed.Resource && b.State == wire.Base_KNOWN && b.Position > sealed.Position {
+			return true, !bytes.Equal(b.Value, sealed.Value)
+		}
+	}
+	return false, false
 }
 
 // history is a digest of all that a record's value at a call is known to depend on: the run's

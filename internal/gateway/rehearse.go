@@ -43,9 +43,18 @@ func (t *Attempt) declinesOnAGuess(c *Call) bool {
 	return t.declining && !c.Tool.Service.HasLane && !c.Tool.Blind() && t.restsOnAGuess(c)
 }
 
-// rehearse finds out what c's record holds after the run's earlier writes.
-func (t *Attempt) rehearse(ctx context.Context, c *Call) error {
-	var steps []*wire.Step
+// maxMisguesses is how many verdicts may correct a run's reads of its own writes before such reads are rehearsed.
+const maxMisguesses = 2
+
+// keepsMisguessing reports whether a get must be rehearsed because the decider has corrected others like it.
+// A verdict shows only its first stale step, so an order that reads back twenty rounded prices would otherwise
+// need twenty repairs, and be taken for one that another program keeps disturbing.
+func (t *Attempt) keepsMisguessing(c *Call) bool {
+	return t.verdicts.misguessed >= maxMisguesses && c.Op.Kind == wire.Op_GET && t.restsOnAGuess(c)
+}
+
+// rehearsalOf returns the run's writes before c, and then a get of c's record.
+func (t *Attempt) rehearsalOf(c *Call) (steps []*wire.Step) {
 	for _, earlier := range t.calls[:c.index] {
 		switch {
 		case !earlier.writesToDecider():
@@ -55,7 +64,20 @@ func (t *Attempt) rehearse(ctx context.Context, c *Call) error {
 			steps = append(steps, &wire.Step{Resource: earlier.Resources[0], Op: earlier.Op})
 		}
 	}
-	steps = append(steps, &wire.Step{Resource: c.Resources[0], Op: &wire.Op{Kind: wire.Op_GET}})
+	return append(steps, &wire.Step{Resource: c.Resources[0], Op: &wire.Op{Kind: wire.Op_GET}})
+}
+
+// varies reports whether the run's writes leave another value in c's record each time, whatever others do.
+// A trigger that copies from a busy row leaves another value each time too, but a later attempt may well commit.
+func (t *Attempt) varies(ctx context.Context, c *Call) (varies bool) {
+	steps := t.rehearsalOf(c)
+	t.unlocked(func() { varies = t.gateway.Relay.Varies(ctx, c.Tool.Service, steps) })
+	return varies
+}
+
+// rehearse finds out what c's record holds after the run's earlier writes.
+func (t *Attempt) rehearse(ctx context.Context, c *Call) error {
+	steps := t.rehearsalOf(c)
 	history, _ := t.history(c)
 	var value []byte
 	err := t.callService(ctx, c, func() (waits []*api.ServiceWait, err *api.Error) {

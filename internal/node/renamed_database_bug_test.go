@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -12,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/replica"
 )
 
@@ -68,17 +68,13 @@ func slowCommits(t *testing.T, database string) (address string, hold func() (he
 	return listener.Addr().String(), hold, sync.OnceFunc(func() { close(released) })
 }
 
-// An operator gives the database of runtime.records a name, as docs/records.md suggests, while a commit is with it.
-// Either the change is refused, or that workflow still ends, or it is parked for the operator.
-func TestRenamingADatabaseDoesNotStrandItsIntents(t *testing.T) {
-	if knownbug.Open(t, "renamed-database") {
-		return
-	}
-	db := pgtest.Start(t)
+// renameMidCommit renames the database of runtime.records while it has applied the workflow w, and its answer is on the way.
+func renameMidCommit(t *testing.T, force bool) (db *pgtest.Database, c *cluster) {
+	db = pgtest.Start(t)
 	address, hold, release := slowCommits(t, db.Address)
-	defer release()
+	t.Cleanup(release)
 	url := strings.Replace(db.URL, db.Address, address, 1)
-	c := prepare(t, "records = '"+url+"'")
+	c = prepare(t, "records = '"+url+"'")
 	c.text += "\n[records.orders]\n"
 	c.configure()
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
@@ -92,21 +88,42 @@ func TestRenamingADatabaseDoesNotStrandItsIntents(t *testing.T) {
 	held := hold()
 	caller, err := net.Dial("tcp", c.gateways[0])
 	must(t, err)
-	defer caller.Close()
+	t.Cleanup(func() { caller.Close() })
 	body := doubleQuotes("{" + w.id + "," + w.count() + "}")
 	fmt.Fprintf(caller, "POST /v1/Commit HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 	<-held
 
-	refusal := c.apply(false, "records = '"+url+"'", "records = 'db'", "[records.orders]", "[records.orders]\n[services.db]\ndriver = 'postgres'\nurl = '"+url+"'")
-	t.Logf("the change was answered with: %v", refusal)
-	release()
+	refusal := c.apply(force, "records = '"+url+"'", "records = 'db'", "[records.orders]", "[records.orders]\n[services.db]\ndriver = 'postgres'\nurl = '"+url+"'")
+	if (refusal == nil) != force {
+		t.Fatalf("the change was answered with: %v", refusal)
+	}
+	if !force {
+		release()
+	}
+	return db, c
+}
+
+// An operator gives the database of runtime.records a name, as docs/records.md suggests, while a commit is with it.
+// The change is refused, and that workflow still ends.
+func TestRenamingADatabaseDoesNotStrandItsIntents(t *testing.T) {
+	db, c := renameMidCommit(t, false)
 	state := ""
 	for start := time.Now(); time.Since(start) < 30*time.Second; time.Sleep(100 * time.Millisecond) {
-		if state = c.curlAt(1, "GetOutcome", "{'workflow':'w'}").Get("state").Str; state != "OPEN" || c.status().Get("parked").Int() > 0 {
+		if state = c.curlAt(1, "GetOutcome", "{'workflow':'w'}").Get("state").Str; state == "COMMITTED" {
 			return
 		}
 	}
 	effects, _ := c.shop.seen()
 	t.Fatalf("25 s after its deadline the workflow is %s and nothing is parked. The database has the orders %q, the shop saw %q, and mailed is %t",
 		state, db.Text(t, "SELECT * FROM records_orders ORDER BY key"), effects, slices.Contains(effects, "mail thanks"))
+}
+
+// With force the workflow is parked. The database has its row under the new name, so the operator cannot give it up.
+func TestForcedRenamingOfADatabaseParksItsIntents(t *testing.T) {
+	_, c := renameMidCommit(t, true)
+	c.await("it is parked", func() bool { return c.status().Get("parked").Int() == 1 })
+	parked := "'round':1,'effect':" + c.curl("ListParked", "{}").Get("parked.0.effect").Raw
+	c.curl("Resolve", "{'action':'GIVE_UP',"+parked+"}").fails(http.StatusBadRequest, "INVALID", "has applied this commit")
+	c.curl("Resolve", "{'action':'DONE',"+parked+"}").has("code", "")
+	c.delivered("ann-5", "mail thanks")
 }

@@ -45,6 +45,9 @@ func (m *Machine) decide(t *attempts.Attempt, gateway uint64, seal *wire.Seal, m
 	if o := m.intents.Blocker(t, seal); o != nil {
 		return nil, o
 	}
+	if o := m.intents.AwaitOrder(t, seal, m.owedUnderKey); o != nil {
+		return nil, o
+	}
 	repair, valid := m.validate(t, seal)
 	switch {
 	case !valid && mayRepair:

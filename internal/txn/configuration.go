@@ -47,7 +47,7 @@ func (m *Machine) configure(command uint64, c *wire.Configure) *wire.Reply {
 		return cluster.Failure(api.Error_INVALID, "this change has just been refused: try it again to see why")
 	}
 	changed := m.changedRoutes(c.Settings)
-	if err := cmp.Or(m.checkUnused(changed, r.ParkUnroutable), m.checkNothingMovesIn(changed, c)); err != nil {
+	if err := cmp.Or(m.checkLanesStay(c), m.checkUnused(changed, r.ParkUnroutable), m.checkNothingMovesIn(changed, c)); err != nil {
 		row.Refused = command
 		return &wire.Reply{Error: err}
 	}
@@ -140,6 +140,21 @@ func (m *Machine) checkUnused(changed map[string]*wire.Route, parkUnroutable boo
 	return m.checkNothingRemembered(collections(changed))
 }
 
+// checkLanesStay refuses to drop or rename a database while its lane has intents, since only that database can end them.
+// If an operator insists, the lane's relay finds no such database, and has the lane stopped and its intents parked.
+func (m *Machine) checkLanesStay(c *wire.Configure) *api.Error {
+	if m.log.Level() < 3 || c.Request.ParkUnroutable {
+		return nil
+	}
+	for _, service := range m.intents.BusyLanes() {
+		if !slices.ContainsFunc(c.Settings.Services, func(s *wire.ServiceLimits) bool { return s.Name == service }) {
+			return api.Errorf(api.Error_INVALID, "commits are waiting for service %s, which this configuration drops or renames; try again "+
+				"when they have ended, with retired = true on its tools to stop new calls, or park them with --park-unroutable", service)
+		}
+	}
+	return nil
+}
+
 // checkNothingMovesIn refuses to embed a collection that a service has had, as when a file has lost its line for
 // runtime.records. The log cannot tell whether the service has records, and workflows would go on as if it had none.
 func (m *Machine) checkNothingMovesIn(changed map[string]*wire.Route, c *wire.Configure) *api.Error {
@@ -204,7 +219,7 @@ func (m *Machine) checkNothingOwed(changed map[string]*wire.Route) *api.Error {
 		for _, p := range t.PendingCalls {
 			need(wire.PayloadRoute(p.Payload), p.ConfigurationVersion)
 		}
-		for _, route := range routesAfterVerdict(t) {
+		for _, route := range m.routesAfterVerdict(t) {
 			needed[route] = true
 		}
 	}

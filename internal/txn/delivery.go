@@ -28,6 +28,7 @@ func (m *Machine) push(gateway uint64, job *wire.Job) {
 
 // Finished implements outbox.Owner, for the effects of every home.
 func (m owner) Finished(e *wire.Effect, result *wire.Result) {
+	m.wakeOrdered(e)
 	switch {
 	case e.Links.Intent != 0:
 		m.intents.Answered(e, result)

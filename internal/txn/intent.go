@@ -9,6 +9,7 @@ import (
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/claims"
 	"sluice/internal/txn/intents"
+	"sluice/internal/txn/record"
 	"sluice/internal/txn/resources"
 )
 
@@ -50,8 +51,9 @@ func decidingCall(seal *wire.Seal) *wire.Held {
 	return nil
 }
 
-// routesAfterVerdict lists the routes of the effects that the attempt's intent, if it has one, would release.
-func routesAfterVerdict(t *attempts.Attempt) (routes []string) {
+// routesAfterVerdict lists the routes of the effects that the attempt's intent, if it has one, would release,
+// and those of the embedded collections that it would write.
+func (m *Machine) routesAfterVerdict(t *attempts.Attempt) (routes []string) {
 	if !t.HasIntent {
 		return nil
 	}
@@ -61,7 +63,7 @@ func routesAfterVerdict(t *attempts.Attempt) (routes []string) {
 		}
 	}
 	for _, a := range t.Seal().Records {
-		if owesWrites(a) {
+		if owesWrites(a) || m.log.Level() >= 3 && a.Embedded && slices.ContainsFunc(a.Ops, record.Writes) {
 			routes = append(routes, wire.RecordsRoute(resources.Root(a.Base.Resource)))
 		}
 	}

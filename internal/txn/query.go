@@ -44,6 +44,9 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 	case *wire.Query_Outcome:
 		r.Outcome, r.Lookup = m.outcomeOf(body.Outcome.Workflow), m.dispatch.RequiredLookup(m.log.OutcomeHorizon)
 		r.Error = m.dispatch.Rewound()
+	case *wire.Query_StoppedIntent:
+		r.StoppedIntent = m.intents.StoppedIntent(m.outbox.Parked(body.StoppedIntent))
+		r.ConfigurationVersion = m.configurationVersion()
 	case *wire.Query_Pull:
 		r = m.dispatch.Pull(body.Pull)
 	case *wire.Query_HasReached:

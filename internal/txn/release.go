@@ -2,10 +2,12 @@ package txn
 
 import (
 	"slices"
+	"strings"
 
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/dispatch"
+	"sluice/internal/txn/intents"
 	"sluice/internal/txn/outbox"
 	"sluice/internal/txn/record"
 )
@@ -126,6 +128,18 @@ func describeHeld(e *wire.Effect, held *wire.Held) {
 	}
 	if held.OrderingKey != "" {
 		e.Links.OrderingKeys = append(e.Links.OrderingKeys, userKeyPrefix+held.OrderingKey)
+	}
+}
+
+// owedUnderKey reports whether an effect with one of the user's ordering keys has yet to finish.
+func (m *Machine) owedUnderKey(key string) bool { return m.dispatch.HasKey(userKeyPrefix + key) }
+
+// wakeOrdered wakes the seals that wait for a finished effect's ordering key to be free.
+func (m *Machine) wakeOrdered(e *wire.Effect) {
+	for _, key := range e.Links.OrderingKeys {
+		if key, ok := strings.CutPrefix(key, userKeyPrefix); ok {
+			m.claims.WakeWaitersOnName(intents.OrderingResource(key))
+		}
 	}
 }
 

@@ -97,6 +97,9 @@ func (a admin) Resolve(ctx context.Context, r *api.ResolveRequest) (*api.Resolve
 		return nil, api.Errorf(api.Error_INVALID, "result must be JSON of at most %d bytes", limit)
 	}
 	r.By = signed(ctx, r.By)
+	if err := a.gateway.PrepareResolution(ctx, r); err != nil {
+		return typed(&api.ResolveResponse{}, err)
+	}
 	reply, err := a.gateway.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Resolve{Resolve: r}})
 	if reply.GetError() != nil {
 		return nil, reply.Error

@@ -35,6 +35,20 @@ type Rehearser interface {
 	Rehearse(ctx context.Context, deadline time.Time, steps []Step) Answer
 }
 
+// Repeater is a Rehearser that can try the same writes twice on one state of its data.
+type Repeater interface {
+	// Varies reports whether two such rehearsals find different values, as they do if a write
+	// depends on the clock, on a sequence or on chance. It reports false if it cannot find out.
+	Varies(ctx context.Context, deadline time.Time, steps []Step) bool
+}
+
+// LaneCloser is a Decider that has lanes.
+type LaneCloser interface {
+	// CloseLane makes sure that no relay ever applies another intent of a lane that has stopped. Once that is durable
+	// it answers Done, and says whether the intent is known to have been applied. It may be called any number of times.
+	CloseLane(ctx context.Context, deadline time.Time, lane string, intent *wire.StoppedIntent) (applied bool, answer Answer)
+}
+
 // Batch is the intents of one lane that a relay has no verdict for. A service
 // without a lane is given one intent at a time, under that intent's Key.
 type Batch struct {

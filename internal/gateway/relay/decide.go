@@ -58,8 +58,12 @@ func (e *retryLoop) stepsOf(encoded []byte) ([]driver.Step, error) {
 	if err := decoded.UnmarshalVT(encoded); err != nil {
 		return nil, fmt.Errorf("its steps cannot be read: %w", err)
 	}
-	steps := make([]driver.Step, len(decoded.Steps))
-	for i, step := range decoded.Steps {
+	return e.bind(decoded.Steps)
+}
+
+func (e *retryLoop) bind(unbound []*wire.Step) ([]driver.Step, error) {
+	steps := make([]driver.Step, len(unbound))
+	for i, step := range unbound {
 		var err error
 		if steps[i], err = e.stepOf(step); err != nil {
 			return nil, err
@@ -108,18 +112,27 @@ func (c *Relay) Rehearse(ctx context.Context, service *catalog.Service, steps []
 	if !rehearses {
 		return nil, nil, e.failed(true, "it no longer decides commits")
 	}
-	bound := make([]driver.Step, len(steps))
-	for i, step := range steps {
-		var err error
-		if bound[i], err = e.stepOf(step); err != nil {
-			return nil, nil, e.failed(true, "the configuration has changed: %v", err)
-		}
+	bound, err := e.bind(steps)
+	if err != nil {
+		return nil, nil, e.failed(true, "the configuration has changed: %v", err)
 	}
 	answer, failure := e.read(ctx, func(deadline time.Time) driver.Answer { return rehearser.Rehearse(ctx, deadline, bound) })
 	if failure == nil && answer.Kind != driver.Done {
 		failure = e.failed(false, "the answer depends on the workflow's earlier writes, which could not be tried out: %s", answer.Reason)
 	}
 	return answer.Value, e.waits, failure
+}
+
+// Varies reports whether what the last of the steps finds differs each time by itself, and not because others
+// change the data that the writes copy from. A store that cannot be asked is taken to alter a put by that put alone.
+func (c *Relay) Varies(ctx context.Context, service *catalog.Service, steps []*wire.Step) bool {
+	e := c.newRead(service)
+	repeater, repeats := e.driver.(driver.Repeater)
+	if !repeats {
+		return true
+	}
+	bound, err := e.bind(steps)
+	return err == nil && repeater.Varies(ctx, e.deadline(), bound)
 }
 
 // AwaitUnlocked returns when a workflow that met another program's lock, for the given number of times,

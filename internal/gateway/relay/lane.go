@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 
+	"sluice/api"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 )
@@ -76,8 +78,13 @@ func (p *Pool) next(l *lane) (writeSet *driver.Batch, intents []*wire.Intent) {
 		intents = nil
 	}
 	l.dispatching = len(intents) > 0
-	name := p.relay.config.Cluster + "/" + l.service + "/" + strconv.FormatUint(l.incarnation, 10)
+	name := p.relay.laneName(l.service, l.incarnation)
 	return &driver.Batch{Lane: name, Grant: l.grant, Logged: l.logged, After: l.last, AfterID: l.lastID}, intents
+}
+
+// laneName is what a database calls a lane.
+func (c *Relay) laneName(service string, incarnation uint64) string {
+	return c.config.Cluster + "/" + service + "/" + strconv.FormatUint(incarnation, 10)
 }
 
 func (p *Pool) dispatch(l *lane) {
@@ -88,12 +95,8 @@ func (p *Pool) dispatch(l *lane) {
 		}
 		e := &retryLoop{Relay: p.relay, seed: l.grant + writeSet.After + uint64(failures)}
 		verdicts, answer := e.askLane(l.life, l.service, writeSet, intents)
-		report := &wire.Verdicts{
-			Service: l.service, Incarnation: l.incarnation, Grant: l.grant,
-			Verdicts: verdicts, Trouble: answer.Reason, Diverged: answer.Kind == driver.Mismatch,
-		}
 		if l.life.Err() == nil || len(verdicts) > 0 {
-			p.relay.config.Log.Send(&wire.Command{Body: &wire.Command_Verdicts{Verdicts: report}})
+			p.report(l, verdicts, answer)
 		}
 		switch {
 		case len(verdicts) > 0:
@@ -113,6 +116,22 @@ func (p *Pool) dispatch(l *lane) {
 	}
 }
 
+// maxReport bounds the bytes of the verdicts in one command, unless it has only one.
+// A stale verdict may carry a whole row, and all of a lane's intents may be stale together.
+const maxReport = 1 << 20
+
+// report tells the log what came of a request, in as many commands as that takes.
+func (p *Pool) report(l *lane, verdicts []*wire.Verdict, answer driver.Answer) {
+	for more := true; more; more = len(verdicts) > 0 {
+		report := &wire.Verdicts{
+			Service: l.service, Incarnation: l.incarnation, Grant: l.grant,
+			Verdicts: wire.Cut(verdicts, maxReport), Trouble: answer.Reason, Diverged: answer.Kind == driver.Mismatch,
+		}
+		verdicts = verdicts[len(report.Verdicts):]
+		p.relay.config.Log.Send(&wire.Command{Body: &wire.Command_Verdicts{Verdicts: report}})
+	}
+}
+
 // askLane makes one request. It goes past the service's breaker, which would only delay the first request after an outage.
 func (e *retryLoop) askLane(ctx context.Context, name string, writeSet *driver.Batch, intents []*wire.Intent) ([]*wire.Verdict, driver.Answer) {
 	if err := e.awaitVersion(ctx, intents[len(intents)-1].ConfigurationVersion); err != nil {
@@ -121,7 +140,8 @@ func (e *retryLoop) askLane(ctx context.Context, name string, writeSet *driver.B
 	e.Relay = e.latest.Load()
 	service := e.config.Catalog.Services[name]
 	if service == nil || !service.HasLane {
-		return nil, driver.Answer{Kind: driver.Retry, Reason: fmt.Sprintf("the configuration has no database %q", name)}
+		// Nobody can fetch these verdicts any more, so the lane must stop, which parks its intents.
+		return nil, driver.Answer{Kind: driver.Mismatch, Reason: fmt.Sprintf("the configuration no longer has a database %q", name)}
 	}
 	e.aim(service)
 	for _, intent := range intents {
@@ -137,4 +157,38 @@ func (e *retryLoop) askLane(ctx context.Context, name string, writeSet *driver.B
 		return nil, answer
 	}
 	return verdicts, answer
+}
+
+// CloseLane must succeed before an operator's word ends an intent of a stopped lane. It reports
+// whether the database is known to have applied the intent. Otherwise:
+//
+//	a relay is paused with an intent     the lane stops, and the operator finds no row and gives the workflow up
+//	the relay wakes, and applies it      an aborted workflow's row appears
+//
+// version is that of the present configuration, which says where the database is now. If that has
+// no such database, it may have it under another name, so the lane is closed in each.
+func (c *Relay) CloseLane(ctx context.Context, intent *wire.StoppedIntent, version uint64) (applied bool, _ *api.Error) {
+	if err := c.awaitVersion(ctx, version); err != nil {
+		return false, api.Errorf(api.Error_UNAVAILABLE, "this gateway does not have the present configuration yet: %v", err)
+	}
+	c = c.latest.Load()
+	services := c.config.Catalog.Services
+	names := slices.Sorted(maps.Keys(services))
+	if own := services[intent.Service]; own != nil && own.HasLane {
+		names = []string{own.Name}
+	}
+	for _, name := range names {
+		closer, ok := c.config.Drivers[name].(driver.LaneCloser)
+		if !ok {
+			continue
+		}
+		deadline := c.config.Clock.Now().Add(services[name].Timeout)
+		appliedHere, answer := closer.CloseLane(ctx, deadline, c.laneName(intent.Service, intent.Incarnation), intent)
+		if answer.Kind != driver.Done {
+			return false, api.Errorf(api.Error_SERVICE_FAILED, "nothing was resolved: the stopped lane must first be closed in service %s, "+
+				"or a relay that was paused could still apply this commit; try again when that database can be reached: %s", name, answer.Reason)
+		}
+		applied = applied || appliedHere
+	}
+	return applied, nil
 }

@@ -192,6 +192,9 @@ var mutants = []mutant{
 	{name: "no-lock-on-the-ordering-key", file: "internal/txn/intents/locks.go", edits: []edit{
 		{"key = frontier.Write", "key = frontier.Add"},
 	}},
+	{name: "lane-overtakes-an-ordered-effect", file: "internal/txn/intents/order.go", edits: []edit{
+		{"holder != nil || inLane && owed(held.OrderingKey)", "holder != nil"},
+	}},
 	{name: "verdicts-in-any-order", file: "internal/txn/intents/lane.go", edits: []edit{
 		{"v.Number != l.Decided+1 ||", "v.Number <= l.Decided ||"},
 	}},

@@ -34,9 +34,6 @@ func TestClockStep(t *testing.T) {
 }
 
 func TestVerdictsTooLarge(t *testing.T) {
-	if knownbug.Open(t, "verdicts-too-large") {
-		return
-	}
 	play(t,
 		"python3 $SCRIPTS/recalled_verdicts_crash.py $SLUICE",
 		"python3 $SCRIPTS/stale_verdicts_crash.py $SLUICE",
@@ -44,9 +41,6 @@ func TestVerdictsTooLarge(t *testing.T) {
 }
 
 func TestOldRelayAfterResolve(t *testing.T) {
-	if knownbug.Open(t, "old-relay-after-resolve") {
-		return
-	}
 	play(t,
 		"python3 $SCRIPTS/lane_wakes_after_stop.py $SLUICE give-up",
 		"python3 $SCRIPTS/lane_wakes_after_stop.py $SLUICE retry",

@@ -232,7 +232,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45, 0}
 }
 
 type Result_Kind int32
@@ -284,7 +284,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -1063,6 +1063,7 @@ type Query struct {
 	//	*Query_Resolutions
 	//	*Query_Configuration
 	//	*Query_Approvals
+	//	*Query_StoppedIntent
 	//	*Query_OfferedBy
 	//	*Query_HasReached
 	Body          isQuery_Body `protobuf_oneof:"body"`
@@ -1288,6 +1289,15 @@ func (x *Query) GetApprovals() *api.ListApprovalsRequest {
 	return nil
 }
 
+func (x *Query) GetStoppedIntent() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Query_StoppedIntent); ok {
+			return x.StoppedIntent
+		}
+	}
+	return 0
+}
+
 func (x *Query) GetOfferedBy() string {
 	if x != nil {
 		if x, ok := x.Body.(*Query_OfferedBy); ok {
@@ -1378,6 +1388,10 @@ type Query_Approvals struct {
 	Approvals *api.ListApprovalsRequest `protobuf:"bytes,30,opt,name=approvals,proto3,oneof"`
 }
 
+type Query_StoppedIntent struct {
+	StoppedIntent uint64 `protobuf:"varint,231,opt,name=stopped_intent,json=stoppedIntent,proto3,oneof"` // a parked effect
+}
+
 type Query_OfferedBy struct {
 	OfferedBy string `protobuf:"bytes,260,opt,name=offered_by,json=offeredBy,proto3,oneof"` // a hosted service
 }
@@ -1420,6 +1434,8 @@ func (*Query_Configuration) isQuery_Body() {}
 
 func (*Query_Approvals) isQuery_Body() {}
 
+func (*Query_StoppedIntent) isQuery_Body() {}
+
 func (*Query_OfferedBy) isQuery_Body() {}
 
 func (*Query_HasReached) isQuery_Body() {}
@@ -1449,13 +1465,14 @@ type Reply struct {
 	Gateways             []uint64                     `protobuf:"fixed64,260,rep,packed,name=gateways,proto3" json:"gateways,omitempty"` // those that offer a hosted service
 	Identity             *Identity                    `protobuf:"bytes,12,opt,name=identity,proto3" json:"identity,omitempty"`
 	Configuration        *Configuration               `protobuf:"bytes,100,opt,name=configuration,proto3" json:"configuration,omitempty"`
-	ConfigurationVersion uint64                       `protobuf:"varint,101,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // the present one, for a HeartbeatBatch and for a stale Seal
+	ConfigurationVersion uint64                       `protobuf:"varint,101,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // the present one, for a HeartbeatBatch, a stale Seal and a stopped_intent
 	Status               *api.Status                  `protobuf:"bytes,13,opt,name=status,proto3" json:"status,omitempty"`
 	WaitedFor            []*api.HotResource           `protobuf:"bytes,20,rep,name=waited_for,json=waitedFor,proto3" json:"waited_for,omitempty"`
 	Leases               *api.ListLeasesResponse      `protobuf:"bytes,14,opt,name=leases,proto3" json:"leases,omitempty"`
 	Workflows            *api.ListWorkflowsResponse   `protobuf:"bytes,15,opt,name=workflows,proto3" json:"workflows,omitempty"`
 	Parked               []*Effect                    `protobuf:"bytes,16,rep,name=parked,proto3" json:"parked,omitempty"`
-	Submission           *api.Submission              `protobuf:"bytes,400,opt,name=submission,proto3" json:"submission,omitempty"` // not set if the id is not among the submissions
+	StoppedIntent        *StoppedIntent               `protobuf:"bytes,231,opt,name=stopped_intent,json=stoppedIntent,proto3" json:"stopped_intent,omitempty"` // not set unless the effect stands for an intent of a stopped lane
+	Submission           *api.Submission              `protobuf:"bytes,400,opt,name=submission,proto3" json:"submission,omitempty"`                            // not set if the id is not among the submissions
 	Submissions          []*api.Submission            `protobuf:"bytes,401,rep,name=submissions,proto3" json:"submissions,omitempty"`
 	Assignments          []*api.Assignment            `protobuf:"bytes,402,rep,name=assignments,proto3" json:"assignments,omitempty"`
 	Resolutions          *api.ListResolutionsResponse `protobuf:"bytes,17,opt,name=resolutions,proto3" json:"resolutions,omitempty"`
@@ -1705,6 +1722,13 @@ func (x *Reply) GetWorkflows() *api.ListWorkflowsResponse {
 func (x *Reply) GetParked() []*Effect {
 	if x != nil {
 		return x.Parked
+	}
+	return nil
+}
+
+func (x *Reply) GetStoppedIntent() *StoppedIntent {
+	if x != nil {
+		return x.StoppedIntent
 	}
 	return nil
 }
@@ -4609,6 +4633,83 @@ func (x *Intent) GetConfigurationVersion() uint64 {
 	return 0
 }
 
+// StoppedIntent is an intent that is parked because its lane has stopped.
+type StoppedIntent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // as in Intents, as is the next
+	Decided       uint64                 `protobuf:"varint,3,opt,name=decided,proto3" json:"decided,omitempty"`
+	Ids           []uint64               `protobuf:"fixed64,4,rep,packed,name=ids,proto3" json:"ids,omitempty"` // of the intents that followed `decided` when the lane stopped
+	Number        uint64                 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoppedIntent) Reset() {
+	*x = StoppedIntent{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoppedIntent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoppedIntent) ProtoMessage() {}
+
+func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoppedIntent.ProtoReflect.Descriptor instead.
+func (*StoppedIntent) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *StoppedIntent) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *StoppedIntent) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *StoppedIntent) GetDecided() uint64 {
+	if x != nil {
+		return x.Decided
+	}
+	return 0
+}
+
+func (x *StoppedIntent) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *StoppedIntent) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Verdicts is a lane's relay's report.
 type Verdicts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4624,7 +4725,7 @@ type Verdicts struct {
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4636,7 +4737,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4649,7 +4750,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Verdicts) GetService() string {
@@ -4704,7 +4805,7 @@ type Steps struct {
 
 func (x *Steps) Reset() {
 	*x = Steps{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4716,7 +4817,7 @@ func (x *Steps) String() string {
 func (*Steps) ProtoMessage() {}
 
 func (x *Steps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4729,7 +4830,7 @@ func (x *Steps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steps.ProtoReflect.Descriptor instead.
 func (*Steps) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Steps) GetSteps() []*Step {
@@ -4756,7 +4857,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4768,7 +4869,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4781,7 +4882,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Step) GetResource() string {
@@ -4844,7 +4945,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4856,7 +4957,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4869,7 +4970,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Verdict) GetKind() Verdict_Kind {
@@ -4931,7 +5032,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4943,7 +5044,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4956,7 +5057,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Row) GetResource() string {
@@ -4986,7 +5087,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4998,7 +5099,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5011,7 +5112,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Join) GetSettings() *Settings {
@@ -5053,7 +5154,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5065,7 +5166,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5078,7 +5179,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Configure) GetRequest() *api.ConfigureRequest {
@@ -5111,7 +5212,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5123,7 +5224,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5136,7 +5237,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -5203,7 +5304,7 @@ type Declare struct {
 
 func (x *Declare) Reset() {
 	*x = Declare{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5215,7 +5316,7 @@ func (x *Declare) String() string {
 func (*Declare) ProtoMessage() {}
 
 func (x *Declare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5228,7 +5329,7 @@ func (x *Declare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declare.ProtoReflect.Descriptor instead.
 func (*Declare) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Declare) GetReplaces() uint64 {
@@ -5278,7 +5379,7 @@ type EarlierLifetime struct {
 
 func (x *EarlierLifetime) Reset() {
 	*x = EarlierLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5290,7 +5391,7 @@ func (x *EarlierLifetime) String() string {
 func (*EarlierLifetime) ProtoMessage() {}
 
 func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5303,7 +5404,7 @@ func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
 func (*EarlierLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *EarlierLifetime) GetService() string {
@@ -5336,7 +5437,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5348,7 +5449,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5361,7 +5462,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
 }
 
 type Identity struct {
@@ -5374,7 +5475,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5386,7 +5487,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5399,7 +5500,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Identity) GetCluster() string {
@@ -5438,7 +5539,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5450,7 +5551,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5463,7 +5564,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -5575,7 +5676,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5587,7 +5688,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5600,7 +5701,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -5630,7 +5731,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5642,7 +5743,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5655,7 +5756,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Route) GetName() string {
@@ -5700,7 +5801,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5712,7 +5813,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5725,7 +5826,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -5786,7 +5887,7 @@ type HeartbeatBatch struct {
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5798,7 +5899,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5811,7 +5912,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -5867,7 +5968,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5879,7 +5980,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5892,7 +5993,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -5919,7 +6020,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5931,7 +6032,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5944,7 +6045,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Offer) GetService() string {
@@ -5978,7 +6079,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5990,7 +6091,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6003,7 +6104,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -6066,7 +6167,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6078,7 +6179,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6091,7 +6192,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -6119,7 +6220,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6131,7 +6232,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6144,7 +6245,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Grant) GetWorker() string {
@@ -6173,7 +6274,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6185,7 +6286,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6198,7 +6299,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Payload) GetTool() string {
@@ -6257,7 +6358,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6269,7 +6370,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6282,7 +6383,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -6507,7 +6608,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6519,7 +6620,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6532,7 +6633,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Links) GetInherited() bool {
@@ -6813,7 +6914,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6825,7 +6926,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6838,7 +6939,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Write) GetResource() string {
@@ -6874,7 +6975,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6886,7 +6987,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6899,7 +7000,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -6945,7 +7046,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6957,7 +7058,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6970,7 +7071,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -7020,7 +7121,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7032,7 +7133,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7045,7 +7146,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -7085,7 +7186,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7097,7 +7198,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7110,7 +7211,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -7171,7 +7272,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7183,7 +7284,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7196,7 +7297,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -7262,7 +7363,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7274,7 +7375,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7287,7 +7388,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -7339,7 +7440,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7351,7 +7452,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7364,7 +7465,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -7419,7 +7520,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7431,7 +7532,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7444,7 +7545,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -7524,7 +7625,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7536,7 +7637,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7549,7 +7650,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -7599,7 +7700,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7611,7 +7712,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7624,7 +7725,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -7706,7 +7807,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vraise_level\x18\xbc\x05 \x01(\rH\x00R\n" +
 	"raiseLevel\x12:\n" +
 	"\rpause_returns\x18\xae\x02 \x01(\v2\x12.sluice.wire.PauseH\x00R\fpauseReturnsB\x06\n" +
-	"\x04body\"\xb8\t\n" +
+	"\x04body\"\xe2\t\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12;\n" +
 	"\x0eunless_decided\x18F \x01(\v2\x14.sluice.wire.AttemptR\runlessDecided\x12+\n" +
@@ -7730,12 +7831,13 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vsubmissions\x18\x90\x03 \x01(\v2!.sluice.v1.ListSubmissionsRequestH\x00R\vsubmissions\x12E\n" +
 	"\vresolutions\x18\v \x01(\v2!.sluice.v1.ListResolutionsRequestH\x00R\vresolutions\x12J\n" +
 	"\rconfiguration\x18d \x01(\v2\".sluice.v1.GetConfigurationRequestH\x00R\rconfiguration\x12?\n" +
-	"\tapprovals\x18\x1e \x01(\v2\x1f.sluice.v1.ListApprovalsRequestH\x00R\tapprovals\x12 \n" +
+	"\tapprovals\x18\x1e \x01(\v2\x1f.sluice.v1.ListApprovalsRequestH\x00R\tapprovals\x12(\n" +
+	"\x0estopped_intent\x18\xe7\x01 \x01(\x04H\x00R\rstoppedIntent\x12 \n" +
 	"\n" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xf4\x0e\n" +
+	"\x04body\"\xb8\x0f\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -7769,7 +7871,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"waited_for\x18\x14 \x03(\v2\x16.sluice.v1.HotResourceR\twaitedFor\x125\n" +
 	"\x06leases\x18\x0e \x01(\v2\x1d.sluice.v1.ListLeasesResponseR\x06leases\x12>\n" +
 	"\tworkflows\x18\x0f \x01(\v2 .sluice.v1.ListWorkflowsResponseR\tworkflows\x12+\n" +
-	"\x06parked\x18\x10 \x03(\v2\x13.sluice.wire.EffectR\x06parked\x126\n" +
+	"\x06parked\x18\x10 \x03(\v2\x13.sluice.wire.EffectR\x06parked\x12B\n" +
+	"\x0estopped_intent\x18\xe7\x01 \x01(\v2\x1a.sluice.wire.StoppedIntentR\rstoppedIntent\x126\n" +
 	"\n" +
 	"submission\x18\x90\x03 \x01(\v2\x15.sluice.v1.SubmissionR\n" +
 	"submission\x128\n" +
@@ -8050,7 +8153,13 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05steps\x18\x03 \x01(\fR\x05steps\x12\x18\n" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\x123\n" +
-	"\x15configuration_version\x18\x05 \x01(\x04R\x14configurationVersion\"\xc4\x01\n" +
+	"\x15configuration_version\x18\x05 \x01(\x04R\x14configurationVersion\"\x8f\x01\n" +
+	"\rStoppedIntent\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
+	"\adecided\x18\x03 \x01(\x04R\adecided\x12\x10\n" +
+	"\x03ids\x18\x04 \x03(\x06R\x03ids\x12\x16\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\"\xc4\x01\n" +
 	"\bVerdicts\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -8360,7 +8469,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
@@ -8408,76 +8517,77 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Decider)(nil),                     // 43: sluice.wire.Decider
 	(*Intents)(nil),                     // 44: sluice.wire.Intents
 	(*Intent)(nil),                      // 45: sluice.wire.Intent
-	(*Verdicts)(nil),                    // 46: sluice.wire.Verdicts
-	(*Steps)(nil),                       // 47: sluice.wire.Steps
-	(*Step)(nil),                        // 48: sluice.wire.Step
-	(*Verdict)(nil),                     // 49: sluice.wire.Verdict
-	(*Row)(nil),                         // 50: sluice.wire.Row
-	(*Join)(nil),                        // 51: sluice.wire.Join
-	(*Configure)(nil),                   // 52: sluice.wire.Configure
-	(*Configuration)(nil),               // 53: sluice.wire.Configuration
-	(*Declare)(nil),                     // 54: sluice.wire.Declare
-	(*EarlierLifetime)(nil),             // 55: sluice.wire.EarlierLifetime
-	(*Leave)(nil),                       // 56: sluice.wire.Leave
-	(*Identity)(nil),                    // 57: sluice.wire.Identity
-	(*Settings)(nil),                    // 58: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 59: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 60: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 61: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 62: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 63: sluice.wire.Offers
-	(*Offer)(nil),                       // 64: sluice.wire.Offer
-	(*Forward)(nil),                     // 65: sluice.wire.Forward
-	(*Ticket)(nil),                      // 66: sluice.wire.Ticket
-	(*Grant)(nil),                       // 67: sluice.wire.Grant
-	(*Payload)(nil),                     // 68: sluice.wire.Payload
-	(*Effect)(nil),                      // 69: sluice.wire.Effect
-	(*Links)(nil),                       // 70: sluice.wire.Links
-	(*Write)(nil),                       // 71: sluice.wire.Write
-	(*Reference)(nil),                   // 72: sluice.wire.Reference
-	(*Job)(nil),                         // 73: sluice.wire.Job
-	(*Assigned)(nil),                    // 74: sluice.wire.Assigned
-	(*Send)(nil),                        // 75: sluice.wire.Send
-	(*Report)(nil),                      // 76: sluice.wire.Report
-	(*Postponement)(nil),                // 77: sluice.wire.Postponement
-	(*Failing)(nil),                     // 78: sluice.wire.Failing
-	(*Result)(nil),                      // 79: sluice.wire.Result
-	(*Receipt)(nil),                     // 80: sluice.wire.Receipt
-	(*Digest)(nil),                      // 81: sluice.wire.Digest
-	(*api.GetSubmissionRequest)(nil),    // 82: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 83: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 84: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 85: sluice.v1.Release
-	(*api.ResolveRequest)(nil),          // 86: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 87: sluice.v1.ApprovalDecision
-	(*api.GetOutcomeRequest)(nil),       // 88: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 89: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 90: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 91: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 92: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 93: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 94: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 95: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 96: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 97: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 98: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 99: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 100: sluice.v1.Status
-	(*api.HotResource)(nil),             // 101: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 102: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 103: sluice.v1.ListWorkflowsResponse
-	(*api.Submission)(nil),              // 104: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 105: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 106: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 107: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 108: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 109: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 110: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 111: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 112: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 113: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 114: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 115: sluice.v1.Return
+	(*StoppedIntent)(nil),               // 46: sluice.wire.StoppedIntent
+	(*Verdicts)(nil),                    // 47: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 48: sluice.wire.Steps
+	(*Step)(nil),                        // 49: sluice.wire.Step
+	(*Verdict)(nil),                     // 50: sluice.wire.Verdict
+	(*Row)(nil),                         // 51: sluice.wire.Row
+	(*Join)(nil),                        // 52: sluice.wire.Join
+	(*Configure)(nil),                   // 53: sluice.wire.Configure
+	(*Configuration)(nil),               // 54: sluice.wire.Configuration
+	(*Declare)(nil),                     // 55: sluice.wire.Declare
+	(*EarlierLifetime)(nil),             // 56: sluice.wire.EarlierLifetime
+	(*Leave)(nil),                       // 57: sluice.wire.Leave
+	(*Identity)(nil),                    // 58: sluice.wire.Identity
+	(*Settings)(nil),                    // 59: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 60: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 61: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 62: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 63: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 64: sluice.wire.Offers
+	(*Offer)(nil),                       // 65: sluice.wire.Offer
+	(*Forward)(nil),                     // 66: sluice.wire.Forward
+	(*Ticket)(nil),                      // 67: sluice.wire.Ticket
+	(*Grant)(nil),                       // 68: sluice.wire.Grant
+	(*Payload)(nil),                     // 69: sluice.wire.Payload
+	(*Effect)(nil),                      // 70: sluice.wire.Effect
+	(*Links)(nil),                       // 71: sluice.wire.Links
+	(*Write)(nil),                       // 72: sluice.wire.Write
+	(*Reference)(nil),                   // 73: sluice.wire.Reference
+	(*Job)(nil),                         // 74: sluice.wire.Job
+	(*Assigned)(nil),                    // 75: sluice.wire.Assigned
+	(*Send)(nil),                        // 76: sluice.wire.Send
+	(*Report)(nil),                      // 77: sluice.wire.Report
+	(*Postponement)(nil),                // 78: sluice.wire.Postponement
+	(*Failing)(nil),                     // 79: sluice.wire.Failing
+	(*Result)(nil),                      // 80: sluice.wire.Result
+	(*Receipt)(nil),                     // 81: sluice.wire.Receipt
+	(*Digest)(nil),                      // 82: sluice.wire.Digest
+	(*api.GetSubmissionRequest)(nil),    // 83: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 84: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 85: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 86: sluice.v1.Release
+	(*api.ResolveRequest)(nil),          // 87: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 88: sluice.v1.ApprovalDecision
+	(*api.GetOutcomeRequest)(nil),       // 89: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 90: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 91: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 92: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 93: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 94: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 95: sluice.v1.ListSubmissionsRequest
+	(*api.ListResolutionsRequest)(nil),  // 96: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 97: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 98: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 99: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 100: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 101: sluice.v1.Status
+	(*api.HotResource)(nil),             // 102: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 103: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 104: sluice.v1.ListWorkflowsResponse
+	(*api.Submission)(nil),              // 105: sluice.v1.Submission
+	(*api.Assignment)(nil),              // 106: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 107: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 108: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 109: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 110: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 111: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 112: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 113: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 114: sluice.v1.Declaration
+	(*api.Invocation)(nil),              // 115: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 116: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	6,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
@@ -8493,26 +8603,26 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	37,  // 10: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
 	38,  // 11: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
 	39,  // 12: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	82,  // 13: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	83,  // 14: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	83,  // 13: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	84,  // 14: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
 	42,  // 15: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	84,  // 16: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	85,  // 17: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	85,  // 16: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	86,  // 17: sluice.wire.Command.release:type_name -> sluice.v1.Release
 	40,  // 18: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	51,  // 19: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	52,  // 20: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	54,  // 21: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	65,  // 22: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	62,  // 23: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	67,  // 24: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	75,  // 25: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	76,  // 26: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	86,  // 27: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	52,  // 19: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	53,  // 20: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	55,  // 21: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	66,  // 22: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	63,  // 23: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	68,  // 24: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	76,  // 25: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	77,  // 26: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	87,  // 27: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
 	8,   // 28: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	56,  // 29: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	57,  // 29: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
 	36,  // 30: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	87,  // 31: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	46,  // 32: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	88,  // 31: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	47,  // 32: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
 	19,  // 33: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
 	12,  // 34: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
 	13,  // 35: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
@@ -8523,126 +8633,127 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	23,  // 40: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
 	32,  // 41: sluice.wire.Query.search:type_name -> sluice.wire.Search
 	25,  // 42: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	74,  // 43: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	88,  // 44: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	89,  // 45: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	90,  // 46: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	91,  // 47: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	92,  // 48: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	93,  // 49: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	94,  // 50: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	95,  // 51: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	96,  // 52: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	97,  // 53: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	75,  // 43: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	89,  // 44: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	90,  // 45: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	91,  // 46: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	92,  // 47: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	93,  // 48: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	94,  // 49: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	95,  // 50: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	96,  // 51: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	97,  // 52: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	98,  // 53: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
 	10,  // 54: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	98,  // 55: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	99,  // 56: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	99,  // 55: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	100, // 56: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
 	22,  // 57: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
 	27,  // 58: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	73,  // 59: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	74,  // 59: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
 	35,  // 60: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
 	41,  // 61: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	57,  // 62: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	53,  // 63: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	100, // 64: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	101, // 65: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	102, // 66: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	103, // 67: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	69,  // 68: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	104, // 69: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	104, // 70: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	105, // 71: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	106, // 72: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	107, // 73: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	11,  // 74: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	15,  // 75: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	19,  // 76: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	16,  // 77: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	81,  // 78: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	14,  // 79: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	12,  // 80: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	17,  // 81: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	16,  // 82: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	16,  // 83: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	0,   // 84: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	22,  // 85: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	22,  // 86: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	22,  // 87: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	20,  // 88: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	27,  // 89: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	79,  // 90: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	31,  // 91: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	25,  // 92: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	32,  // 93: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	34,  // 94: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	39,  // 95: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	98,  // 96: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	30,  // 97: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	43,  // 98: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	41,  // 99: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	108, // 100: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	22,  // 101: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	33,  // 102: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,   // 103: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	49,  // 104: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	98,  // 105: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	109, // 106: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	85,  // 107: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	41,  // 108: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	25,  // 109: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	79,  // 110: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	110, // 111: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	2,   // 112: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	45,  // 113: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	49,  // 114: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	48,  // 115: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	33,  // 116: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	79,  // 117: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	3,   // 118: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	50,  // 119: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	58,  // 120: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	57,  // 121: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	111, // 122: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	58,  // 123: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	60,  // 124: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	112, // 125: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	55,  // 126: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	113, // 127: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	113, // 128: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	58,  // 129: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	61,  // 130: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	60,  // 131: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	59,  // 132: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	63,  // 133: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	81,  // 134: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	64,  // 135: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	114, // 136: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	115, // 137: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	76,  // 138: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	75,  // 139: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	71,  // 140: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	72,  // 141: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	79,  // 142: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	78,  // 143: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	70,  // 144: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	33,  // 145: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	27,  // 146: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	69,  // 147: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	44,  // 148: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	65,  // 149: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	79,  // 150: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	77,  // 151: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	78,  // 152: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	4,   // 153: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	49,  // 154: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	22,  // 155: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	25,  // 156: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	79,  // 157: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	158, // [158:158] is the sub-list for method output_type
-	158, // [158:158] is the sub-list for method input_type
-	158, // [158:158] is the sub-list for extension type_name
-	158, // [158:158] is the sub-list for extension extendee
-	0,   // [0:158] is the sub-list for field type_name
+	58,  // 62: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	54,  // 63: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	101, // 64: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	102, // 65: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	103, // 66: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	104, // 67: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	70,  // 68: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	46,  // 69: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	105, // 70: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	105, // 71: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	106, // 72: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	107, // 73: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	108, // 74: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	11,  // 75: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	15,  // 76: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	19,  // 77: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	16,  // 78: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	82,  // 79: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	14,  // 80: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	12,  // 81: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	17,  // 82: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	16,  // 83: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	16,  // 84: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	0,   // 85: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	22,  // 86: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	22,  // 87: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	22,  // 88: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	20,  // 89: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	27,  // 90: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	80,  // 91: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	31,  // 92: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	25,  // 93: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	32,  // 94: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	34,  // 95: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	39,  // 96: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	99,  // 97: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	30,  // 98: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	43,  // 99: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	41,  // 100: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	109, // 101: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	22,  // 102: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	33,  // 103: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	1,   // 104: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	50,  // 105: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	99,  // 106: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	110, // 107: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	86,  // 108: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	41,  // 109: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	25,  // 110: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	80,  // 111: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	111, // 112: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	2,   // 113: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	45,  // 114: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	50,  // 115: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	49,  // 116: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	33,  // 117: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	80,  // 118: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	3,   // 119: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	51,  // 120: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	59,  // 121: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	58,  // 122: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	112, // 123: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	59,  // 124: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	61,  // 125: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	113, // 126: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	56,  // 127: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	114, // 128: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	114, // 129: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	59,  // 130: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	62,  // 131: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	61,  // 132: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	60,  // 133: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	64,  // 134: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	82,  // 135: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	65,  // 136: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	115, // 137: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	116, // 138: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	77,  // 139: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	76,  // 140: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	72,  // 141: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	73,  // 142: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	80,  // 143: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	79,  // 144: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	71,  // 145: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	33,  // 146: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	27,  // 147: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	70,  // 148: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	44,  // 149: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	66,  // 150: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	80,  // 151: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	78,  // 152: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	79,  // 153: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	4,   // 154: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	50,  // 155: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	22,  // 156: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	25,  // 157: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	80,  // 158: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	159, // [159:159] is the sub-list for method output_type
+	159, // [159:159] is the sub-list for method input_type
+	159, // [159:159] is the sub-list for extension type_name
+	159, // [159:159] is the sub-list for extension extendee
+	0,   // [0:159] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -8704,23 +8815,24 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Query_Resolutions)(nil),
 		(*Query_Configuration)(nil),
 		(*Query_Approvals)(nil),
+		(*Query_StoppedIntent)(nil),
 		(*Query_OfferedBy)(nil),
 		(*Query_HasReached)(nil),
 	}
 	file_internal_transport_wire_log_proto_msgTypes[22].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[24].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[28].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[64].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[65].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[71].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[74].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[66].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[72].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[75].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   77,
+			NumMessages:   78,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

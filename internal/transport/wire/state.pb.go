@@ -1638,11 +1638,12 @@ type LaneRow struct {
 	DecidedId     uint64                 `protobuf:"fixed64,4,opt,name=decided_id,json=decidedId,proto3" json:"decided_id,omitempty"`
 	Gateway       uint64                 `protobuf:"fixed64,5,opt,name=gateway,proto3" json:"gateway,omitempty"` // its relay, or 0
 	Grant         uint64                 `protobuf:"varint,6,opt,name=grant,proto3" json:"grant,omitempty"`
-	ProgressUs    int64                  `protobuf:"varint,7,opt,name=progress_us,json=progressUs,proto3" json:"progress_us,omitempty"` // when there was last a verdict, or the relay was sent every intent
-	Trouble       string                 `protobuf:"bytes,8,opt,name=trouble,proto3" json:"trouble,omitempty"`                          // as last reported
-	FailingUs     int64                  `protobuf:"varint,9,opt,name=failing_us,json=failingUs,proto3" json:"failing_us,omitempty"`    // since when its relay's requests have failed, or 0
-	FullUs        int64                  `protobuf:"varint,10,opt,name=full_us,json=fullUs,proto3" json:"full_us,omitempty"`            // since when seals have been waiting for room
-	Stopped       bool                   `protobuf:"varint,11,opt,name=stopped,proto3" json:"stopped,omitempty"`                        // its intents are parked for an operator
+	ProgressUs    int64                  `protobuf:"varint,7,opt,name=progress_us,json=progressUs,proto3" json:"progress_us,omitempty"`          // when there was last a verdict, or the relay was sent every intent
+	Trouble       string                 `protobuf:"bytes,8,opt,name=trouble,proto3" json:"trouble,omitempty"`                                   // as last reported
+	FailingUs     int64                  `protobuf:"varint,9,opt,name=failing_us,json=failingUs,proto3" json:"failing_us,omitempty"`             // since when its relay's requests have failed, or 0
+	FullUs        int64                  `protobuf:"varint,10,opt,name=full_us,json=fullUs,proto3" json:"full_us,omitempty"`                     // since when seals have been waiting for room
+	Stopped       bool                   `protobuf:"varint,11,opt,name=stopped,proto3" json:"stopped,omitempty"`                                 // its intents are parked for an operator
+	StoppedIds    []uint64               `protobuf:"fixed64,12,rep,packed,name=stopped_ids,json=stoppedIds,proto3" json:"stopped_ids,omitempty"` // the ids of all that it had then, by number
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1752,6 +1753,13 @@ func (x *LaneRow) GetStopped() bool {
 		return x.Stopped
 	}
 	return false
+}
+
+func (x *LaneRow) GetStoppedIds() []uint64 {
+	if x != nil {
+		return x.StoppedIds
+	}
+	return nil
 }
 
 // RetryState is what an attempt leaves to the next attempt of its id, if it lost a deadlock, or if its approval request
@@ -3619,7 +3627,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\bsince_us\x18\x03 \x01(\x03R\asinceUs\x12*\n" +
 	"\arevoked\x18\x04 \x01(\v2\x10.sluice.v1.ErrorR\arevoked\x12\x12\n" +
 	"\x04owed\x18\x05 \x03(\tR\x04owed\x12-\n" +
-	"\bdeferred\x18\x06 \x03(\v2\x11.sluice.wire.WaitR\bdeferred\"\xbb\x02\n" +
+	"\bdeferred\x18\x06 \x03(\v2\x11.sluice.wire.WaitR\bdeferred\"\xdc\x02\n" +
 	"\aLaneRow\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -3635,7 +3643,9 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"failing_us\x18\t \x01(\x03R\tfailingUs\x12\x17\n" +
 	"\afull_us\x18\n" +
 	" \x01(\x03R\x06fullUs\x12\x18\n" +
-	"\astopped\x18\v \x01(\bR\astopped\">\n" +
+	"\astopped\x18\v \x01(\bR\astopped\x12\x1f\n" +
+	"\vstopped_ids\x18\f \x03(\x06R\n" +
+	"stoppedIds\">\n" +
 	"\n" +
 	"RetryState\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1a\n" +

@@ -187,6 +187,9 @@ func (c *Table) WakeWaitersOn(r *resources.Row) {
 	}
 }
 
+// WakeWaitersOnName is WakeWaitersOn for a resource that has no row, such as an ordering key.
+func (c *Table) WakeWaitersOnName(resource string) { c.wakeAll(c.byResource[resource]) }
+
 // WakeWaitersOf wakes the waits for the reconciliation that started at a position.
 func (c *Table) WakeWaitersOf(reconciliation uint64) { c.wakeAll(c.byReconciliation[reconciliation]) }
 

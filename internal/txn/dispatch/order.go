@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/table"
 )
 
 // An effect follows the last one under each of its ordering keys, and any that it is told to follow. If that one is in
@@ -42,6 +43,11 @@ func (d *Dispatcher) Add(e *wire.Effect, ancestor uint64, after ...Ref) {
 	}
 	d.count(e)
 	d.send(home, item)
+}
+
+// HasKey reports whether an effect with an ordering key has yet to finish.
+func (d *Dispatcher) HasKey(key string) bool {
+	return d.keys.find(table.HashName(key), key) != nil || d.keys.old.Get(key) != nil
 }
 
 func (d *Dispatcher) follow(item *wire.Item, first Ref) {

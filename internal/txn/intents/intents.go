@@ -56,6 +56,7 @@ type Table struct {
 	locks       frontier.Table
 	escrow      map[string]*escrow // by record
 	byTimestamp map[frontier.Timestamp]*attempts.Attempt
+	byLaneKey   map[string][]*attempts.Attempt // by the ordering keys of their statements in a lane
 	// embeddedVersions counts the intents that use embedded records, by the version of their configuration.
 	embeddedVersions map[uint64]int
 }
@@ -67,6 +68,7 @@ func Load(set *table.Set, log *cluster.State, owner Owner, parts Parts) *Table {
 		accounts: parts.Accounts, outbox: parts.Outbox,
 		rows: table.Resident[uint64, wire.PendingIntent](set, 'i'), lanes: table.Resident[string, lane](set, 'n'),
 		escrow: map[string]*escrow{}, byTimestamp: map[frontier.Timestamp]*attempts.Attempt{}, embeddedVersions: map[uint64]int{},
+		byLaneKey: map[string][]*attempts.Attempt{},
 	}
 	byNumber := func(a, b *wire.PendingIntent) int { return cmp.Compare(a.Number, b.Number) }
 	for _, intent := range slices.SortedFunc(in.rows.All(), byNumber) {
@@ -259,5 +261,5 @@ func RowOf(v *wire.Verdict, resource string) *wire.Row {
 
 // Empty reports whether no intent is pending.
 func (in *Table) Empty() bool {
-	return in.rows.Len()+len(in.byTimestamp)+len(in.escrow) == 0 && in.locks.Empty()
+	return in.rows.Len()+len(in.byTimestamp)+len(in.escrow)+len(in.byLaneKey) == 0 && in.locks.Empty()
 }

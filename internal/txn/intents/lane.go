@@ -208,10 +208,25 @@ func (in *Table) TakeVerdicts(report *wire.Verdicts) {
 // some that the log has not. Nobody can then say from the numbers which intents it has applied.
 func (in *Table) stopLane(l *lane) {
 	l.Stopped = true
+	if in.log.Level() >= 3 {
+		for _, t := range l.intents {
+			l.StoppedIds = append(l.StoppedIds, intentID(t))
+		}
+	}
 	reason := fmt.Sprintf("the database and the log disagree, so it is not known whether this commit was applied: %s", l.Trouble)
 	for _, t := range l.intents {
 		in.outbox.Park(in.Effect(t), &wire.Result{Kind: wire.Result_IN_DOUBT, Reason: reason})
 	}
+}
+
+// StoppedIntent describes the intent that a parked effect stands for. It returns nil unless that is in a stopped lane.
+func (in *Table) StoppedIntent(e *wire.Effect) *wire.StoppedIntent {
+	number := in.rows.Get(e.GetLinks().GetIntent()).GetNumber()
+	if number == 0 {
+		return nil
+	}
+	l := in.lanes.Get(e.Service)
+	return &wire.StoppedIntent{Service: l.Service, Incarnation: l.Incarnation, Decided: l.Decided, Ids: l.StoppedIds, Number: number}
 }
 
 // RetryStopped takes an operator's word that a parked intent of a lane was not applied, and
@@ -240,6 +255,16 @@ func (in *Table) restartLane(l *lane) {
 	in.lanes.Edit(service)
 	*l = lane{}
 	l.Service, l.Incarnation = service, in.log.Next()
+}
+
+// BusyLanes returns the databases whose lanes have intents.
+func (in *Table) BusyLanes() (services []string) {
+	for _, l := range in.allLanes() {
+		if len(l.intents) > 0 {
+			services = append(services, l.Service)
+		}
+	}
+	return services
 }
 
 // AwaitedRelay returns the gateway from which a database's lane awaits verdicts, or 0 if it awaits none.

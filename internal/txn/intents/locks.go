@@ -92,7 +92,7 @@ func usesOf(t *attempts.Attempt, seal *wire.Seal) iter.Seq[use] {
 		resources, key := frontier.Add, frontier.Add
 		if held.Decided && inLane {
 			add(frontier.LogCall, frontier.Write, held.Resources...)
-			continue
+			continue // order.go sees to its ordering key
 		}
 		if held.Decided {
 			key = frontier.Write
@@ -118,6 +118,7 @@ func escrowed(a *wire.Access) bool {
 func (in *Table) lock(t *attempts.Attempt, seal *wire.Seal) {
 	in.byTimestamp[t.Age()] = t
 	in.countVersion(seal, +1)
+	in.lockLaneKeys(t, seal)
 	for u := range usesOf(t, seal) {
 		if u.locks != frontier.LogCall {
 			in.locks.Add(frontier.Claim{Timestamp: t.Age(), Resource: u.resource, Mode: u.locks})
@@ -142,6 +143,7 @@ func (in *Table) lock(t *attempts.Attempt, seal *wire.Seal) {
 func (in *Table) unlock(t *attempts.Attempt, seal *wire.Seal) {
 	delete(in.byTimestamp, t.Age())
 	in.countVersion(seal, -1)
+	in.unlockLaneKeys(t, seal)
 	for u := range usesOf(t, seal) {
 		if u.locks != frontier.LogCall {
 			in.locks.Remove(frontier.Claim{Timestamp: t.Age(), Resource: u.resource, Mode: u.locks})

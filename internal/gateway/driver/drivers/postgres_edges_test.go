@@ -16,9 +16,7 @@ import (
 	"time"
 
 	"sluice/client"
-	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
-	"sluice/internal/lab/knownbug"
 )
 
 // pgEdgeShop makes a database, and returns a shop whose configuration is the service s and then tools.
@@ -51,9 +49,6 @@ func pgEdgeCalls(calls ...call) func(context.Context, *client.Tx) (string, error
 
 // A prepared parameter keeps its type after ALTER TABLE. The lane parses its statements anew, and Send must too.
 func TestPGEdgeStatementAfterAColumnIsWidened(t *testing.T) {
-	if knownbug.Open(t, "stale-parameter-types") {
-		return
-	}
 	const tools = `connections = 1
 		[tools.record]
 		service = "s"
@@ -103,9 +98,6 @@ const pgEdgeOwnCodeTools = `
 
 // An application's own SQLSTATE is a refusal in the lane. Outside it, it must be one too.
 func TestPGEdgeOwnSQLStateIsARefusal(t *testing.T) {
-	if knownbug.Open(t, "own-sqlstate") {
-		return
-	}
 	const limit = 15 * time.Second
 	for name, calls := range map[string][]call{
 		"reversible": {{"hold", client.Args{"k": "a", "n": 10}}},
@@ -127,9 +119,6 @@ func TestPGEdgeOwnSQLStateIsARefusal(t *testing.T) {
 
 // Only a password is a credential. A user's or a host's name in a row is the user's data.
 func TestPGEdgeReadIsNotAlteredForTheNameOfItsUserOrHost(t *testing.T) {
-	if knownbug.Open(t, "user-and-host-redacted") {
-		return
-	}
 	db := pgtest.Start(t)
 	db.Run(t, `CREATE ROLE tidewater LOGIN SUPERUSER; CREATE TABLE contacts (mail text, link text);
 		INSERT INTO contacts VALUES ('ops@tidewater.example', 'http://127.0.0.1/a')`)
@@ -144,11 +133,8 @@ func TestPGEdgeReadIsNotAlteredForTheNameOfItsUserOrHost(t *testing.T) {
 	c.wantResults(`{"rows":[{"mail":"ops@tidewater.example","link":"http://127.0.0.1/a"}],"count":1}`, call{"contacts", nil})
 }
 
-// A statement in the lane must not overtake an earlier effect that has its ordering key. The file may be refused instead.
+// A statement in the lane must not overtake an earlier effect that has its ordering key.
 func TestPGEdgeLaneKeepsAnOrderingKey(t *testing.T) {
-	if knownbug.Open(t, "lane-ignores-order") {
-		return
-	}
 	s := pgEdgeShop(t, "CREATE TABLE parcels (id int PRIMARY KEY, state text); INSERT INTO parcels VALUES (1, 'new')", `
 		[tools.ship]
 		service = "s"
@@ -172,21 +158,19 @@ func TestPGEdgeLaneKeepsAnOrderingKey(t *testing.T) {
 	}))
 	defer carrier.Close()
 	s.config += fmt.Sprintf("url = %q", carrier.URL)
-	if _, err := catalog.Parse("config", []byte(s.config)); err != nil && strings.Contains(err.Error(), "order") {
-		return
-	}
 	c := s.start()
 	c.commit(call{"book", client.Args{}}, call{"ship", client.Args{"id": 1}})
 	c.commit(call{"deliver", client.Args{"id": 1}})
 	c.Drain(t)
 	s.want("SELECT state FROM parcels", "delivered")
+	_, err := pgEdgeRun(c, maxWait, pgEdgeCalls(call{"ship", client.Args{"id": 1}}, call{"deliver", client.Args{"id": 1}}))
+	if err == nil || !strings.Contains(err.Error(), "would overtake") {
+		t.Errorf("in one workflow: got %v, want a refusal of the second call", err)
+	}
 }
 
 // A rehearsal that holds one of the pool's connections must not wait for a second.
 func TestPGEdgeRehearsalsDoNotDeadlockThePool(t *testing.T) {
-	if knownbug.Open(t, "rehearsal-pool") {
-		return
-	}
 	s := pgEdgeShop(t, `
 		CREATE TABLE lines (k text PRIMARY KEY, n int NOT NULL);
 		CREATE TABLE totals (k text PRIMARY KEY, n int NOT NULL);
@@ -226,9 +210,6 @@ func TestPGEdgeRehearsalsDoNotDeadlockThePool(t *testing.T) {
 
 // An add to a generated column must be refused, and not be dropped while the rest of its workflow commits.
 func TestPGEdgeWriteToAGeneratedColumn(t *testing.T) {
-	if knownbug.Open(t, "generated-column") {
-		return
-	}
 	s := pgEdgeShop(t, `CREATE TABLE bins (k text PRIMARY KEY, size int, used int, free int GENERATED ALWAYS AS (size - used) STORED);
 		INSERT INTO bins VALUES ('a', 10, 0)`, `
 		[records]
@@ -252,9 +233,6 @@ func TestPGEdgeWriteToAGeneratedColumn(t *testing.T) {
 
 // Verdicts that only tell a run what its own writes have stored must not count as another program's interference.
 func TestPGEdgeWorkflowReadsBackManyOfItsOwnWrites(t *testing.T) {
-	if knownbug.Open(t, "sixteen-read-backs") {
-		return
-	}
 	s := pgEdgeShop(t, "CREATE TABLE lines (k int PRIMARY KEY, price numeric(8,2))", `
 		[records]
 		lines = { service = "s", table = "lines", key_columns = ["k"], columns = ["price"] }
@@ -262,7 +240,7 @@ func TestPGEdgeWorkflowReadsBackManyOfItsOwnWrites(t *testing.T) {
 		put = { records = "lines", op = "put", key = "{k}", value = "row" }
 		get = { records = "lines", op = "get", key = "{k}" }`)
 	c := s.start()
-	for _, lines := range []int{15, 16} {
+	for _, lines := range []int{15, 16, 50} {
 		var calls []call
 		for i := range lines {
 			k := 100*lines + i
@@ -276,9 +254,6 @@ func TestPGEdgeWorkflowReadsBackManyOfItsOwnWrites(t *testing.T) {
 
 // After the commonest of migrations, a valid statement must not be refused for the type that its column used to have.
 func TestPGEdgeStatementAfterAnIDBecomesBigint(t *testing.T) {
-	if knownbug.Open(t, "stale-parameter-types") {
-		return
-	}
 	s := pgEdgeShop(t, "CREATE TABLE visits (id int)", `connections = 1
 		[tools]
 		record = { service = "s", tier = "irreversible", request = { sql = "INSERT INTO visits VALUES ($1)", params = ["{id}"] } }`)
@@ -293,9 +268,6 @@ func TestPGEdgeStatementAfterAnIDBecomesBigint(t *testing.T) {
 
 // A statement may set the role or the search path for itself. Sluice's own bookkeeping must not run under those.
 func TestPGEdgeStatementThatSetsItsRoleOrPathIsDelivered(t *testing.T) {
-	if knownbug.Open(t, "statement-sets-role") {
-		return
-	}
 	for name, setting := range map[string]string{"role": "ROLE tenant", "path": "search_path = tenant"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -314,5 +286,27 @@ func TestPGEdgeStatementThatSetsItsRoleOrPathIsDelivered(t *testing.T) {
 			}
 			s.want("SELECT id FROM tenant.invoices ORDER BY id", "1;2")
 		})
+	}
+}
+
+// A trigger that copies from a busy row leaves another value each time, as now() does. That is no reason to refuse for good.
+func TestPGEdgeCopyOfABusyRowIsNotTakenForTheClock(t *testing.T) {
+	s := pgEdgeShop(t, `CREATE TABLE rate (n int); INSERT INTO rate VALUES (0); CREATE TABLE quotes (k text PRIMARY KEY, n int);
+		CREATE FUNCTION price() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN new.n = (SELECT n FROM rate); RETURN new; END $$;
+		CREATE TRIGGER price BEFORE INSERT ON quotes FOR EACH ROW EXECUTE FUNCTION price()`, `
+		[records]
+		quotes = { service = "s", table = "quotes", key_columns = ["k"], columns = ["n"] }
+		[tools]
+		put = { records = "quotes", op = "put", key = "{k}", value = "row" }
+		get = { records = "quotes", op = "get", key = "{k}" }`)
+	quote, runs := pgEdgeCalls(call{"put", client.Args{"k": "a", "row": client.Args{}}}, call{"get", client.Args{"k": "a"}}), 0
+	got, err := pgEdgeRun(s.start(), maxWait, func(ctx context.Context, tx *client.Tx) (string, error) {
+		if runs++; runs <= 8 {
+			defer s.db.Run(t, "UPDATE rate SET n = n + 1")
+		}
+		return quote(ctx, tx)
+	})
+	if err != nil || got != `{"n":8}` {
+		t.Errorf("got %s and %v", got, err)
 	}
 }

@@ -3,6 +3,7 @@ package pgdriver
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -12,12 +13,14 @@ import (
 
 // SQLSTATEs.
 const (
-	guardFailed       = "SL001" // raised by sluice_unexpected, in schema.sql
-	protocolViolation = "08P01" // as when a statement is given the wrong number of parameters
-	uniqueViolation   = "23505"
-	lockNotAvailable  = "55P03"
-	deadlockDetected  = "40P01"
-	queryCanceled     = "57014"
+	guardFailed          = "SL001" // raised by sluice_unexpected, in schema.sql
+	protocolViolation    = "08P01" // as when a statement is given the wrong number of parameters
+	uniqueViolation      = "23505"
+	readOnlyTransaction  = "25006"
+	serializationFailure = "40001"
+	lockNotAvailable     = "55P03"
+	deadlockDetected     = "40P01"
+	queryCanceled        = "57014"
 )
 
 // raiseRoutine is the source of every error that PL/pgSQL's RAISE makes.
@@ -32,6 +35,10 @@ func misfitf(format string, args ...any) error {
 func hasCode(err error, code string) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
 	return ok && failure.Code == code
+}
+
+func hasPrefix(code string, prefixes ...string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(code, prefix) })
 }
 
 // cause is what an error in one of an intent's steps says about that intent.
@@ -58,14 +65,7 @@ func causeOf(err error) cause {
 	if !ok || failure.SeverityUnlocalized != "ERROR" {
 		return causeSession
 	}
-	is := func(prefixes ...string) bool {
-		for _, prefix := range prefixes {
-			if strings.HasPrefix(failure.Code, prefix) {
-				return true
-			}
-		}
-		return false
-	}
+	is := func(prefixes ...string) bool { return hasPrefix(failure.Code, prefixes...) }
 	// A trigger can raise any code, and that says nothing about the server.
 	raised := failure.Routine == raiseRoutine
 	switch {

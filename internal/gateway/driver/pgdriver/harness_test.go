@@ -23,12 +23,13 @@ const maxWait = time.Minute
 // lab is a database, a driver for it, and a lane.
 type lab struct {
 	testing.TB
-	db      *pgtest.Database
-	url     string
-	timeout string
-	config  string
-	catalog *catalog.Catalog
-	driver  *pgdriver.Driver
+	db          *pgtest.Database
+	url         string
+	timeout     string
+	connections int
+	config      string
+	catalog     *catalog.Catalog
+	driver      *pgdriver.Driver
 
 	grant, after uint64
 	// stepwise makes every intent start with a statement that has min_rows, which no plan can hold.
@@ -57,7 +58,7 @@ func runModes(t *testing.T, checks map[string]func(*lab), modes ...bool) {
 }
 
 func newLab(t testing.TB, db *pgtest.Database) *lab {
-	return &lab{TB: t, db: db, url: db.URL, timeout: "1m", grant: 1}
+	return &lab{TB: t, db: db, url: db.URL, timeout: "1m", connections: 4, grant: 1}
 }
 
 // collection configures records with the name of their table, whose key is the column k.
@@ -86,7 +87,7 @@ func (l *lab) start(schema string, config ...string) {
 // open replaces the driver with one that remembers nothing.
 func (l *lab) open() {
 	l.Helper()
-	service := fmt.Sprintf("[services.s]\ndriver = 'postgres'\nurl = %q\ntimeout = %q\nconnections = 4\n", l.url, l.timeout)
+	service := fmt.Sprintf("[services.s]\ndriver = 'postgres'\nurl = %q\ntimeout = %q\nconnections = %d\n", l.url, l.timeout, l.connections)
 	var err error
 	l.catalog, err = catalog.Parse("sluice.toml", []byte(service+l.config))
 	l.must(err)
@@ -274,6 +275,25 @@ func (l *lab) wantVerdicts(verdicts []*wire.Verdict, want string) []*wire.Verdic
 func (l *lab) decide(want string, intents ...steps) []*wire.Verdict {
 	l.Helper()
 	return l.wantVerdicts(l.finish(l.batch(intents...)), want)
+}
+
+// settle takes the verdicts of a batch, and sends the intents that were rationed again, as their gateways would.
+// On a busy machine any statement can be slow.
+func (l *lab) settle(verdicts []*wire.Verdict, intents ...steps) []*wire.Verdict {
+	l.Helper()
+	for i := range verdicts {
+		l.await(func() bool {
+			if isRationed(verdicts[i]) {
+				verdicts[i] = l.finish(l.batch(intents[i]))[0]
+			}
+			return !isRationed(verdicts[i])
+		})
+	}
+	return verdicts
+}
+
+func isRationed(v *wire.Verdict) bool {
+	return v.Kind == wire.Verdict_BUSY && strings.Contains(v.Reason, "their share of the lane")
 }
 
 // one decides a single intent.

@@ -58,6 +58,7 @@ type laneSession struct {
 	rowCreated  bool
 	redescribed int // transactions in a row that were rolled back because a table had been altered
 	lastUsed    time.Time
+	notifiers   notifiers
 }
 
 // maxRedescribed tells a migration from an intent whose own statement alters a table.
@@ -119,7 +120,7 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 // decideOnce makes one transaction. It may leave that open, for the caller to roll back.
 func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.Batch) ([]*wire.Verdict, driver.Answer, error) {
 	t := &transaction{driver: d, conn: s.conn, began: time.Now(), tables: map[*catalog.Records]*table{}, guesses: map[*usage]*stored{}}
-	at, unnamable, err := s.begin(ctx, t)
+	at, unnamable, err := s.begin(ctx, t, len(batch.Intents) > 1)
 	if err != nil {
 		return nil, driver.Answer{}, err
 	}
@@ -164,8 +165,8 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 }
 
 // begin starts a transaction and locks the lane's row. It also returns a constraint
-// whose declared mode could not be restored after an intent, if there is one.
-func (s *laneSession) begin(ctx context.Context, t *transaction) (at *progress, unnamable string, err error) {
+// whose declared mode could not be restored after an intent, if there is one. shared says that several intents are waiting.
+func (s *laneSession) begin(ctx context.Context, t *transaction, shared bool) (at *progress, unnamable string, err error) {
 	var immediate []string
 	queries := []query{{sql: "BEGIN"}}
 	if !s.rowCreated {
@@ -182,6 +183,9 @@ func (s *laneSession) begin(ctx context.Context, t *transaction) (at *progress, 
 				unnamable = string(c[0])
 			}
 		}})
+	if shared {
+		queries = append(queries, s.notifiers.refresh())
+	}
 	_, err = exchange(ctx, s.conn, queries...)
 	switch {
 	case hasCode(err, lockNotAvailable):
@@ -192,7 +196,7 @@ func (s *laneSession) begin(ctx context.Context, t *transaction) (at *progress, 
 		s.rowCreated = false
 		return nil, "", errRedo
 	}
-	s.rowCreated = true
+	s.rowCreated, t.codeNotifies = true, s.notifiers.exist
 	t.restoreModes = []query{{sql: "SET CONSTRAINTS ALL DEFERRED"}}
 	if len(immediate) > 0 {
 		t.restoreModes = append(t.restoreModes, query{sql: "SET CONSTRAINTS " + strings.Join(immediate, ", ") + " IMMEDIATE"})
@@ -222,6 +226,8 @@ func (p *progress) check(batch *driver.Batch) driver.Answer {
 		id = batch.Intents[p.decided-batch.After-1].ID
 	}
 	switch {
+	case p.grant == closedGrant:
+		return mismatch("an operator has closed this lane. A copy of this cluster uses the same database, or this relay has been replaced")
 	case p.decided < batch.After:
 		return mismatch("the database has decided %d workflows, but the log has its verdicts for %d. It has lost committed "+
 			"writes in a restore or a failover, or the url names another database", p.decided, batch.After)

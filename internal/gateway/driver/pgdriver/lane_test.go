@@ -220,10 +220,14 @@ func alteringStatement(l *lab) {
 	l.timeout = "10m" // the verdict must not depend on a time-out
 	l.start(stockSchema, stockConfig, statement("alter", "bufferable", "ALTER TABLE stock ADD x int", ""),
 		statement("truncate", "bufferable", "TRUNCATE stock", ""))
-	l.driver.Unration() // see TestQuickKindsAreNotRationed
 	add := l.add("stock/a", 1)
-	l.decide("accepted refused accepted", steps{add}, steps{add, l.call("alter", "{}")}, steps{l.call("truncate", "{}"), add})
-	l.want("SELECT * FROM stock", "a,1")
+	intents := []steps{{add}, {add, l.call("alter", "{}")}, {l.call("truncate", "{}"), add}}
+	verdicts := l.wantVerdicts(l.settle(l.finish(l.batch(intents...)), intents...), "accepted refused accepted")
+	want := "a,1"
+	if verdicts[0].Number > verdicts[2].Number { // the first was rationed, and so came after the truncation
+		want = "a,2"
+	}
+	l.want("SELECT * FROM stock", want)
 }
 
 // timeouts counts the verdicts for which the lane waited for a lock.

@@ -47,14 +47,15 @@ func slowRead(l *lab) {
 func TestIntentsThatAreStaleTogetherAreNotEachPipelinedFirst(t *testing.T) {
 	runAll(t, map[string]func(*lab){"stock has come back": func(l *lab) {
 		l.start(stockSchema, stockConfig)
-		l.driver.Unration() // see TestQuickKindsAreNotRationed
 		l.one("accepted", l.add("stock/a", 1))
 		before, _ := l.driver.LaneTraffic()
 		toldNo := slices.Repeat([]steps{{refused(l.add("stock/a", -1))}}, 50)
-		l.decide(strings.Repeat("stale ", 50)+"accepted", append(toldNo, steps{l.add("stock/a", -1)})...)
+		intents := append(toldNo, steps{l.add("stock/a", -1)})
+		verdicts := l.finish(l.batch(intents...))
 		if after, _ := l.driver.LaneTraffic(); after-before > 75 {
 			l.Fatalf("50 stale intents took %d round trips", after-before)
 		}
+		l.wantVerdicts(l.settle(verdicts, intents...), strings.Repeat("stale ", 50)+"accepted")
 	}})
 }
 

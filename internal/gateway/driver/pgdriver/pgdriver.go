@@ -5,6 +5,7 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -22,19 +23,25 @@ import (
 //go:embed schema.sql
 var schema string
 
-// beginSQL follows BEGIN for a call that has a transaction to itself, and so may wait for locks.
-const beginSQL = "SET LOCAL lock_timeout = 0; " + durableSQL
+const (
+	waitForLocksSQL = "SET LOCAL lock_timeout = 0"
+	// beginSQL follows BEGIN for a call that has a transaction to itself, and so may wait for locks.
+	beginSQL = waitForLocksSQL + "; " + durableSQL
+)
 
 // Driver is a driver.Decider for one database.
 type Driver struct {
 	driver.Unsupported
-	service  *catalog.Service
-	pool     *pgxpool.Pool
-	redactor *driver.Redactor
-	timeZone string
-	prepared atomic.Bool // its own tables exist
-	indexing sync.Once   // of documents
-	shares   *shares
+	service   *catalog.Service
+	pool      *pgxpool.Pool
+	timeZone  string
+	prepared  atomic.Bool // its own tables exist
+	indexing  sync.Once   // of documents
+	shares    *shares
+	exporting chan struct{} // limits the sessions that Varies opens
+
+	secrets     *driver.Redactor // for errors: all that came from the environment
+	credentials *driver.Redactor // for results: only passwords, since rows may well hold the name of a user, a host or a database
 
 	tables     sync.Map // *catalog.Records to *table
 	parameters sync.Map // a statement's SQL to parameterTypes
@@ -62,8 +69,12 @@ func New(service *catalog.Service) (*Driver, error) {
 	config.ConnConfig.DefaultQueryExecMode = pgx.QueryExecModeCacheStatement // parameters never enter the SQL text
 	config.ConnConfig.RuntimeParams["application_name"] = "sluice"
 	config.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"
-	secrets := append([]string{config.ConnConfig.Password}, service.Secrets...)
-	d := &Driver{service: service, redactor: driver.NewRedactor(secrets), timeZone: "UTC", shares: newShares(service.Postgres.Connections)}
+	d := &Driver{service: service, timeZone: "UTC", shares: newShares(service.Postgres.Connections), exporting: make(chan struct{}, 1)}
+	passwords := []string{config.ConnConfig.Password}
+	if address, err := url.Parse(service.Postgres.URL); err == nil {
+		passwords = append(passwords, address.Query()["sslpassword"]...)
+	}
+	d.secrets, d.credentials = driver.NewRedactor(slices.Concat(passwords, service.Secrets)), driver.NewRedactor(passwords)
 	for name, value := range config.ConnConfig.RuntimeParams {
 		if strings.EqualFold(name, "timezone") {
 			d.timeZone = value
@@ -143,7 +154,8 @@ func (d *Driver) attempt(ctx context.Context, tx pgx.Tx, body work) (driver.Answ
 	answer, err := body(ctx, tx)
 	if err == nil && answer.Kind == driver.Done {
 		// A deferred constraint would otherwise fail the COMMIT, too late to be recorded.
-		if _, err = tx.Exec(ctx, "SET CONSTRAINTS ALL IMMEDIATE"); err == nil {
+		// The release also ends a read-only mode that the statement has set.
+		if _, err = tx.Exec(ctx, checkConstraintsSQL+"; RELEASE attempt"); err == nil {
 			return answer, nil
 		}
 	}
@@ -184,26 +196,25 @@ func createOwnTables(ctx context.Context, conn *pgconn.PgConn) error {
 // lockSchemaSQL starts one implicit transaction. The lock is for gateways that start together.
 const lockSchemaSQL = "SET LOCAL lock_timeout = 0; SELECT pg_advisory_xact_lock(hashtext('sluice'));"
 
-// refusals are the SQLSTATE classes that blame the statement or its values, and
-// not the moment: data, constraints, syntax and privileges, limits, raised exceptions.
-var refusals = []string{"0A", "21", "22", "23", "27", "2F", "38", "39", "3F", "42", "44", "54", "P0"}
-
-const readOnlyTransaction = "25006"
-
 // errMisfit is wrapped by the error for a request that the configuration or the values rule out.
 var errMisfit = errors.New("the request cannot be made")
 
+// refusal reports whether an error outside the lane blames the request, and not the moment. As in the lane, an error
+// that is not known to pass is a refusal: a call that is retried for an application's own SQLSTATE would never end.
 func (d *Driver) refusal(err error, mode pgx.TxAccessMode) (answer driver.Answer, refused bool) {
-	if errors.Is(err, errMisfit) {
-		return driver.Answer{Kind: driver.Refused, Reason: err.Error()}, true
-	}
 	failure, ok := errors.AsType[*pgconn.PgError](err)
 	switch {
-	case !ok, failure.Routine == "RevalidateCachedQuery": // a table was altered; the next attempt prepares anew
+	case !ok:
+		refused = errors.Is(err, errMisfit)
+	case failure.Routine == raiseRoutine: // these codes are how an application asks for another try
+		refused = !slices.Contains([]string{serializationFailure, deadlockDetected, lockNotAvailable}, failure.Code)
+	case failure.Routine == "RevalidateCachedQuery": // a table was altered; the next attempt prepares anew
 	case failure.Code == readOnlyTransaction: // a read that writes, or else a standby
 		refused = mode == pgx.ReadOnly
+	case hasPrefix(failure.Code, "08", "25P02", "26", "55006", "72", "HV"):
+		// A connection or a foreign server has failed, an object is in use, or a snapshot is too old.
 	default:
-		refused = slices.Contains(refusals, fmt.Sprintf("%.2s", failure.Code))
+		refused = causeOf(err) == causeIntent
 	}
 	return d.failed(driver.Refused, err), refused
 }
@@ -217,7 +228,7 @@ func (d *Driver) failed(kind driver.Kind, err error) driver.Answer {
 		return driver.Answer{Kind: kind, Reason: err.Error()}
 	}
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return driver.Answer{Kind: kind, Reason: fmt.Sprintf("service %s answered %s: %s", d.service.Name, failure.Code, d.redactor.Quote(failure.Message))}
+		return driver.Answer{Kind: kind, Reason: fmt.Sprintf("service %s answered %s: %s", d.service.Name, failure.Code, d.secrets.Quote(failure.Message))}
 	}
 	return driver.Answer{Kind: kind, Reason: "no answer: " + driver.Describe(err)}
 }

@@ -32,19 +32,30 @@ type planner struct {
 	expected map[*usage]value // a record is missing if its value is not known
 }
 
-// planOf returns nil for an intent that needs the driver to judge a result before it may go on.
+// planOf returns nil for an attempt that needs the driver to judge a result before it may go on.
 // guesses has the likely values of the records that the intent overwrites without reading them.
-func planOf(steps []driver.Step, uses []*usage, guesses map[*usage]*stored) *plan {
+func planOf(a *attempt, guesses map[*usage]*stored) *plan {
 	p := &planner{plan: plan{written: map[*usage]value{}}, expected: map[*usage]value{}}
-	for _, u := range uses {
+	for _, u := range a.distinct {
 		if guess := guesses[u]; guess != nil {
 			p.expected[u] = guess.value
 		}
 	}
-	for i := range steps {
+	for i := range a.Steps {
 		p.step = i
-		if !p.add(&steps[i], uses[i]) {
+		if !p.add(&a.Steps[i], a.uses[i]) {
 			return nil
+		}
+	}
+	for _, u := range a.distinct { // see stepper.confirmAbsent
+		first := &a.Steps[u.firstStep]
+		switch {
+		case !first.Exact || len(first.Before) > 0:
+		case a.userSteps > 0:
+			return nil
+		case !u.writes: // a write has inserted the row, which locks its key
+			p.step = u.firstStep
+			p.expect(u, nil)
 		}
 	}
 	return &p.plan
@@ -182,6 +193,8 @@ func (p *planner) overwrite(u *usage, after value) (ok bool) {
 		q := b.query("WITH w AS (" + u.deleteSQL() + " RETURNING 1) SELECT sluice_unexpected() WHERE NOT EXISTS (SELECT FROM w)")
 		p.queue(q)
 		p.written[u] = nil
+	case before == nil && len(u.generated(after)) > 0: // see stepper.checkGenerated
+		return false
 	case before == nil:
 		// If another program has inserted the row meanwhile, this fails and overwrites nothing.
 		p.write(u, b, b.insertSQL(after), nil)

@@ -1,14 +1,15 @@
 package pgdriver
 
 import (
+	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/txn/record"
 )
@@ -24,10 +25,7 @@ func (d *Driver) Rehearse(ctx context.Context, deadline time.Time, steps []drive
 	}
 	var value []byte
 	if err == nil {
-		err = d.readApart(ctx, d.longLimit(), func(t *transaction) (err error) {
-			value, err = t.rehearse(ctx, a)
-			return err
-		})
+		value, err = d.rehearseApart(ctx, a)
 	}
 	if err == nil {
 		return driver.Answer{Kind: driver.Done, Value: value}
@@ -36,16 +34,70 @@ func (d *Driver) Rehearse(ctx context.Context, deadline time.Time, steps []drive
 		return refusal
 	}
 	answer := d.failed(driver.Retry, err)
-	answer.Particular = errors.Is(err, errStale) || causeOf(err) == causeLock
+	answer.Particular = causeOf(err) == causeLock
 	return answer
 }
 
+var _ driver.Repeater = (*Driver)(nil)
+
+// Varies implements driver.Repeater. The rehearsals need transactions of their own, since now() is fixed within one,
+// and so share a snapshot that a third session exports. That session is not the pool's: see stepper.refresh.
+func (d *Driver) Varies(ctx context.Context, deadline time.Time, steps []driver.Step) bool {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	select {
+	case d.exporting <- struct{}{}:
+		defer func() { <-d.exporting }()
+	case <-ctx.Done():
+		return false
+	}
+	exporter, err := pgconn.ConnectConfig(ctx, &d.pool.Config().ConnConfig.Config)
+	if err != nil {
+		return false
+	}
+	defer exporter.Close(ctx)
+	var snapshot string
+	a := &attempt{}
+	_, err = exchange(ctx, exporter, query{sql: "BEGIN"}, query{sql: "SELECT quote_literal(pg_export_snapshot())", onRow: scan(&snapshot)})
+	if err != nil || d.prepareRehearsal(ctx, exporter, a, steps) != nil {
+		return false
+	}
+	mode := []query{{sql: "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"}, {sql: "SET TRANSACTION SNAPSHOT " + snapshot, parseAgain: true}}
+	first, err := d.rehearseApart(ctx, a, mode...)
+	if err != nil {
+		return false
+	}
+	second, err := d.rehearseApart(ctx, a, mode...)
+	return err == nil && !bytes.Equal(first, second)
+}
+
+// rehearseApart takes a share of the pool as a tool's statement does, since a rehearsal runs the user's code too.
+// mode has the statements that must follow BEGIN.
+func (d *Driver) rehearseApart(ctx context.Context, a *attempt, mode ...query) (value []byte, err error) {
+	release, err := d.shares.acquire(ctx, "(rehearsals)")
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	err = d.readApart(ctx, d.longLimit(), func(t *transaction) (err error) {
+		t.pending = slices.Insert(t.pending, 1, mode...)
+		value, err = t.rehearse(ctx, a)
+		return err
+	})
+	return value, err
+}
+
 // prepareRehearsal gives an attempt the steps on which the last one's record may depend.
+// It describes their tables anew, because a refusal that rests on a rehearsal may never be checked again.
 func (d *Driver) prepareRehearsal(ctx context.Context, conn *pgconn.PgConn, a *attempt, steps []driver.Step) (err error) {
+	tables := map[*catalog.Records]*table{}
 	use := func(steps []driver.Step) {
 		a.Steps = steps
-		a.uses, a.distinct, _, err = usages(steps, func(step *driver.Step) (*table, error) {
-			return d.table(ctx, conn, step.Records)
+		a.uses, a.distinct, _, err = usages(steps, func(step *driver.Step) (_ *table, err error) {
+			if tables[step.Records] == nil {
+				tables[step.Records], err = d.describeTable(ctx, conn, step.Records)
+			}
+			return tables[step.Records], err
 		})
 	}
 	use(steps)
@@ -62,7 +114,7 @@ func (d *Driver) prepareRehearsal(ctx context.Context, conn *pgconn.PgConn, a *a
 
 // rehearse applies an attempt's steps, and returns the record of the last. The caller must roll back.
 func (t *transaction) rehearse(ctx context.Context, a *attempt) ([]byte, error) {
-	s := &stepper{transaction: t, attempt: a, records: map[*usage]*followed{}}
+	s := &stepper{transaction: t, attempt: a, records: map[*usage]*followed{}, rehearsing: true}
 	for _, u := range a.distinct {
 		s.records[u] = &followed{}
 	}

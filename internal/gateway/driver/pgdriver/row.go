@@ -25,7 +25,7 @@ func fragmentsOf(t *table) fragments {
 	var conditions, spellings, values []string
 	for i, c := range t.key {
 		param := fmt.Sprintf("$%d::text", i+1)
-		conditions = append(conditions, fmt.Sprintf("t.%s = %s::%s", c.quoted, param, c.Base))
+		conditions = append(conditions, fmt.Sprintf("t.%s %s %s::%s", c.quoted, c.equals(), param, c.Base))
 		spellings = append(spellings, c.spelling(param))
 	}
 	for i, c := range t.columns {

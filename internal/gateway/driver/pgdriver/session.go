@@ -3,6 +3,7 @@ package pgdriver
 import (
 	"context"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -179,9 +180,9 @@ func (d *Driver) borrow(ctx context.Context, use func(*pgconn.PgConn) error) err
 	return use(conn.Conn().PgConn())
 }
 
-// exchangeAndReset runs a query and resets the session in one round trip, and so spares borrow another.
-func exchangeAndReset(ctx context.Context, conn *pgconn.PgConn, q query) error {
-	_, err := exchange(ctx, conn, append([]query{q}, resetSession()...)...)
+// exchangeAndReset runs queries and resets the session in one round trip, and so spares borrow another.
+func exchangeAndReset(ctx context.Context, conn *pgconn.PgConn, queries ...query) error {
+	_, err := exchange(ctx, conn, slices.Concat(queries, resetSession())...)
 	preparedOn(conn).isReset = err == nil
 	return err
 }

@@ -2,7 +2,6 @@ package pgdriver
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -37,7 +36,9 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 		return driver.Answer{Kind: driver.Retry, Reason: "other statements are using all the connections that " + call.Tool.Name + " may have"}
 	}
 	defer release()
-	run := func(ctx context.Context, tx pgx.Tx) (driver.Answer, error) { return d.run(ctx, tx, call) }
+	run := func(ctx context.Context, tx pgx.Tx) (driver.Answer, error) {
+		return d.run(ctx, tx.Conn().PgConn(), call)
+	}
 	if call.Tool.Tier == catalog.Read {
 		return d.transact(ctx, deadline, pgx.ReadOnly, run)
 	}
@@ -50,32 +51,38 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 			return decodeAnswer(*first)
 		}
 		answer, err := d.attempt(ctx, tx, run)
-		if err == nil {
-			_, err = tx.Exec(ctx, answerSQL, call.Key, encodeAnswer(answer))
+		if err != nil {
+			return answer, err
 		}
+		// The statement may have set a role or a search path under which Sluice's own table cannot be written.
+		queries := append(resetSession(), query{sql: waitForLocksSQL}, query{sql: durableSQL},
+			query{sql: answerSQL, params: texts(call.Key, encodeAnswer(answer))})
+		_, err = exchange(ctx, tx.Conn().PgConn(), queries...)
 		return answer, err
 	})
 }
 
 // run makes one statement. Its result is {"rows": [...], "count": n}.
-func (d *Driver) run(ctx context.Context, tx pgx.Tx, call *driver.Call) (driver.Answer, error) {
-	statement := call.Request().Statement
-	params, err := bind(ctx, tx, call)
+//
+// The statement is parsed anew each time, for the reason that query.parseAgain gives. Parsing
+// locks its tables until the transaction ends, so the types that are inferred then still hold when it runs.
+func (d *Driver) run(ctx context.Context, conn *pgconn.PgConn, call *driver.Call) (driver.Answer, error) {
+	q, err := callQuery(call)
 	if err != nil {
 		return driver.Answer{}, err
 	}
-	rows, err := tx.Query(ctx, statement.SQL, append([]any{pgx.QueryResultFormats{pgx.TextFormatCode}}, params...)...)
+	described, err := conn.Prepare(ctx, "", q.sql, nil)
 	if err != nil {
+		return driver.Answer{}, err
+	}
+	if err := checkParameters(call.Request().Statement, described); err != nil {
 		return driver.Answer{}, err
 	}
 	result := d.newResult(call)
-	for rows.Next() {
-		result.add(rows.FieldDescriptions(), rows.RawValues())
-	}
-	if err := rows.Err(); err != nil {
+	q.onRow, q.count = result.add, &result.count
+	if err := q.receive(conn.ExecPrepared(ctx, "", q.params, nil, nil)); err != nil {
 		return driver.Answer{}, err
 	}
-	result.count = rows.CommandTag().RowsAffected()
 	if err := checkCount(call, result.count); err != nil {
 		return d.failed(driver.Refused, err), nil
 	}
@@ -105,7 +112,7 @@ func (r *result) add(columns []pgconn.FieldDescription, values [][]byte) {
 func (r *result) value() []byte {
 	value := fmt.Appendf(nil, `{"rows":[%s],"count":%d}`, r.list, r.count)
 	if !r.verbatim {
-		value = r.driver.redactor.Redact(value)
+		value = r.driver.credentials.Redact(value)
 	}
 	if max(len(r.list), len(value)) > r.driver.service.MaxAnswer {
 		return nil
@@ -118,26 +125,6 @@ func checkCount(call *driver.Call, count int64) error {
 		return misfitf("%s matched %d rows, and needs %d", call.Tool.Name, count, least)
 	}
 	return nil
-}
-
-// bind returns a call's parameters. It counts them, because pgx would report a
-// wrong number in a way that cannot be told from a lost connection.
-func bind(ctx context.Context, tx pgx.Tx, call *driver.Call) ([]any, error) {
-	statement := call.Request().Statement
-	params, err := statement.Bind(call.Values())
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errMisfit, err)
-	}
-	return params, describe(ctx, tx, statement)
-}
-
-// describe asks the server about a statement, once for each connection.
-func describe(ctx context.Context, tx pgx.Tx, statement *catalog.Statement) error {
-	described, err := tx.Prepare(ctx, "described "+fmt.Sprintf("%x", sha256.Sum256([]byte(statement.SQL)))[:32], statement.SQL)
-	if err != nil {
-		return err
-	}
-	return checkParameters(statement, described)
 }
 
 func checkParameters(statement *catalog.Statement, described *pgconn.StatementDescription) error {

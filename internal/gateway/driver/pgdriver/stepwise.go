@@ -23,20 +23,26 @@ import (
 type stepper struct {
 	*transaction
 	*attempt
-	step    int // that is being applied, or -1
-	records map[*usage]*followed
-	spent   time.Duration // on steps that run the user's code
+	step       int // that is being applied, or -1
+	records    map[*usage]*followed
+	spent      time.Duration // on steps that run the user's code
+	rehearsing bool          // nothing will be committed
 }
 
 // followed is a record as the stepper last read it.
 type followed struct {
 	stored
 	json    []byte
-	initial []byte // before the intent
-	current bool   // nothing has been written since, to this row or to one whose triggers could change it
+	initial []byte  // before the intent
+	held    []value // all that the intent has found in it, if it has a generated column
+	current bool    // nothing has been written since, to this row or to one whose triggers could change it
 }
 
-var errStale = errors.New("a step would get another answer")
+var (
+	errStale = errors.New("a step would get another answer")
+	// errNotFirst says that an intent cannot be judged until the earlier intents of its transaction have committed.
+	errNotFirst = errors.New("the intent must be the first of its transaction")
+)
 
 // stepwise returns the intent's verdict if that is ACCEPTED or STALE, and otherwise an error and its step.
 // Unless the intent is accepted, the caller must roll back.
@@ -77,6 +83,9 @@ func (s *stepper) applyAll(ctx context.Context) error {
 	})
 	if err == nil && s.readsTwice {
 		err = s.readCommitted(ctx)
+	}
+	if err == nil {
+		err = s.confirmAbsent(ctx)
 	}
 	if err != nil {
 		return err
@@ -127,6 +136,58 @@ func (s *stepper) readCommitted(ctx context.Context) error {
 	}
 	s.step = -1
 	return nil
+}
+
+// confirmAbsent looks once more for the rows that the run was told are absent, now that its writes hold their locks.
+//
+// An absent row has no lock. Suppose that a get finds none, another program then inserts it, and the intent's
+// statement then overwrites or deletes it. Or that program goes on to read a row which the intent has yet to write, so
+// that each has missed the other's write. A row that is inserted after this last look simply comes after the intent.
+func (s *stepper) confirmAbsent(ctx context.Context) error {
+	var absent []*usage
+	for _, u := range s.distinct {
+		r, first := s.records[u], s.Steps[u.firstStep].Op.Kind
+		inserted := r.value != nil && s.userSteps == 0 // which would have failed on another program's row
+		if r.initial == nil && first != wire.Op_PUT && first != wire.Op_DELETE && !inserted {
+			absent = append(absent, u)
+		}
+	}
+	if len(absent) == 0 {
+		return nil
+	}
+	u, err := s.findCommitted(ctx, s.userSteps > 0, absent...)
+	if u != nil {
+		s.step = u.firstStep
+	}
+	return err
+}
+
+// findCommitted fails with errStale, and returns the record, if another program has inserted one that the intent found
+// absent. With apart it asks another session, as it must once the user's code has run: a row that the intent's own trigger or statement
+// has inserted is no conflict, and that is the kind which another session cannot see.
+func (s *stepper) findCommitted(ctx context.Context, apart bool, absent ...*usage) (*usage, error) {
+	found := make([]stored, len(absent))
+	var queries []query
+	for i, u := range absent {
+		queries = append(queries, u.read(noLock, &found[i]))
+	}
+	var err error
+	if apart {
+		err = s.driver.borrow(ctx, func(conn *pgconn.PgConn) error { return exchangeAndReset(ctx, conn, queries...) })
+	} else {
+		_, err = s.send(ctx, queries...)
+	}
+	i := slices.IndexFunc(found, func(row stored) bool { return row.value != nil })
+	switch {
+	case err != nil || i < 0:
+		return nil, err
+	case apart && len(s.verdicts) > 0: // an earlier intent may have deleted the row, which the other session cannot see yet
+		return nil, errNotFirst
+	}
+	u, r := absent[i], s.records[absent[i]]
+	r.json, err = u.recordOf(found[i])
+	r.initial = r.json
+	return u, cmp.Or(err, errStale)
 }
 
 // readApart gives read a transaction on one of the pool's connections, and rolls that back.
@@ -198,6 +259,9 @@ func (s *stepper) noteRead(ctx context.Context, u *usage) (err error) {
 	}
 	r.json, err = u.recordOf(r.stored)
 	r.current = true
+	if len(u.generated(r.value)) > 0 {
+		r.held = append(r.held, r.value)
+	}
 	return err
 }
 
@@ -235,14 +299,39 @@ func (s *stepper) apply(ctx context.Context, step *driver.Step, u *usage) error 
 	if err != nil {
 		return err
 	}
-	return s.write(ctx, u, v)
+	if err := s.write(ctx, u, v); err != nil {
+		return err
+	}
+	return s.checkGenerated(ctx, u, v)
+}
+
+// checkGenerated follows a write. A put may give a generated column a value that the row has held, as when
+// it puts back what it read, or the value that the row now has. Any other would be dropped without a word.
+func (s *stepper) checkGenerated(ctx context.Context, u *usage, put value) error {
+	for _, i := range u.generated(put) {
+		held := func(member string) bool {
+			return slices.ContainsFunc(s.records[u].held, func(v value) bool { return v[i] == member })
+		}
+		if held(put[i]) {
+			continue
+		}
+		var converted value // 9 is the 9.00 of a numeric(8,2)
+		if _, err := s.send(ctx, u.convert(put, []int{i}, &converted)); err != nil {
+			return err
+		}
+		if !held(converted[0]) {
+			return misfitf("the column %s of %s is generated, and cannot be given another value; leave that member out",
+				u.columns[i].quoted, u.resource())
+		}
+	}
+	return nil
 }
 
 // refresh reads a record again if a write may have changed it.
 //
 // A missing row has no lock. Suppose that a get finds none, another program inserts it, and the intent then puts
-// it: the put would overwrite a row that the get did not see. But a row that the intent's own trigger or
-// statement inserted is no conflict, and that is the kind which another session cannot see.
+// it: the put would overwrite a row that the get did not see. A rehearsal overwrites nothing. Nor may it
+// ask for a second connection, since it holds one of the pool's, and all the others may be held by rehearsals too.
 func (s *stepper) refresh(ctx context.Context, u *usage) error {
 	r := s.records[u]
 	if r.current {
@@ -251,18 +340,10 @@ func (s *stepper) refresh(ctx context.Context, u *usage) error {
 	wasMissing, step := r.value == nil && r.initial == nil, s.step
 	err := s.read(ctx, u)
 	s.step = step
-	if err != nil || !wasMissing || r.value == nil {
+	if err != nil || !wasMissing || r.value == nil || s.rehearsing {
 		return err
 	}
-	var committed stored
-	err = s.driver.borrow(ctx, func(conn *pgconn.PgConn) error {
-		_, err := exchange(ctx, conn, u.read(noLock, &committed))
-		return err
-	})
-	if err == nil && committed.value != nil {
-		r.initial = r.json
-		return errStale
-	}
+	_, err = s.findCommitted(ctx, true, u)
 	return err
 }
 

@@ -14,8 +14,21 @@ import (
 	"sluice/internal/catalog"
 )
 
+// partitionsSQL lists the partitions of the table c, at every level. Unlike pg_partition_tree, it locks none of them.
+const partitionsSQL = `(WITH RECURSIVE tree (part) AS (SELECT inhrelid FROM pg_inherits WHERE inhparent = c.oid
+	UNION ALL SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = part) SELECT part FROM tree)`
+
+// unloggedSQL names a table that a crash would empty and that holds rows of the table c. It is NULL if there is none.
+const unloggedSQL = `CASE WHEN c.relpersistence <> 'p' THEN c.oid::regclass::text WHEN c.relkind = 'p' THEN
+	(SELECT min(oid::regclass::text) FROM pg_class WHERE oid = ANY (ARRAY` + partitionsSQL + `) AND relkind = 'r' AND relpersistence <> 'p') END`
+
+// triggersSQL is true if the table c, or one of its partitions, has a trigger of the user's.
+const triggersSQL = `(EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal AND tgrelid = c.oid) OR c.relkind = 'p' AND
+	EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal AND tgrelid = ANY (ARRAY` + partitionsSQL + `)))`
+
 // fingerprintSQL is an expression that changes whenever the description of the table named $1 does.
-const fingerprintSQL = `(SELECT concat_ws(' ', c.oid, c.relpersistence, c.relrowsecurity, c.relhassubclass,
+const fingerprintSQL = `(SELECT concat_ws(' ', c.oid, c.relrowsecurity, c.relhassubclass,
+		` + unloggedSQL + `, ` + triggersSQL + `,
 		has_any_column_privilege(c.oid, 'UPDATE'), has_table_privilege(c.oid, 'DELETE'),
 		ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum),
 		ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = c.oid AND indisvalid ORDER BY 1),
@@ -28,11 +41,10 @@ const fingerprintSQL = `(SELECT concat_ws(' ', c.oid, c.relpersistence, c.relrow
 const describeSQL = `SELECT json_build_object(
 	'Fingerprint', ` + fingerprintSQL + `,
 	'Ordinary', c.relkind = 'p' OR c.relkind = 'r' AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
-	'Logged', c.relpersistence = 'p',
+	'Unlogged', ` + unloggedSQL + `,
 	'Rules', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid),
 	'RowSecurity', c.relrowsecurity,
-	'Triggers', EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal AND (tgrelid = c.oid
-		OR c.relkind = 'p' AND tgrelid IN (SELECT inhrelid FROM pg_inherits))),
+	'Triggers', ` + triggersSQL + `,
 	'MayLockRows', has_any_column_privilege(c.oid, 'UPDATE'),
 	'MayLockTable', has_table_privilege(c.oid, 'UPDATE, DELETE'),
 	'MayDelete', has_table_privilege(c.oid, 'DELETE'),
@@ -44,7 +56,7 @@ const describeSQL = `SELECT json_build_object(
 	'All', (SELECT json_agg(json_build_object(
 			'Name', a.attname, 'Declared', format_type(a.atttypid, a.atttypmod), 'Domain', a.atttypid <> b.oid,
 			'Base', format_type(b.oid, -1), 'BaseName', b.typname, 'OID', b.oid::int8, 'Modifier', base.modifier,
-			'Category', b.typcategory, 'NotNull', a.attnotnull,
+			'Schema', b.typnamespace::regnamespace::text, 'Category', b.typcategory, 'NotNull', a.attnotnull,
 			'HasDefault', a.atthasdef OR a.attidentity <> '' OR a.atttypid <> b.oid,
 			'Generated', a.attgenerated <> '', 'Identity', a.attidentity <> '',
 			'Deterministic', coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = a.attcollation), true))
@@ -61,7 +73,8 @@ const describeSQL = `SELECT json_build_object(
 // a transaction that relies on it compares Fingerprint before it commits.
 type table struct {
 	Fingerprint                          string
-	Ordinary, Logged, Unique             bool
+	Ordinary, Unique                     bool
+	Unlogged                             string // the table itself or one of its partitions, if a crash would empty it
 	Rules, RowSecurity, Triggers         bool
 	MayLockRows, MayLockTable, MayDelete bool
 	Alias                                string // another collection that has some of the same rows
@@ -81,6 +94,7 @@ type column struct {
 
 	// The type below any domains.
 	Base, BaseName, Category string
+	Schema                   string // quoted
 	OID                      uint32
 	Modifier                 int
 
@@ -178,8 +192,8 @@ func (t *table) checkSafe() error {
 	case !t.Ordinary:
 		return misfitf("%s is a view, a foreign table or a table that others inherit from, so its rows may have "+
 			"other names and cannot be locked reliably; name the table that holds the rows, or use SQL statements", t.name)
-	case !t.Logged:
-		return misfitf("%s would lose committed writes in a crash; run ALTER TABLE %[1]s SET LOGGED", t.name)
+	case t.Unlogged != "":
+		return misfitf("%s would lose committed writes in a crash; run ALTER TABLE %s SET LOGGED", t.Unlogged, t.Unlogged)
 	case t.Alias != "":
 		return misfitf("records.%s has rows of %s too, which would give one row two names; "+
 			"use one collection that lists all the columns", t.Alias, t.name)
@@ -212,6 +226,15 @@ func (c *column) spelling(text string) string {
 		return fmt.Sprintf("%s::%s::text", text, c.Declared)
 	}
 	return ""
+}
+
+// equals returns the operator that compares two of the column's values as its index does.
+// Where citext's schema is outside the search path, a bare = would compare them as text.
+func (c *column) equals() string {
+	if c.BaseName == "citext" {
+		return "OPERATOR(" + c.Schema + ".=)"
+	}
+	return "="
 }
 
 // singlySpelled are the types whose equal values are printed alike. For numeric, that takes a declared scale.

@@ -2,6 +2,8 @@ package pgdriver
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -16,7 +18,7 @@ const (
 	// maxSubtransactions keeps a transaction within the 64 subtransactions that a snapshot can list.
 	// Beyond that, every session of the database must look in pg_subtrans to see what is visible.
 	maxSubtransactions = 60
-	// maxReported bounds the bytes of rows in one batch's verdicts, which become one command of the log.
+	// maxReported bounds the bytes of rows in one batch's verdicts, which go into the log.
 	maxReported = 256 << 10
 
 	checkConstraintsSQL = "SET CONSTRAINTS ALL IMMEDIATE"
@@ -34,6 +36,7 @@ type transaction struct {
 	restoreModes []query
 	pending      []query // control statements, which go with the next round trip
 	guesses      map[*usage]*stored
+	codeNotifies bool // see notify.go
 
 	verdicts []*wire.Verdict
 	reported int
@@ -48,21 +51,24 @@ type attempt struct {
 	failedBefore   bool          // with a transient error
 	long           bool          // it has been given a long attempt (budget.go)
 	userSteps      int           // how many of its steps run the user's code
+	userWrites     bool          // some of those are not reads
 	readsTwice     bool          // see stepper.readCommitted
 }
 
 // classify notes what the attempt's steps may do besides using their own rows.
 func (a *attempt) classify() {
-	reads := 0
+	reads, usersReads := 0, false // a search of documents is a read too, but of a table that is Sluice's
 	for i, u := range a.uses {
 		if runsUserCode(&a.Steps[i], u) {
 			a.userSteps++
 		}
 		if a.Steps[i].Result != nil {
 			reads++
+			usersReads = usersReads || !a.Steps[i].Call.Tool.Unlisted
 		}
 	}
-	a.readsTwice = reads > 0 && a.userSteps > reads
+	a.userWrites = a.userSteps > reads
+	a.readsTwice = reads > 0 && a.userWrites || usersReads && slices.ContainsFunc(a.Steps, writes)
 }
 
 // controlError is the failure of one of the driver's own statements, which is no intent's fault.
@@ -120,7 +126,7 @@ func (t *transaction) admit(ctx context.Context, intents []driver.Intent) (attem
 		}
 		return described, err
 	}
-	subtransactions := 0
+	subtransactions, notified := 0, false
 	for _, intent := range intents {
 		a := &attempt{Intent: intent}
 		if intent.Revoked {
@@ -143,7 +149,11 @@ func (t *transaction) admit(ctx context.Context, intents []driver.Intent) (attem
 		if (subtransactions > maxSubtransactions || a.readsTwice) && len(attempts) > 0 {
 			break
 		}
-		attempts = append(attempts, a)
+		notifies := t.mayNotify(a)
+		if notifies && notified {
+			break
+		}
+		attempts, notified = append(attempts, a), notified || notifies
 	}
 	return attempts, nil
 }
@@ -171,7 +181,7 @@ func (a *attempt) subtransactions() int {
 }
 
 // decide appends verdicts for the attempts, in order. It stops early, without an error,
-// if the server cannot apply an intent but those before it may still commit, or if the batch has taken long.
+// if an intent cannot be applied now but those before it may still commit, or if the batch has taken long.
 func (t *transaction) decide(ctx context.Context, attempts []*attempt) error {
 	t.pending = append(append(t.pending, query{sql: "SAVEPOINT intent"}), t.limits()...)
 	if err := t.guess(ctx, attempts); err != nil {
@@ -180,7 +190,7 @@ func (t *transaction) decide(ctx context.Context, attempts []*attempt) error {
 	for _, a := range attempts {
 		t.driver.long.expect(a.Steps)
 		if a.foregone == nil && !a.long && a.userSteps <= maxPipelinedCalls {
-			a.plan = planOf(a.Steps, a.uses, t.guesses)
+			a.plan = planOf(a, t.guesses)
 		}
 	}
 	for len(t.verdicts) < len(attempts) {
@@ -188,7 +198,7 @@ func (t *transaction) decide(ctx context.Context, attempts []*attempt) error {
 			return nil
 		}
 		err := t.advance(ctx, attempts[len(t.verdicts):])
-		if err != nil && causeOf(err) == causeServer && len(t.verdicts) > 0 {
+		if errors.Is(err, errNotFirst) || err != nil && causeOf(err) == causeServer && len(t.verdicts) > 0 {
 			return nil
 		} else if err != nil {
 			return err
@@ -280,12 +290,16 @@ func (t *transaction) advance(ctx context.Context, attempts []*attempt) error {
 			return nil
 		case done < 0 || done > len(a.plan.queries):
 			return controlError{err}
-		case hasCode(err, guardFailed) || hasCode(err, uniqueViolation):
+		case causeOf(err) == causeIntent:
+			// Only the stepper may refuse, because a plan rests on guesses. It may insert a row that an
+			// earlier intent has inserted since, and be turned down by a trigger that an update would pass.
 			t.rollBack()
 			a.plan = nil
 			return nil
 		default:
-			return t.fail(a, append(a.plan.steps, -1)[done], err)
+			step := append(a.plan.steps, -1)[done]
+			a.plan = nil
+			return t.fail(a, step, err)
 		}
 	}
 	return err
@@ -320,16 +334,16 @@ func (t *transaction) advanceStepwise(ctx context.Context, a *attempt, later []*
 // fail rolls an intent back after an error in one of its steps, or in its deferred constraints if step is -1.
 func (t *transaction) fail(a *attempt, step int, err error) error {
 	switch cause := causeOf(err); {
-	case cause == causeSession:
-		return err
-	case cause == causeServer:
+	case cause == causeServer, errors.Is(err, errNotFirst):
 		t.rollBack()
+		return err
+	case cause == causeSession:
 		return err
 	case cause == causeLock:
 		t.driver.noteBlocked(a.Steps, step)
 		t.conclude(a, t.driver.verdictFor(wire.Verdict_BUSY, step, err))
 	case ranOutOfTime(err) && !a.long:
-		a.long, a.plan = true, nil
+		a.long = true
 	case cause == causeTransient && !a.failedBefore && !ranOutOfTime(err):
 		a.failedBefore = true
 	default:

@@ -140,10 +140,36 @@ func runsUserCode(step *driver.Step, u *usage) bool {
 	return u == nil || record.Writes(step.Op) && (u.Triggers || u.Rules || step.Op.Kind == wire.Op_DELETE)
 }
 
+// writes reports whether a step may change something.
+func writes(step driver.Step) bool {
+	if step.Call != nil {
+		return step.Result == nil
+	}
+	return record.Writes(step.Op)
+}
+
 // fieldColumn returns the position of the column that holds a check's or an add's number, or -1.
 func (t *table) fieldColumn(op *wire.Op) int {
 	name, _, _ := strings.Cut(op.Field, ".")
 	return slices.Index(t.records.Table.Columns, name)
+}
+
+// checkAdd refuses an add to a generated column, which could only be dropped.
+func (t *table) checkAdd(op *wire.Op) error {
+	if i := t.fieldColumn(op); op.Kind == wire.Op_ADD && record.Writes(op) && i >= 0 && t.columns[i].Generated {
+		return misfitf("the column %s is generated, so nothing can be added to it; add to a column that it is computed from", t.columns[i].quoted)
+	}
+	return nil
+}
+
+// generated returns the generated columns that v has a member for.
+func (t *table) generated(v value) (columns []int) {
+	for i, member := range v {
+		if member != "" && t.columns[i].Generated {
+			columns = append(columns, i)
+		}
+	}
+	return columns
 }
 
 // usages returns the usage of each step's record, which is nil for a call, and the distinct usages.
@@ -158,6 +184,9 @@ func usages(steps []driver.Step, tableOf func(*driver.Step) (*table, error)) (of
 		}
 		t, err := tableOf(step)
 		if err != nil {
+			return nil, nil, i, err
+		}
+		if err := t.checkAdd(step.Op); err != nil {
 			return nil, nil, i, err
 		}
 		u := byName[nameOf(step)]

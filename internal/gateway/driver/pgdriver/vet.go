@@ -85,6 +85,9 @@ func (d *Driver) vetWrite(ctx context.Context, conn *pgconn.PgConn, step *driver
 
 // examine returns the value that a write leaves, and the columns whose members only the server can judge.
 func (t *table) examine(step *driver.Step) (after value, doubtful []int, err error) {
+	if err := t.checkAdd(step.Op); err != nil {
+		return nil, nil, err
+	}
 	text, _ := record.Apply(step.Before, step.Op)
 	after, err = t.parseValue(text)
 	if err != nil || after == nil {

@@ -1,0 +1,260 @@
+//go:build integration
+
+package pgdriver_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
+)
+
+func TestEdgesOfTheLane(t *testing.T) {
+	runBothWays(t, map[string]func(*lab){
+		"a statement does not delete a row that a get found absent":   absentRowDeleted,
+		"an absent row is confirmed once the writes hold their locks": absentRowConfirmed,
+		"so is a SQL read": predicateConfirmed,
+		"a row that an earlier intent has deleted is absent": absentAfterEarlierDelete,
+		"a trigger's notifications are not merged":           notifications(trigger("tell", "AFTER UPDATE ON stock", "NOTIFY labels")),
+		"nor are a rule's": notifications("CREATE RULE tell AS ON UPDATE TO stock DO ALSO SELECT pg_notify('labels', '')"),
+		"a generated column takes only its own values":       generatedValues,
+		"a partition that becomes unlogged is noticed":       partitionBecomesUnlogged,
+		"a citext key outside the search path finds its row": citextElsewhere,
+	})
+}
+
+func TestEdgesOutsideTheLane(t *testing.T) {
+	runAll(t, map[string]func(*lab){
+		"what an application raises is a refusal":      raisedCodes,
+		"a read follows a change of type":              readAfterWidening,
+		"a rehearsal follows a change of type":         rehearsalAfterWidening,
+		"a rehearsal needs only one connection":        rehearsalOnOneConnection,
+		"a statement may make itself read-only":        readOnlyStatement,
+		"only a password is taken out of a result":     passwordInResult,
+		"the clock is told from a row that is changed": clockOrBusyRow,
+		"a closed lane takes no intent":                closedLane,
+		"a frozen relay does not keep its lane open":   closedUnderFrozenRelay,
+	})
+}
+
+func absentRowDeleted(l *lab) {
+	l.start(stockSchema+gateSchema, stockConfig, gateConfig, statement("clear", "bufferable", "DELETE FROM stock WHERE k = 'c'", ""))
+	l.wantVerdicts(l.raceAtLongGate("INSERT INTO stock VALUES ('c', 70)", steps{l.get("stock/c"), l.call("wait", "{}"), l.call("clear", "{}")}), "stale")
+	l.wantRecord("stock/c", `{"n":70}`)
+}
+
+// raceAtLongGate is raceAtGate in the intent's long attempt. A first attempt that ran out of time would look at its rows anew.
+func (l *lab) raceAtLongGate(update string, intent steps) []*wire.Verdict {
+	answer := l.inBackground(l.batch(intent))
+	l.await(func() bool {
+		return l.db.Text(l, `SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'PgSleep'
+			AND clock_timestamp() - query_start > '400 ms'`) == "1"
+	})
+	l.db.Run(l, update)
+	l.openGate()
+	verdicts, _ := answer()
+	return verdicts
+}
+
+// A check holds the insert up, and is no trigger, so the intent is one that writes only plain rows.
+const claimsSchema = stockSchema + gateSchema + "CREATE TABLE claims (k text PRIMARY KEY, n int CHECK (wait()::text = ''))"
+
+// Each of the two would add its row only if the other's is absent.
+const rivalSQL = "INSERT INTO stock SELECT 'c', 1 WHERE NOT EXISTS (SELECT FROM claims)"
+
+func absentRowConfirmed(l *lab) {
+	l.start(claimsSchema, stockConfig, collection("claims", "n"))
+	l.wantVerdicts(l.raceAtLongGate(rivalSQL, steps{l.get("stock/c"), l.put("claims/c", `{}`)}), "stale")
+}
+
+func predicateConfirmed(l *lab) {
+	l.start(claimsSchema, collection("claims", "n"), statement("count", "read", "SELECT count(*) FROM stock", ""))
+	l.wantVerdicts(l.raceAtLongGate(rivalSQL, steps{l.read("count"), l.put("claims/c", `{}`)}), "stale")
+}
+
+func absentAfterEarlierDelete(l *lab) {
+	l.start(stockSchema, stockConfig, statement("store", "bufferable", "INSERT INTO stock VALUES ('a', 1)", ""))
+	l.decide("accepted accepted", steps{l.delete("stock/a")}, steps{l.saw("stock/a", ""), l.call("store", "{}")})
+	l.wantRecord("stock/a", `{"n":1}`)
+}
+
+func notifications(notifier string) func(*lab) {
+	return func(l *lab) {
+		l.start(stockSchema, stockConfig)
+		add := steps{l.add("stock/a", 1)}
+		l.decide("accepted accepted", add, add) // the session has seen a database that does not notify
+		l.db.Run(l, notifier)
+		listener, err := l.db.Acquire(l.Context())
+		l.must(err)
+		defer listener.Release()
+		_, err = listener.Exec(l.Context(), "LISTEN labels")
+		l.must(err)
+		l.decide("accepted accepted accepted", add, add, add)
+		l.db.Run(l, "NOTIFY labels, 'last'")
+		ctx, cancel := context.WithTimeout(l.Context(), maxWait)
+		defer cancel()
+		for _, want := range []string{"", "", "", "last"} {
+			heard, err := listener.Conn().WaitForNotification(ctx)
+			l.must(err)
+			if heard.Payload != want {
+				l.Fatalf("got the notification %q, want %q", heard.Payload, want)
+			}
+		}
+	}
+}
+
+func generatedValues(l *lab) {
+	l.start("CREATE TABLE bins (k text PRIMARY KEY, used int, n numeric(8,2) GENERATED ALWAYS AS (10 - used) STORED)", collection("bins", "used", "n"))
+	l.wantIn(l.one("refused", l.put("bins/a", `{"used":1,"n":5}`)).Reason, "leave that member out")
+	l.wantIn(l.one("refused", l.add("bins/a", 1)).Reason, "is generated")
+	l.one("accepted", l.put("bins/a", `{"used":1,"n":9}`))
+	l.one("accepted", l.get("bins/a"), l.put("bins/a", `{"used":2,"n":9.00}`), l.put("bins/a", `{"used":3,"n":9.00}`))
+	l.one("refused", l.get("bins/a"), l.put("bins/a", `{"used":4,"n":1}`))
+	l.wantRecord("bins/a", `{"used":3,"n":7.00}`)
+}
+
+func partitionBecomesUnlogged(l *lab) {
+	l.start(`CREATE TABLE stock (k text PRIMARY KEY, n int) PARTITION BY LIST (k);
+		CREATE TABLE rest PARTITION OF stock DEFAULT PARTITION BY LIST (k); CREATE TABLE leaf PARTITION OF rest DEFAULT`, stockConfig)
+	l.one("accepted", l.put("stock/a", `{"n":1}`))
+	l.db.Run(l, "ALTER TABLE leaf SET UNLOGGED")
+	l.wantIn(l.one("refused", l.put("stock/b", `{"n":1}`)).Reason, "ALTER TABLE leaf SET LOGGED")
+}
+
+func citextElsewhere(l *lab) {
+	l.start(`CREATE SCHEMA "Ext"; CREATE EXTENSION citext SCHEMA "Ext";
+		CREATE TABLE stock (k "Ext".citext PRIMARY KEY, n int); INSERT INTO stock VALUES ('Ada', 1)`, stockConfig)
+	l.one("accepted", l.saw("stock/ada", `{"n":1}`), l.add("stock/ada", 1))
+	l.want("SELECT * FROM stock", "Ada,2")
+}
+
+func (l *lab) send(tool, arguments string) driver.Answer {
+	call := l.call(tool, arguments).Call
+	call.Key = tool + arguments
+	return l.driver.Send(l.Context(), soon(), call)
+}
+
+func raisedCodes(l *lab) {
+	l.start("CREATE FUNCTION fail(code text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN RAISE 'no' USING ERRCODE = code; END $$",
+		statement("look", "read", "SELECT fail($1)", "params = ['{code}']"), statement("act", "irreversible", "SELECT fail($1)", "params = ['{code}']"))
+	for code, want := range map[string]driver.Kind{
+		"U0001": driver.Refused, "55000": driver.Refused, "53400": driver.Refused, "08006": driver.Refused, "XX000": driver.Refused,
+		"40001": driver.Retry, "55P03": driver.Retry,
+	} {
+		for _, tool := range []string{"look", "act"} {
+			if got := l.send(tool, fmt.Sprintf(`{"code":%q}`, code)); got.Kind != want {
+				l.Errorf("%s with %s: got %+v, want kind %d", tool, code, got, want)
+			}
+		}
+	}
+}
+
+// onOneConnection starts a driver whose statements all meet the same session.
+func (l *lab) onOneConnection(schema string, config ...string) {
+	l.connections = 1
+	l.start(schema, config...)
+}
+
+func readAfterWidening(l *lab) {
+	l.onOneConnection("CREATE TABLE visits (at date); INSERT INTO visits VALUES ('2030-01-01')",
+		statement("since", "read", "SELECT FROM visits WHERE at >= $1", "params = ['{at}']"))
+	const noon = `{"at":"2030-01-01 12:00"}`
+	l.wantIn(string(l.send("since", noon).Value), `"count":1`)
+	l.db.Run(l, "ALTER TABLE visits ALTER at TYPE timestamp")
+	l.wantIn(string(l.send("since", noon).Value), `"count":0`)
+}
+
+// ask is the get that ends a rehearsal.
+func (l *lab) ask(resource string) driver.Step { return l.step(resource, &wire.Op{Kind: wire.Op_GET}) }
+
+func (l *lab) wantRehearsal(want string, steps ...driver.Step) {
+	l.Helper()
+	if got := l.driver.Rehearse(l.Context(), soon(), steps); got.Kind != driver.Done || string(got.Value) != want {
+		l.Fatalf("got %s (%s), want %s", got.Value, got.Reason, want)
+	}
+}
+
+func rehearsalAfterWidening(l *lab) {
+	l.start("CREATE TABLE loads (k text PRIMARY KEY, kg real)", collection("loads", "kg"))
+	l.wantRecord("loads/a", "")
+	l.db.Run(l, "ALTER TABLE loads ALTER kg TYPE numeric")
+	l.wantRehearsal(`{"kg":1234567.89}`, l.put("loads/a", `{"kg":1234567.89}`), l.ask("loads/a"))
+}
+
+func rehearsalOnOneConnection(l *lab) {
+	l.onOneConnection(stockSchema+"CREATE TABLE items (k text PRIMARY KEY, n int);"+
+		trigger("open", "AFTER INSERT ON items", "INSERT INTO stock VALUES (new.k, 0)"), stockConfig, collection("items", "n"))
+	l.wantRehearsal(`{"n":0}`, l.put("items/c", `{}`), l.ask("stock/c"))
+}
+
+func readOnlyStatement(l *lab) {
+	l.start("", statement("seal", "irreversible", "SELECT set_config('transaction_read_only', 'on', true)", ""))
+	if got := l.send("seal", "{}"); got.Kind != driver.Done {
+		l.Fatal(got)
+	}
+}
+
+func passwordInResult(l *lab) {
+	l.url = strings.Replace(l.url, "postgres@", "postgres:open-sesame@", 1)
+	l.start("", statement("echo", "read", "SELECT current_user || ' open-sesame' AS said", ""))
+	l.wantIn(string(l.send("echo", "{}").Value), `"said":"postgres {{sluice:secret}}"`)
+}
+
+func clockOrBusyRow(l *lab) {
+	l.start(stockSchema+`CREATE TABLE copies (k text PRIMARY KEY, n int);
+		CREATE TABLE stamps (k text PRIMARY KEY, at timestamptz DEFAULT now()); CREATE TABLE tickets (k text PRIMARY KEY, n serial);`+
+		trigger("copy", "BEFORE INSERT ON copies", "new.n = (SELECT n FROM stock WHERE k = 'a'); PERFORM pg_sleep(0.05)"),
+		collection("copies", "n"), collection("stamps", "at"), collection("tickets", "n"))
+	varies := func(resource string) bool {
+		return l.driver.Varies(l.Context(), soon(), steps{l.put(resource, `{}`), l.ask(resource)})
+	}
+	if !varies("stamps/a") || !varies("tickets/a") {
+		l.Error("a default of now() or of a sequence does not vary")
+	}
+	done := make(chan bool, 1)
+	go func() { done <- varies("copies/a") }()
+	for len(done) == 0 {
+		l.db.Run(l, "UPDATE stock SET n = n - 1")
+	}
+	if <-done {
+		l.Error("a copy of a busy row varies")
+	}
+}
+
+func (l *lab) closeLane(number uint64, ids ...uint64) (applied bool) {
+	l.Helper()
+	applied, answer := l.driver.CloseLane(l.Context(), soon(), "lane", &wire.StoppedIntent{Number: number, Ids: ids})
+	if answer.Kind != driver.Done {
+		l.Fatal(answer)
+	}
+	return applied
+}
+
+func closedLane(l *lab) {
+	l.start(stockSchema, stockConfig)
+	l.decide("accepted refused", steps{l.add("stock/a", 1)}, steps{l.add("stock/a", 99)})
+	ids := []uint64{idOf(1), idOf(2), idOf(3)}
+	got := fmt.Sprint(l.closeLane(1, ids...), l.closeLane(2, ids...), l.closeLane(3, ids...), l.closeLane(1, idOf(1), 7), l.closeLane(1))
+	l.wantIn(got, "true false false false false") // the last two are of another history, and of one that is not known
+	l.grant++
+	l.wantAnswer(l.batch(steps{l.add("stock/a", 1)}), driver.Mismatch, "closed")
+	l.want("SELECT n FROM stock WHERE k = 'a'", "101")
+}
+
+// The relay is in the lane's first transaction, so the lane has no row yet.
+func closedUnderFrozenRelay(l *lab) {
+	l.start(stockSchema+gateSchema, stockConfig, gateConfig)
+	batch := l.batch(steps{l.add("stock/a", 1), l.call("wait", "{}")})
+	answer := l.inBackground(batch)
+	l.awaitGate()
+	if l.closeLane(1, idOf(1)) {
+		l.Error("it is said to be applied")
+	}
+	l.openGate()
+	answer()
+	l.wantAnswer(batch, driver.Mismatch, "closed")
+	l.want("SELECT n FROM stock WHERE k = 'a'", "100")
+}

@@ -1,0 +1,94 @@
+package intents
+
+import (
+	"iter"
+	"slices"
+
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/attempts"
+	"sluice/internal/txn/claims"
+	"sluice/internal/txn/frontier"
+)
+
+// A statement in a lane is not in the outbox, so the outbox cannot hold it behind an earlier effect with its ordering
+// key. Its seal waits instead. Otherwise:
+//
+//	A commits "sent", which waits behind a slow call     B's "received" is applied in the lane, and B commits
+//	A's statement goes out, and overwrites B's
+//
+// And a seal whose effect has the key of such a statement waits for its verdict, or it would get the earlier epoch
+// and the later delivery. Seals of the same lane need not wait, since the lane orders their statements and verdicts.
+
+// laneOf returns the database whose lane decides a seal, or "".
+func laneOf(seal *wire.Seal) string {
+	if seal.Decider == nil || seal.Decider.Kind != wire.Decider_LANE {
+		return ""
+	}
+	return seal.Decider.Service
+}
+
+// OrderingResource is the name under which seals claim an ordering key, and wait for it.
+func OrderingResource(key string) string { return orderingKeys + key }
+
+// laneKeys yields the ordering keys of a seal's statements in a lane. A key may come several times.
+func laneKeys(seal *wire.Seal) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, held := range seal.Held {
+			if held.Decided && held.OrderingKey != "" && laneOf(seal) != "" && !yield(held.OrderingKey) {
+				return
+			}
+		}
+	}
+}
+
+func (in *Table) lockLaneKeys(t *attempts.Attempt, seal *wire.Seal) {
+	for key := range laneKeys(seal) {
+		if holders := in.byLaneKey[key]; len(holders) == 0 || holders[len(holders)-1] != t {
+			in.byLaneKey[key] = append(holders, t)
+		}
+	}
+}
+
+func (in *Table) unlockLaneKeys(t *attempts.Attempt, seal *wire.Seal) {
+	for key := range laneKeys(seal) {
+		in.byLaneKey[key] = slices.DeleteFunc(in.byLaneKey[key], func(holder *attempts.Attempt) bool { return holder == t })
+		if len(in.byLaneKey[key]) == 0 {
+			delete(in.byLaneKey, key)
+		}
+	}
+}
+
+// AwaitOrder returns what a seal must wait for by those two rules. owed reports whether an effect with a key is undelivered.
+// The seal claims the key, or a stream of later seals could keep it waiting for ever.
+func (in *Table) AwaitOrder(t *attempts.Attempt, seal *wire.Seal, owed func(key string) bool) *claims.Blocker {
+	if in.log.Level() < 3 {
+		return nil
+	}
+	for _, held := range seal.Held {
+		if held.OrderingKey == "" {
+			continue
+		}
+		resource, mode := OrderingResource(held.OrderingKey), frontier.Add
+		inLane := held.Decided && laneOf(seal) != ""
+		if inLane {
+			mode = frontier.Write
+		}
+		if o := in.claims.Blocker(t, resource, mode); o != nil {
+			return o
+		}
+		var holder *attempts.Attempt
+		for _, other := range in.byLaneKey[held.OrderingKey] {
+			if laneOf(other.Seal()) != laneOf(seal) && (holder == nil || other.Born > holder.Born) {
+				holder = other
+			}
+		}
+		if holder == nil && inLane { // an intent may have yet to release an effect with the key
+			holder = in.byTimestamp[in.locks.Blocker(frontier.Claim{Timestamp: frontier.Newest, Resource: resource, Mode: mode})]
+		}
+		if holder != nil || inLane && owed(held.OrderingKey) {
+			in.claims.Claim(t, resource, mode)
+			return &claims.Blocker{Resource: resource, Holder: holder, AtGate: holder != nil}
+		}
+	}
+	return nil
+}

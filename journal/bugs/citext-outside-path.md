@@ -1,0 +1,21 @@
+# A row with a citext key read as absent
+
+## How it showed
+
+With the extension in a schema outside the search path, the row `Ada@example.com` was not found under `ada@example.com`.
+
+## Cause
+
+The driver wrote a bare `=`, which then compares the two as text.
+
+## Fix
+
+It names the operator of the type's own schema. Every other type that a key may have is compared by an operator of `pg_catalog`.
+
+## Tests
+
+`TestPGEdgeCitextKeyOutsideTheSearchPath`, and `TestEdgesOfTheLane`, which also writes the row.
+
+## Cost
+
+None.

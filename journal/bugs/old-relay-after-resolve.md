@@ -1,0 +1,31 @@
+# A paused relay applied an intent that an operator had settled
+
+## How it showed
+
+A gateway was paused with an intent, and the lane stopped after a failover. The operator recovered the database, found no row, and resolved the workflow. The gateway woke and applied the intent.
+After `give-up` an aborted workflow had a row, and after `retry` a committed one had two.
+
+## Cause
+
+A relay's only fence is `last_grant` in the lane's row. A lane that stops is followed by one with another name, so nothing ever raised the old row's grant.
+Raising it at the stop would not do, because the database that is in use then may be the wrong copy.
+
+## Fix
+
+Before a gateway logs a resolution, it asks the log whether the effect stands for an intent of a stopped lane. If so it closes that lane in the database that is now in use: it ends the lane's
+sessions, and gives its row the greatest grant. If it cannot, nothing is resolved.
+
+The old relay may also wake between the operator's look and the resolution. So from level 3 a lane that stops keeps the ids of its intents. If the closed row names one of them, the database's
+history is the log's, and an intent that it has accepted can only be resolved as `done`.
+
+Two things remain. An operator who moves to yet another copy of the database after resolving leaves the fence behind, and no runtime can write to a copy that it cannot reach.
+And a restore of Sluice does not close the lanes of the history that it abandons, since a restored copy would then stop the cluster that it was copied from. The old cluster must be stopped first.
+
+## Tests
+
+`TestOldRelayAfterResolve` in `internal/lab/repro` runs the original script in both ways. `TestEdgesOutsideTheLane` closes a lane under a frozen relay, and checks what is known to be applied.
+`TestForcedRenamingOfADatabaseParksItsIntents` has a `give-up` refused.
+
+## Cost
+
+An intent of a stopped lane cannot be resolved while its database is unreachable, unless the database is dropped from the configuration by force. Each resolution takes one more query. The lane's row has a new field.

@@ -1,0 +1,22 @@
+# Renaming a database stranded the commits in its lane
+
+## How it showed
+
+An operator gave the database of `runtime.records` a name while a commit was with it. The row and the charge stood, the mail never went, and the workflow stayed open with nothing parked.
+
+## Cause
+
+The check of a new configuration looked only at the outbox, where a lane's intents are not. The relay took a missing database for a passing failure.
+
+## Fix
+
+From level 3, a configuration that drops a service whose lane has intents is refused. If it is forced, or if the service gets another driver, the relay reports that the database is gone.
+The lane then stops, and its intents are parked. That also frees a lane that an earlier release has stranded.
+
+## Tests
+
+`TestRenamingADatabaseDoesNotStrandItsIntents`, `TestForcedRenamingOfADatabaseParksItsIntents` and `TestALaneStopsIfItsDatabaseHasLeftTheConfiguration`.
+
+## Cost
+
+A database can be renamed without force only while no commit is waiting for it.

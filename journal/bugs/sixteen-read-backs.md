@@ -1,0 +1,21 @@
+# A workflow that read back 16 of its own writes could never commit
+
+## How it showed
+
+Alone on an idle database, a workflow put and got 16 rows whose 1.5 is stored as 1.50. Every attempt ended as if another program kept writing them.
+
+## Cause
+
+A verdict shows only its first stale step. So each such row cost a repair, and an attempt ends after 16 stale verdicts.
+
+## Fix
+
+After two verdicts that only corrected a read of the run's own writes, the gateway rehearses each such read before it answers. The number of repairs no longer grows with the number of rows, and the limit stays as it is.
+
+## Tests
+
+`TestPGEdgeWorkflowReadsBackManyOfItsOwnWrites`, which now also has 50 rows.
+
+## Cost
+
+A rehearsal for each of those reads, in place of a repair.

@@ -1,0 +1,22 @@
+# A statement kept the types that its columns used to have
+
+## How it showed
+
+After `ALTER COLUMN kg TYPE numeric`, a committed irreversible statement stored 1234567.89 as 1234570. After `int` became `bigint`, a valid effect was parked.
+
+## Cause
+
+Outside the lane, statements and SQL reads were prepared once for each connection, and a prepared parameter keeps the type that was first inferred.
+A rehearsal had the same fault: it went by a description of its table that could be five seconds old.
+
+## Fix
+
+`Driver.run` parses its statement anew in each transaction, as the lane does. A rehearsal describes its tables anew.
+
+## Tests
+
+`TestPGEdgeStatementAfterAColumnIsWidened` and `TestPGEdgeStatementAfterAnIDBecomesBigint`. `TestEdgesOutsideTheLane` has the read and the rehearsal.
+
+## Cost
+
+One more round trip and one parse for each statement outside the lane, and one round trip for each table of a rehearsal.

@@ -1,0 +1,21 @@
+# A table with an unlogged partition was accepted
+
+## How it showed
+
+`sluice tools check` passed such a table, and writes to it committed, though a crash would have emptied it.
+
+## Cause
+
+The table's description looked only at the parent.
+
+## Fix
+
+It looks at the partitions on every level, and the error names the one to alter. The fingerprint that each transaction compares does too, and also notices a first trigger on a partition.
+
+## Tests
+
+`TestPGEdgeUnloggedPartitionIsRefused`, and `TestEdgesOfTheLane` for a partition that becomes unlogged later.
+
+## Cost
+
+For a partitioned table, two walks of its partitions in the catalog for each transaction.

@@ -1,0 +1,22 @@
+# Two tests of the driver did not run the rationing that is shipped
+
+## How it showed
+
+The tests of a statement that alters a table, and of 50 intents that are stale together, had turned the rationing of slow statements off, after it had answered `BUSY` on a crowded machine.
+
+## Cause
+
+The tests took every `BUSY` for a failure. It is a correct verdict when statements are slow, and a gateway then sends the intent again.
+
+## Fix
+
+Both run with the rationing on. They send an intent again only if it was rationed, and demand the same final verdicts as before. The bound of 75 round trips is unchanged.
+If the first add is rationed and so follows the truncation, the expected row has both adds.
+
+## Tests
+
+`alteringStatement` in `TestLane`, and `TestIntentsThatAreStaleTogetherAreNotEachPipelinedFirst`.
+
+## Cost
+
+None.
