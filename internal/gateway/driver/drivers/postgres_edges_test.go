@@ -53,13 +53,14 @@ func TestPGEdgeStatementAfterAColumnIsWidened(t *testing.T) {
 		[tools.record]
 		service = "s"
 		tier = "%s"
+		resources = ["visit/{id}"]
 		request = { sql = "INSERT INTO visits VALUES ($1, $2, $3)", params = ["{id}", "{at}", "{kg}"] }
 		%s`
-	for tier, undo := range map[string]string{
-		"bufferable": "", "irreversible": "", "reversible": `undo = { sql = "DELETE FROM visits WHERE id = $1", params = ["{id}"] }`,
+	for tier, more := range map[string]string{
+		"bufferable": "", "irreversible": "may_refuse = true", "reversible": `undo = { sql = "DELETE FROM visits WHERE id = $1", params = ["{id}"] }`,
 	} {
 		t.Run(tier, func(t *testing.T) {
-			s := pgEdgeShop(t, "CREATE TABLE visits (id int, at date, kg real)", fmt.Sprintf(tools, tier, undo))
+			s := pgEdgeShop(t, "CREATE TABLE visits (id int, at date, kg real)", fmt.Sprintf(tools, tier, more))
 			c := s.start()
 			c.commit(call{"record", client.Args{"id": 1, "at": "2030-01-01", "kg": 1}})
 			c.Drain(t)
@@ -139,6 +140,8 @@ func TestPGEdgeLaneKeepsAnOrderingKey(t *testing.T) {
 		[tools.ship]
 		service = "s"
 		tier = "irreversible"
+		resources = []
+		never_refuses = true
 		order = "parcel/{id}"
 		request = { sql = "UPDATE parcels SET state = 'shipped' WHERE id = $1", params = ["{id}"] }
 		[tools.deliver]
@@ -147,6 +150,8 @@ func TestPGEdgeLaneKeepsAnOrderingKey(t *testing.T) {
 		request = { sql = "UPDATE parcels SET state = 'delivered' WHERE id = $1", params = ["{id}"] }
 		[tools.book]
 		service = "carrier"
+		resources = []
+		never_refuses = true
 		request = { path = "/" }
 		[services.carrier]
 		dedupe = "key"
@@ -256,7 +261,7 @@ func TestPGEdgeWorkflowReadsBackManyOfItsOwnWrites(t *testing.T) {
 func TestPGEdgeStatementAfterAnIDBecomesBigint(t *testing.T) {
 	s := pgEdgeShop(t, "CREATE TABLE visits (id int)", `connections = 1
 		[tools]
-		record = { service = "s", tier = "irreversible", request = { sql = "INSERT INTO visits VALUES ($1)", params = ["{id}"] } }`)
+		record = { service = "s", tier = "irreversible", resources = [], may_refuse = true, request = { sql = "INSERT INTO visits VALUES ($1)", params = ["{id}"] } }`)
 	c := s.start()
 	c.commit(call{"record", client.Args{"id": 1}})
 	c.Drain(t)
@@ -277,7 +282,7 @@ func TestPGEdgeStatementThatSetsItsRoleOrPathIsDelivered(t *testing.T) {
 					SET LOCAL `+setting+`; INSERT INTO tenant.invoices VALUES (id); END $$`, `
 				[tools]
 				bill = { service = "s", request = { sql = "SELECT bill($1)", params = ["{id}"] } }
-				bill_after = { service = "s", tier = "irreversible", request = { sql = "SELECT bill($1)", params = ["{id}"] } }`)
+				bill_after = { service = "s", tier = "irreversible", resources = [], never_refuses = true, request = { sql = "SELECT bill($1)", params = ["{id}"] } }`)
 			c := s.start()
 			c.commit(call{"bill", client.Args{"id": 1}})
 			c.commit(call{"bill_after", client.Args{"id": 2}})

@@ -65,7 +65,7 @@ func postgresConforms(t *testing.T, server *pgtest.Database) {
 	const statement = "service = 's'\nrequest = { sql = 'INSERT INTO effects VALUES ($1)', params = ['{name}'] }\n"
 	for name, tool := range map[string]string{
 		"bufferable":   statement,
-		"irreversible": statement + "tier = 'irreversible'",
+		"irreversible": statement + "tier = 'irreversible'\nresources = []\nmay_refuse = true",
 		"records": "records = 'things'\nop = 'put'\nkey = '{name}'\nvalue = 'row'\n" +
 			"[records.things]\nservice = 's'\ntable = 'things'\nkey_columns = ['name']\ncolumns = ['n']",
 	} {
@@ -137,10 +137,13 @@ const shopConfig = `
 	[tools.number]
 	service = "s"
 	tier = "irreversible"
+	resources = []
+	may_refuse = true
 	request = { sql = "INSERT INTO notes (note) VALUES ($1) RETURNING id", params = ["{note}"] }
 	[tools.pin]
 	service = "s"
 	tier = "reversible"
+	resources = []
 	request = { sql = "INSERT INTO notes (note) SELECT $1::text WHERE $1 <> 'taken' RETURNING id", params = ["{note}"], min_rows = 1 }
 	undo = { sql = "DELETE FROM notes WHERE id = $1", params = ["{@result.rows.0.id}"] }`
 
