@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,7 +82,7 @@ type Client struct {
 	beginsUnawaited atomic.Bool
 	link            atomic.Pointer[link]
 	host            atomic.Pointer[host] // nil unless it is an App's
-	cluster         string               // the first Lease.cluster; only stayConnected's goroutine uses it
+	cluster         string               // $SLUICE_CLUSTER or the first Lease.cluster; only stayConnected's goroutine uses it
 	clockUs         int64                // the newest Lease.clock_us; only stayConnected's goroutine uses it
 	retiring        *stream              // the last one that it left open for its attempts; likewise
 	refusing        map[string]bool      // the gateways that refused the token when they were last tried; likewise
@@ -95,6 +96,7 @@ type Client struct {
 
 // Dial connects to a gateway and takes a lease. It keeps trying until ctx ends, or
 // for 15 seconds if ctx has no deadline; after that ctx has no effect on the client.
+// If $SLUICE_CLUSTER is set, it uses only the gateways of the cluster with that name.
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	config, err := config.withDefaults()
 	if err != nil {
@@ -107,6 +109,9 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	}
 	c := &Client{config: config, stopped: make(chan struct{}), attempts: map[*attempt]struct{}{}, refusing: map[string]bool{}}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	if name := os.Getenv("SLUICE_CLUSTER"); name != "" {
+		c.cluster = strconv.Quote(name)
+	}
 	c.link.Store(&link{replaced: make(chan struct{})})
 	go c.stayConnected()
 

@@ -52,7 +52,7 @@ func serveCommand() *cobra.Command {
 	flags.Uint64Var(&f.replica.ID, "id", 0, "be the replica with this id")
 	flags.StringVar(&f.replica.Dir, "data", "", "the replica's directory")
 	flags.StringVar(&f.replica.Listen, "peer-listen", "", "where the replica listens (default: its entry in --replicas)")
-	flags.BoolVar(&f.replica.Found, "found", false, "for a throwaway cluster: found one whenever all the replicas are empty. Otherwise use sluice found")
+	flags.BoolVar(&f.replica.Found, "found", false, "for a throwaway cluster on loopback: found one whenever all the replicas are empty. Otherwise use sluice found")
 	flags.BoolVar(&f.replica.TrustDisk, "trust-disk", false, "start while another replica is dead, on your word that this disk is not an old copy")
 	flags.Uint32Var(&f.cacheMiB, "cache-mib", replica.DefaultCacheBytes>>20, "memory for reading the replica's data")
 	flags.Uint32Var(&f.copyMiB, "copy-mib", replica.DefaultCopyRate>>20, "how much a second the replica may send to a blank one, or to a backup")
@@ -167,6 +167,11 @@ func (f *serveFlags) openReplica() (err error) {
 		f.replica.CacheBytes, f.replica.CopyRate = int64(f.cacheMiB)<<20, int64(f.copyMiB)<<20
 		address := cmp.Or(f.replica.Listen, f.replica.Peers[f.replica.ID])
 		f.replica.Listener, err = listen("the replica's address", address, f.insecure || f.certs != "", "give --certs")
+		if err == nil && f.replica.Found && (f.certs != "" || !auth.Loopback(f.replica.Listener)) {
+			f.replica.Listener.Close()
+			return errors.New("--found is only for throwaway clusters, on loopback and without --certs: after the loss of every disk it would " +
+				"found a second cluster, in which every workflow id repeats its effects. Start the replicas without it, and run `sluice found` once")
+		}
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"path"
+	"strconv"
 	"strings"
 	"sync/atomic"
 
@@ -71,13 +72,29 @@ func (s *server) admit(ctx context.Context, method, authorization string) (conte
 	return context.WithValue(ctx, callerKey{}, s.callerWith(token)), nil
 }
 
+// clusterHeader lets a caller without a stream name its cluster. If its list of gateways had another's, an id could commit in both.
+const clusterHeader = "Sluice-Cluster"
+
+func (s *server) checkCluster(named string) error {
+	if named != "" && strconv.Quote(named) != s.Identity {
+		return status.Errorf(codes.PermissionDenied, "this gateway is not of the cluster %.40q: check the list of gateways", named)
+	}
+	return nil
+}
+
 func (s *server) admitRPC(ctx context.Context, call *tap.Info) (context.Context, error) {
+	if err := s.checkCluster(strings.Join(call.Header.Get(clusterHeader), ",")); err != nil {
+		return nil, err
+	}
 	return s.admit(ctx, path.Base(call.FullMethodName), strings.Join(call.Header.Get("authorization"), ","))
 }
 
 func (s *server) admitHTTP(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, err := s.admit(r.Context(), path.Base(r.URL.Path), r.Header.Get("Authorization"))
+		if err == nil {
+			err = s.checkCluster(r.Header.Get(clusterHeader))
+		}
 		if err != nil {
 			httpjson.WriteError(w, err)
 			return

@@ -77,7 +77,7 @@ func (e *retryLoop) awaitRetry(ctx context.Context) error {
 		}
 	}
 	if e.passesBreaker() {
-		return ctx.Err()
+		return cmp.Or(e.awaitTimeOfDay(ctx), ctx.Err())
 	}
 	for {
 		pause := e.breaker().admit(e.now())

@@ -107,8 +107,10 @@ class Cluster:
             command, env = self.commands.pop(gateway)
             self.commands[replica] = self.commands[replica][0] + command[command.index("--config"):], env
         self.nodes = [name for name in REPLICAS + GATEWAYS if name in self.commands]
+        if secure := "--certs" in self.commands["r1"][0]:  # with which `serve --found` is refused
+            await self.cli("found", "--id", 1, "--data", self.folder / "r1")
         for name in self.nodes:
-            self.start(name, *(["--found"] if name in REPLICAS else []))
+            self.start(name, *(["--found"] if name in REPLICAS and not secure else []))
         await asyncio.wait_for(self.http.insist("GetStatus"), 30)
         await self.services()
 

@@ -125,7 +125,21 @@ func (c *Cluster) startReplica(i int) error {
 			return fmt.Errorf("the aged disk: %w", err)
 		}
 	}
-	return p.Start("--found")
+	return c.startNew(p, i, 0)
+}
+
+// startNew starts replica i of the orderer or of a home for the first time. With certificates, `serve --found` is refused.
+func (c *Cluster) startNew(p *Process, i, home int) error {
+	if c.certs == "" {
+		return p.Start("--found")
+	}
+	if i == 0 && (home != 0 || c.options.Aged == "") {
+		found := p.command([]string{"found", "--id", "1", "--data", c.diskOf(p.Name), "--home", strconv.Itoa(home)})
+		if output, err := found.CombinedOutput(); err != nil {
+			return fmt.Errorf("found %s: %w: %s", p.Name, err, output)
+		}
+	}
+	return p.Start()
 }
 
 func (c *Cluster) startGateway(i int) (err error) {

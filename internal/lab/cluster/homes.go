@@ -33,7 +33,7 @@ func (c *Cluster) addHome(ctx context.Context) error {
 		p, err := c.add(nameOf(i), Home, addr, "--id", strconv.Itoa(i+1), "--home", strconv.Itoa(number),
 			"--home-replicas", peers, "--data", c.diskOf(nameOf(i)), "--peer-listen", addr)
 		if err == nil {
-			err = p.Start("--found")
+			err = c.startNew(p, i, number)
 		}
 		if err != nil {
 			return err

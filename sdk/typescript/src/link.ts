@@ -46,7 +46,8 @@ export class Link {
   serving = false; // a lease has one Take at a time
   #retiring?: Stream; // the one that was left open for its attempts
   #clockUs = 0n;
-  #cluster = ""; // from the first lease, so that another cluster's gateway refuses this worker
+  // As named, or else from the first lease, so that another cluster's gateway refuses this worker.
+  #cluster = process.env.SLUICE_CLUSTER ? JSON.stringify(process.env.SLUICE_CLUSTER) : "";
   #lastError = "";
   readonly #refusing = new Set<string>(); // the gateways that refused the token when they were last tried
   #silent = 0;

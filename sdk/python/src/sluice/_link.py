@@ -4,6 +4,7 @@ It runs on threads of its own, so heartbeats go on while the application blocks 
 """
 
 import atexit
+import json
 import logging
 import math
 import os
@@ -66,7 +67,9 @@ class Link:
         self._retiring: threading.Thread | None = None  # tends the last stream that was left open for its attempts
         self._process = os.getpid()
         self._clock_us = 0
-        self._cluster = ""  # from the first lease, so that another cluster's gateway refuses this worker
+        # As named, or else from the first lease, so that another cluster's gateway refuses this worker.
+        named = os.environ.get("SLUICE_CLUSTER")
+        self._cluster = json.dumps(named, ensure_ascii=False) if named else ""
         self._beats_left = 0
         self._refusing: set[str] = set()  # the gateways that refused the token when they were last tried
         # Each worker has its own order, so those that leave a gateway spread over the rest,
