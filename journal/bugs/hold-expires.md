@@ -12,7 +12,7 @@ Nothing renewed a hold after the commit, and a purchase follows its run's earlie
 
 From level 3 the outbox that owes the purchase makes the hold again (`internal/txn/outbox/hold.go`, I28). A renewal is an effect of its own, so it has the usual key, logged sends and retries, but it is never parked.
 
-- After two thirds of the lifetime a new hold is made beside the old one, so the seat is never free. The old one is left to expire, because an undo that names the seat would release the new hold too.
+- After two thirds of the lifetime a new hold is made beside the old one, so the seat is never free. The old one is then undone, if its undo names it by an id of its own. Otherwise it is left to expire, because an undo that names the seat would release the new hold too.
 - If that is refused, the old hold is kept until it expires, and is then undone and made again at once.
 - If that is refused too, the hold is tried once more at the purchase's turn, and only then is the purchase parked.
 
@@ -22,8 +22,10 @@ What stays: a seat that is sold while its own service cannot be reached, or in t
 
 ## Tests
 
-`TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresBehindAnotherEffect` and `TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresInAnOutage` in `internal/node`. The scripts `hold_is_renewed_behind_a_mail`, `hold_is_in_the_way_of_its_renewal`, `hold_that_cannot_be_renewed`, `hold_renewal_yields_to_its_purchase` and `home_renews_a_hold`. `TestAResentPurchaseThatIsRefusedUnderARenewedHoldIsInDoubt` in the relay.
+`TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresBehindAnotherEffect` and `TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresInAnOutage` in `internal/node`. The scripts `hold_is_renewed_behind_a_mail`, `hold_is_in_the_way_of_its_renewal`, `hold_that_cannot_be_renewed`, `hold_renewal_yields_to_its_purchase` and `home_renews_a_hold`. `TestAResentPurchaseThatIsRefusedUnderARenewedHoldIsInDoubt` in the relay, and `TestAPurchaseBehindAMailGetsANewHoldAndTheOldIsCancelled` in `internal/lab/stub`.
+
+One test pinned the old behaviour, and was changed: in `TestAPurchaseWhoseHoldHasExpiredWaitsForAnOperator` the carrier now refuses every new hold. Its checks are the same.
 
 ## Cost
 
-A waiting purchase costs one more request for each two thirds of a lifetime, and reserves twice for a third of one. Each owed purchase with a finite hold has a small row in memory. New fields and one new table, at level 3.
+A waiting purchase costs two more requests for each two thirds of a lifetime. A hold that is left to expire reserves twice for a third of one, and others can be refused for that. Each owed purchase with a finite hold has a small row in memory. New fields and one new table, at level 3.

@@ -38,6 +38,9 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 	if err != nil {
 		return unsendable(job, err), nil
 	}
+	if effect.Undo && effect.RenewedHold != nil && !call.Tool.UndoTellsApart(call.Result, effect.RenewedHold) {
+		return ended(wire.Result_REFUSED, "the old hold is left to expire, since its undo might release the new one too"), nil
+	}
 	call.Job = job
 	e.aim(call.Tool.Service)
 	e.kind, e.reversible = requestKind{name: call.Tool.Name, undo: call.Undo}, !call.Tool.Held() && !call.Undo
@@ -97,7 +100,7 @@ func (c *Relay) callOf(effect *wire.Effect) (*driver.Call, error) {
 		Hold:      payload.Hold,
 		Undo:      effect.Undo,
 	}
-	if effect.RenewedHold != nil {
+	if effect.RenewedHold != nil && !effect.Undo {
 		call.Hold = effect.RenewedHold
 	}
 	if effect.Undo && len(effect.References) > 0 {

@@ -74,10 +74,25 @@ func TestAHoldHasTheResourcesOfItsTool(t *testing.T) {
 }
 
 // The purchase must follow a mail, whose service is down for longer than the hold lasts.
+func TestAPurchaseBehindAMailGetsANewHoldAndTheOldIsCancelled(t *testing.T) {
+	c := startCluster(t, "", withHold+"tools.hold.lifetime = '6s'")
+	c.misbehave(workload.Email, Habit{Status: 503})
+	c.must(c.run(func(a *agent) { a.mail("a", "Hello"); a.book("a") }))
+	c.await("the hold is made again, and the old one is cancelled", func() bool { return len(c.seen(history.Cancellation)) > 0 })
+	c.misbehave(workload.Email)
+	c.Drain(t)
+	c.want(history.Booking, 1)
+	if holds, cancelled := len(c.seen(history.Hold)), len(c.seen(history.Cancellation)); holds != cancelled+1 {
+		t.Errorf("%d holds were made, and %d cancelled", holds, cancelled)
+	}
+}
+
+// The same, but the carrier gives no new hold.
 func TestAPurchaseWhoseHoldHasExpiredWaitsForAnOperator(t *testing.T) {
 	c := startCluster(t, "", withHold+"tools.hold.lifetime = '4s'")
 	c.misbehave(workload.Email, Habit{Status: 503})
 	c.must(c.run(func(a *agent) { a.mail("a", "Hello"); a.book("a") }))
+	c.misbehave(workload.Carrier, Habit{Path: "/holds", Status: 422, Body: `{"error":"taken"}`})
 	time.Sleep(4 * time.Second)
 	c.misbehave(workload.Email)
 	c.await("the purchase is parked or made", func() bool { return len(c.parked())+len(c.seen(history.Booking)) > 0 })
@@ -88,6 +103,7 @@ func TestAPurchaseWhoseHoldHasExpiredWaitsForAnOperator(t *testing.T) {
 	if parked.InDoubt {
 		t.Error("it is in doubt, though it was never sent")
 	}
+	c.misbehave(workload.Carrier)
 	c.resolve(parked, api.ResolveRequest_RETRY)
 	c.Drain(t)
 	c.want(history.Booking, 1)

@@ -10,8 +10,8 @@ import "sluice/internal/transport/wire"
 //
 // Each request for that is a renewal: an effect that the purchase waits for, and that nobody else hears of.
 //
-//   - After two thirds of its lifetime the hold is made again, so that what it reserves is never free. The old hold is left
-//     to expire, since its undo may name the seat and so release the new hold too.
+//   - After two thirds of its lifetime the hold is made again, so that what it reserves is never free. The old hold is then
+//     undone. The relay leaves it to expire instead if its undo names only the seat, and so might release the new hold too.
 //   - A service may refuse that, because the old hold has the seat. The purchase then keeps the old hold. When that
 //     expires it is undone, and at once made again.
 //   - If that is refused too, the hold is tried once more at the purchase's turn. Only then is the purchase parked.
@@ -93,7 +93,7 @@ func (o *Outbox) renewHolds() {
 			o.cancelRenewal(e)
 		case e.Parked != nil || o.withholds(e):
 			o.renewAt(e, now+lifetimeMs(e)*1000/6)
-		case o.jobs.Get(e.Id) != nil: // until its relay hands it back
+		case o.jobs.Get(e.Id) != nil || o.awaitsRenewal(e): // until a relay hands that back
 			o.renewAt(e, now+expiryMarginUs)
 		default:
 			o.renew(e)
@@ -119,14 +119,22 @@ func (o *Outbox) renewExpired(e *wire.Effect, kind wire.Result_Kind) {
 }
 
 // renew has a purchase wait while its hold is made again. An expired hold is undone first, since its service may keep it for
-// longer than it has promised. But not if the purchase may have been made, which the undo could cancel.
+// longer than it has promised.
 func (o *Outbox) renew(e *wire.Effect) {
 	o.cancelRenewal(e)
 	e.Links.Blockers++
-	o.addRenewal(e, o.holdLeftUs(e) <= expiryMarginUs && e.Links.Hold.Result != nil && e.Grants == 0)
+	o.addRenewal(e, o.holdLeftUs(e) <= expiryMarginUs && mayUndoHold(e))
 }
 
 func (o *Outbox) addRenewal(e *wire.Effect, undo bool) {
+	r := o.newRenewal(e, undo)
+	if undo {
+		e.Links.Hold.Result, e.Links.HoldEndsUs = nil, min(e.Links.HoldEndsUs, o.owner.ClockUs())
+	}
+	o.Add(r, 0)
+}
+
+func (o *Outbox) newRenewal(e *wire.Effect, undo bool) *wire.Effect {
 	hold := e.Links.Hold
 	r := o.New(e.Id|renewalBit, hold.Service)
 	r.Workflow, r.Leadership, r.Detailed, r.Generation = e.Workflow, e.Leadership, e.Detailed, e.Links.HoldRound
@@ -134,17 +142,34 @@ func (o *Outbox) addRenewal(e *wire.Effect, undo bool) {
 	e.Links.HoldRound++
 	if undo {
 		r.References = []*wire.Reference{{Result: hold.Result.Value}}
-		hold.Result, e.Links.HoldEndsUs = nil, min(e.Links.HoldEndsUs, o.owner.ClockUs())
 	}
-	o.Add(r, 0)
+	return r
 }
 
+// takeHold gives a purchase the hold that a renewal has made, and reports whether it must wait for the undo of its old one.
+func (o *Outbox) takeHold(e, r *wire.Effect, result []byte) (undoing bool) {
+	o.correctFirstSend(r)
+	e.HoldExpiresWallMs, e.RenewedHold = r.FirstWallMs+lifetimeMs(e), append([]byte{}, result...)
+	o.watchHold(e)
+	if undoing = mayUndoHold(e); undoing {
+		undo := o.newRenewal(e, true)
+		undo.RenewedHold = e.RenewedHold
+		o.Add(undo, 0)
+	}
+	e.Links.Hold.Result = &wire.Result{Value: e.RenewedHold}
+	return undoing
+}
+
+// mayUndoHold is false once the purchase may have been made, which the undo of its hold could cancel.
+func mayUndoHold(e *wire.Effect) bool { return e.Links.Hold.Result != nil && e.Grants == 0 }
+
 // yieldToPurchase ends a renewal that has just been handed back, if it alone holds up a purchase whose hold is still good.
+// The undo of an old hold always ends then, or the new hold could not be renewed in its turn.
 func (o *Outbox) yieldToPurchase(r *wire.Effect) {
 	if !isRenewal(r.Id) {
 		return
 	}
-	if e := o.get(r.Id &^ renewalBit); e == nil || e.Links.Blockers == 1 && o.holdLeftUs(e) > expiryMarginUs {
+	if e := o.get(r.Id &^ renewalBit); e == nil || r.RenewedHold != nil || e.Links.Blockers == 1 && o.holdLeftUs(e) > expiryMarginUs {
 		o.finishJob(r, &wire.Result{Kind: wire.Result_IN_DOUBT})
 	}
 }
@@ -157,18 +182,17 @@ func (o *Outbox) finishRenewal(r *wire.Effect, result *wire.Result) {
 	case r.Links.Inherited: // a restore has ended it, and says nothing of the hold
 		o.resume(e)
 		o.renewAt(e, o.owner.ClockUs())
+	case r.RenewedHold != nil: // whatever has become of the old hold, it expires
 	case r.Undo:
 		o.addRenewal(e, false)
 		return
 	case result.Kind == wire.Result_DONE:
-		e.Links.Hold.Result = wire.Copy(&wire.Result{Value: result.Value})
-		e.RenewedHold = append([]byte{}, result.Value...)
-		o.correctFirstSend(r)
-		e.HoldExpiresWallMs = r.FirstWallMs + lifetimeMs(e)
-		o.watchHold(e)
+		if o.takeHold(e, r, result.Value) {
+			return
+		}
 	case o.holdLeftUs(e) > expiryMarginUs:
 		o.renewAt(e, o.owner.ClockUs()+o.holdLeftUs(e)-expiryMarginUs)
-	case e.Links.Hold.Result != nil && e.Grants == 0: // it expired meanwhile, and has not been undone
+	case mayUndoHold(e): // it expired meanwhile, and has not been undone
 		o.addRenewal(e, true)
 		return
 	default:
