@@ -6328,7 +6328,7 @@ type Effect struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Id                   uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	InheritedSend        uint32                 `protobuf:"varint,840,opt,name=inherited_send,json=inheritedSend,proto3" json:"inherited_send,omitempty"`                      // unless 0, the logged send that stands for all that a lost history may have made in this generation
-	RenewedHold          []byte                 `protobuf:"bytes,841,opt,name=renewed_hold,json=renewedHold,proto3,oneof" json:"renewed_hold,omitempty"`                       // if its hold has been made again, the result that takes the place of the payload's
+	RenewedHold          []byte                 `protobuf:"bytes,841,opt,name=renewed_hold,json=renewedHold,proto3,oneof" json:"renewed_hold,omitempty"`                       // if its hold has been made again, the result that takes the place of the payload's. An undo must spare that hold
 	Leadership           uint64                 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"`                                                // of the entry that made it; part of its key
 	ConfigurationVersion uint64                 `protobuf:"varint,101,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // it is sent only on the terms that this version gave it
 	Workflow             string                 `protobuf:"bytes,2,opt,name=workflow,proto3" json:"workflow,omitempty"`
