@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"reflect"
 	"time"
 
 	"github.com/google/jsonschema-go/jsonschema"
@@ -102,7 +103,11 @@ func (f Function[In, Out]) Call(ctx context.Context, tx *Tx, input In) (value Ou
 	if tx == nil {
 		return value, fmt.Errorf("sluice: %s was called outside a workflow, with a nil Tx. To commit it alone, call it in client.Run", f.name)
 	}
-	return Call[Out](ctx, tx, f.name, input)
+	arguments, err := encodeAs(input)
+	if err != nil {
+		return value, fmt.Errorf("the arguments of %s: %w", f.name, err)
+	}
+	return Call[Out](ctx, tx, f.name, json.RawMessage(arguments))
 }
 
 func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context, In) (Out, error), undo func(context.Context, Out, In) error) (name string) {
@@ -127,6 +132,13 @@ func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context
 		NoResources: t.Resources != nil && len(t.Resources) == 0, NeverRefuses: t.NeverRefuses, MayRefuse: t.MayRefuse,
 		ApprovalMs: t.Approval.Milliseconds(), TimeoutMs: t.Timeout.Milliseconds(), KeyLifetimeMs: t.KeyLifetime.Milliseconds(),
 	}}})
+	if reflect.TypeFor[Out]().Kind() == reflect.Func {
+		app.mistakes = append(app.mistakes, fmt.Errorf("%s returns a function, such as an iterator, whose code would never run", name))
+	}
+	encodeResult := encodeAs[Out]
+	if tier == "irreversible" { // whose result is used only as JSON, through a placeholder
+		encodeResult = func(result Out) ([]byte, error) { return encode(result) }
+	}
 	if app.handlers == nil {
 		app.handlers = map[string]handler{}
 	}
@@ -142,7 +154,7 @@ func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context
 		if err != nil {
 			return nil, err
 		}
-		value, err := encode(result)
+		value, err := encodeResult(result)
 		if err != nil {
 			return nil, resultLost{fmt.Errorf("its result is not JSON: %w", err)}
 		}

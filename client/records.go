@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"time"
 
@@ -25,7 +27,6 @@ type Collection struct {
 // Records is a collection that the cluster keeps. docs/records.md is its guide.
 //
 // Any function that takes a [Tx] can use it. A write joins the workflow at once, so it commits unless the workflow fails.
-// Set replaces the whole record, with any members that T does not have.
 type Records[T any] struct{ name string }
 
 // NewRecords declares a collection. Call it before the app is started.
@@ -40,22 +41,68 @@ func NewRecords[T any](app *App, c Collection) Records[T] {
 
 // Get returns a record's value, and whether there is such a record.
 func (r Records[T]) Get(ctx context.Context, tx *Tx, key string) (value T, found bool, err error) {
-	stored, err := Call[*T](ctx, tx, r.name+".get", Args{"key": key})
+	stored, err := Call[*document[T]](ctx, tx, r.name+".get", Args{"key": key})
 	if stored == nil || err != nil {
 		return value, false, err
 	}
-	return *stored, true, nil
+	tx.noteDocument(r.name+"/"+key, stored.text)
+	return stored.value, true, nil
 }
 
-// Set adds or replaces a record. Its value must not be null in JSON.
+// A document is a record's value, with the JSON that it was decoded from.
+type document[T any] struct {
+	value T
+	text  []byte
+}
+
+func (d *document[T]) UnmarshalJSON(text []byte) error {
+	d.text = bytes.Clone(text)
+	return decode(text, &d.value)
+}
+
+// noteDocument keeps the JSON of a record, or nil if it has been deleted.
+func (tx *Tx) noteDocument(resource string, text []byte) {
+	tx.attempt.mu.Lock()
+	defer tx.attempt.mu.Unlock()
+	if tx.documents == nil {
+		tx.documents = map[string][]byte{}
+	}
+	tx.documents[resource] = text
+}
+
+func (tx *Tx) document(resource string) []byte {
+	tx.attempt.mu.Lock()
+	defer tx.attempt.mu.Unlock()
+	return tx.documents[resource]
+}
+
+// Set adds or replaces a record. Its value must not be null in JSON, and must come back from JSON as it is.
+//
+// If the run has read the record, the members that T does not have are kept. It is an error to change a nested object
+// that has such a member.
 func (r Records[T]) Set(ctx context.Context, tx *Tx, key string, value T) error {
-	_, err := Call[any](ctx, tx, r.name+".put", Args{"key": key, "value": value})
+	resource := r.name + "/" + key
+	text, err := encodeAs(value)
+	stored := tx.document(resource)
+	if err == nil && stored != nil {
+		text, err = withUnknownMembers[T](stored, text, resource)
+	}
+	if err != nil {
+		return fmt.Errorf("the new value of %s: %w", resource, err)
+	}
+	_, err = Call[any](ctx, tx, r.name+".put", Args{"key": key, "value": json.RawMessage(text)})
+	if err == nil && stored != nil {
+		tx.noteDocument(resource, text)
+	}
 	return err
 }
 
 // Delete deletes a record, if there is one.
 func (r Records[T]) Delete(ctx context.Context, tx *Tx, key string) error {
 	_, err := Call[any](ctx, tx, r.name+".delete", Args{"key": key})
+	if err == nil {
+		tx.noteDocument(r.name+"/"+key, nil)
+	}
 	return err
 }
 
@@ -85,11 +132,14 @@ func (r Records[T]) Find(ctx context.Context, tx *Tx, s Search) (found []Record[
 		if s.Limit > 0 {
 			page.Limit = min(searchPage, s.Limit-len(found))
 		}
-		records, err := Call[[]Record[T]](ctx, tx, r.name+".find", page)
+		records, err := Call[[]Record[document[T]]](ctx, tx, r.name+".find", page)
 		if err != nil {
 			return nil, err
 		}
-		found = append(found, records...)
+		for _, record := range records {
+			tx.noteDocument(r.name+"/"+record.Key, record.Value.text)
+			found = append(found, Record[T]{record.Key, record.Value.value})
+		}
 		if len(records) < page.Limit || len(found) == s.Limit {
 			return found, nil
 		}

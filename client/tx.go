@@ -27,7 +27,8 @@ type Tx struct {
 	sealed      bool
 	submissions []*api.SubmitRequest
 	notedSteps  []notedStep
-	occurrences map[string]int // in a submitted workflow: how often the run has come to each step or question
+	documents   map[string][]byte // by resource, the JSON of each record that the run has read
+	occurrences map[string]int    // in a submitted workflow: how often the run has come to each step or question
 }
 
 type call struct {

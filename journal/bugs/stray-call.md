@@ -22,4 +22,4 @@ These tests pinned the old behaviour, and now expect the refusal: the scenario `
 
 ## Cost
 
-A script or a web handler wraps a lone call in `app.run`, whose value must be JSON, and says `start` for `submit`.
+A script or a web handler wraps a lone call in `app.run`, and says `start` for `submit`. The call's value is then stored as that workflow's result, so it needs a form in JSON.

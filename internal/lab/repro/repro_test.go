@@ -64,9 +64,6 @@ func TestStaleStep(t *testing.T) {
 }
 
 func TestHalfAFunction(t *testing.T) {
-	if knownbug.Open(t, "half-a-function") {
-		return
-	}
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_records.py half_of_a_nested_function",
 		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs half_of_a_nested_function function_returns_during_its_read",
@@ -74,9 +71,6 @@ func TestHalfAFunction(t *testing.T) {
 }
 
 func TestValuesChange(t *testing.T) {
-	if knownbug.Open(t, "values-change") {
-		return
-	}
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_records.py record_with_init_false record_with_aliases record_of_a_union record_with_a_validator record_with_integer_keys argument_of_a_union",
 		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs record_with_a_transform date_becomes_a_string",
@@ -84,9 +78,6 @@ func TestValuesChange(t *testing.T) {
 }
 
 func TestUnfinishedFunctions(t *testing.T) {
-	if knownbug.Open(t, "unfinished-functions") {
-		return
-	}
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_functions.py task_between_two_functions task_whose_refusal_nobody_saw",
 		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs unhandled_refusal_of_a_transactional_function",
@@ -123,9 +114,6 @@ func TestStrayCall(t *testing.T) {
 }
 
 func TestLoneCallArguments(t *testing.T) {
-	if knownbug.Open(t, "lone-call-arguments") {
-		return
-	}
 	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py lone_call_is_given_a_used_iterator lone_call_is_given_its_changed_argument")
 }
 
@@ -167,16 +155,10 @@ func TestStubRuns(t *testing.T) {
 }
 
 func TestTimeoutAroundThread(t *testing.T) {
-	if knownbug.Open(t, "timeout-around-thread") {
-		return
-	}
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py timeout_around_to_thread")
 }
 
 func TestCallJoinsAnother(t *testing.T) {
-	if knownbug.Open(t, "call-joins-another") {
-		return
-	}
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs call_joins_another_workflow")
 }
 
@@ -191,16 +173,10 @@ func TestUnfinishedAgent(t *testing.T) {
 }
 
 func TestNestedMemberDropped(t *testing.T) {
-	if knownbug.Open(t, "nested-member-dropped") {
-		return
-	}
 	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py nested_member_is_dropped")
 }
 
 func TestGeneratorCountsAsDone(t *testing.T) {
-	if knownbug.Open(t, "generator-counts-as-done") {
-		return
-	}
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs generator_counts_as_done",
 		"$SCRIPTS/run.sh $SLUICE py_functions.py generator_as_an_undo",
@@ -208,9 +184,6 @@ func TestGeneratorCountsAsDone(t *testing.T) {
 }
 
 func TestUndoGetsAnotherDefault(t *testing.T) {
-	if knownbug.Open(t, "undo-gets-another-default") {
-		return
-	}
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs undo_gets_another_default")
 }
 
@@ -240,16 +213,10 @@ func TestTaskGroupIsFinal(t *testing.T) {
 }
 
 func TestUndoWaitsForAThread(t *testing.T) {
-	if knownbug.Open(t, "undo-waits-for-a-thread") {
-		return
-	}
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py undo_waits_for_a_thread")
 }
 
 func TestStopInAForkedChild(t *testing.T) {
-	if knownbug.Open(t, "stop-in-a-forked-child") {
-		return
-	}
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py stop_in_a_forked_child")
 }
 

@@ -82,7 +82,7 @@ async def obey(verb, *arguments):
                 orders.discard(found[0])
             return found
         case "mail", [text]:
-            await asyncio.to_thread(mail, text) if ASYNC else mail(text)
+            await sluice.to_thread(mail, text) if ASYNC else mail(text)
         case "try", [operations]:
             return await attempt(operations)
         case "throw", []:

@@ -51,11 +51,9 @@ def test_typed_values_come_back_as_they_were():
 
     due, price = datetime.datetime.now(datetime.UTC), Decimal("0.1234567890123456789012")
     parcel = Parcel(uuid.uuid4(), Size.SMALL, due, price, Address(postCode="N1"), {"a", "b"}, {1: (2, "c")})
-    echoed = []
     assert list(inspect.signature(echo).parameters) == ["parcel", "times", "note"]
     with app:
-        app.run(lambda: echoed.extend(echo(parcel, note="n")))
-        assert echoed == [parcel, parcel]
+        assert app.run(lambda: echo(parcel, note="n")).value == [parcel, parcel]
         assert [tool.description for tool in app.client.tools if tool.name == "echo"] == ["Repeats a parcel."]
         with pytest.raises(sluice.CallError, match="times"):
             app.run(lambda: echo(parcel, "two"))

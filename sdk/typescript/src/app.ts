@@ -170,7 +170,7 @@ export class App {
    * aborts. Nothing tells that call from one that is meant to commit alone, so the second kind has to say so.
    */
   outsideAWorkflow(what: string, howToStandAlone: string): SluiceError {
-    const message = `${what} outside a workflow. To commit it alone, ${howToStandAlone}. A listener joins its workflow through AsyncResource.bind`;
+    const message = `${what} outside a workflow. To commit it alone, ${howToStandAlone}. A queue's or a listener's job joins its workflow through bind`;
     this.logger.warn(`sluice: ${message}`); // a queue may keep the error to itself
     return new SluiceError("INVALID", message);
   }

@@ -1,5 +1,5 @@
 // The run that the calling code belongs to, so that a function needs no tx argument.
-import { AsyncLocalStorage } from "node:async_hooks";
+import { AsyncLocalStorage, AsyncResource } from "node:async_hooks";
 import type { Call, Tx } from "./tx.js";
 
 const current = new AsyncLocalStorage<Tx | undefined>();
@@ -18,6 +18,14 @@ export function currentTx(): Tx | undefined {
 /** Calls a workflow's function as the current run. */
 export function enter<T>(tx: Tx, fn: (tx: Tx) => T): T {
   return tracking ? current.run(tx, fn, tx) : fn(tx);
+}
+
+/**
+ * Returns a function that belongs to the current workflow, whoever calls it. Use it for each job that you give to a queue, a pool
+ * or a listener. Such a job otherwise runs outside any workflow, or within the one whose own job happened to end before it.
+ */
+export function bind<F extends (...args: any[]) => unknown>(fn: F): F {
+  return AsyncResource.bind(fn as (...args: any[]) => unknown) as F;
 }
 
 /** Calls fn outside any workflow. A socket's events would otherwise belong to the run that happened to open it. */

@@ -9,6 +9,7 @@ import { parse, type Schema } from "./schema.js";
 import type { Offer } from "./server.js";
 import type { Status, SubmitOptions } from "./submissions.js";
 import type { Run } from "./tx.js";
+import { checkInput, encodeResult } from "./values.js";
 import type { Options } from "./workflow.js";
 
 /** The optional settings of a workflow, as for Client.run. */
@@ -52,6 +53,7 @@ export function defineWorkflow<In, Out, R>(app: App, name: string, schema: Schem
     const [tx, outer] = [currentTx(), currentInvocation.getStore()?.name];
     // So that a mistake is the caller's error, and not the workflow's failure.
     await parse(schema, input === undefined ? input : decode(encode(input, `the input of ${name}`)));
+    checkInput(schema, input, `the input of ${name}`);
     if (!tx) {
       if (outer !== undefined && !id) throw new SluiceError("INVALID", `${outer} would submit ${name} each time that it is run: give an id, such as its key`);
       if (!alone) throw app.outsideAWorkflow(`${name} was submitted`, "use start in place of submit");
@@ -67,7 +69,12 @@ export function defineWorkflow<In, Out, R>(app: App, name: string, schema: Schem
   const start = (input: In, options?: SubmitOptions) => send(true, input, options);
   const submit = (input: In, options?: SubmitOptions) => send(!!options?.id, input, options);
 
-  const offer: Offer = { ...options, name, fn: async (_, input) => fn(await parse(schema, input)) };
+  const run = async (input: unknown) => {
+    const result = await fn(await parse(schema, input));
+    encodeResult(result, `the result of ${name}`); // which throws unless a Handle would get it back as it is
+    return result;
+  };
+  const offer: Offer = { ...options, name, fn: (_, input) => run(input) };
   return { offer, workflow: { name, start, submit, handle } satisfies SubmittableWorkflow<In, Awaited<R>> };
 }
 

@@ -1,4 +1,5 @@
 // Tools that are functions of the worker's own: a workflow's call of one, and a gateway's invocation.
+import { isDeepStrictEqual } from "node:util";
 import type { App } from "./app.js";
 import { currentTx } from "./current.js";
 import { describe, Refused, SluiceError } from "./errors.js";
@@ -6,6 +7,9 @@ import type * as pb from "./gen/sluice_pb.js";
 import { currentInvocation, ResultLost } from "./host.js";
 import { decode, encode } from "./json.js";
 import { jsonSchemaOf, parse, type Schema } from "./schema.js";
+import type { Run } from "./tx.js";
+import { currentUnit } from "./unit.js";
+import { checkInput, difference, encodeResult, finished, parseNow, refuseGenerator, withDefaults } from "./values.js";
 
 /** The optional settings of any function. */
 export interface ReadOptions {
@@ -81,6 +85,8 @@ const optionKeys = { read: readKeys, irreversible: [...changeKeys, "decides", "n
 /** Declares a function, and returns what calls it. A tool's arguments are an object, so any other input is its member "input". */
 export function addFunction(app: App, tier: Tier, name: string, schema: Schema<any, any>, fn: (input: any) => unknown, options: Options = {}): HostedFunction<any, any> {
   check(tier, name, options);
+  refuseGenerator(fn, name);
+  refuseGenerator(options.undo, `the undo of ${name}`);
   const { description = "", version = 1 } = options;
   const tool = version > 1 ? `${name}-v${version}` : name;
   const own = jsonSchemaOf(schema, `the input of ${name}`);
@@ -88,14 +94,22 @@ export function addFunction(app: App, tier: Tier, name: string, schema: Schema<a
   const { $defs, $schema: _, ...inner } = own;
   const schemaJson = JSON.stringify(isObject ? own : { type: "object", properties: { input: inner }, required: ["input"], $defs });
 
-  const serve = async (invocation: pb.Invocation): Promise<string> => {
+  const inputOf = (invocation: pb.Invocation): Promise<unknown> => {
     const args = decode(invocation.argumentsJson);
-    const input = await parse(schema, isObject ? args : args.input).catch((error) => {
+    return parse(schema, isObject ? args : args.input).catch((error) => {
       throw new Refused(`the arguments do not fit the schema of ${tool}: ${describe(error)}`);
     });
-    if (!invocation.undo) return resultOf(await fn(input));
+  };
+
+  const serve = async (invocation: pb.Invocation): Promise<string> => {
+    const input = await inputOf(invocation);
+    if (!invocation.undo) {
+      // A caller that does not have the function, such as a model, has not filled in its defaults.
+      if (options.undo && !isDeepStrictEqual(input, await inputOf(invocation))) throw new Refused(`the undo of ${tool} would get other arguments: give those that have no fixed default`);
+      return resultOf(tier, finished(await fn(input), tool));
+    }
     if (!invocation.resultJson) throw new Refused(`the undo of ${tool} needs the call's result, which was lost`);
-    await options.undo!(decode(invocation.resultJson), input);
+    finished(await options.undo!(decode(invocation.resultJson), input), `the undo of ${tool}`);
     return "null";
   };
   app.declare({ kind: { case: "tool", value: { name, version, description, tier: options.decides ? "deciding" : tier, schemaJson, ...termsOf(options) } } }, tool, serve);
@@ -106,6 +120,13 @@ export function addFunction(app: App, tier: Tier, name: string, schema: Schema<a
     const tx = currentTx();
     if (tx) {
       app.checkRegistered();
+      try {
+        // So that a change does not outlast the writes that it goes with.
+        if (tier !== "read" && currentUnit()?.run === tx) currentUnit()?.use();
+        input = toSend(tier, tool, schema, input);
+      } catch (error) {
+        return (tx as Run).track(`a call of ${tool}`, Promise.reject(error));
+      }
       return tx.call(tool, isObject ? (input as object) : { input }, { repeat: options.repeat });
     }
     const outer = currentInvocation.getStore()?.name;
@@ -123,9 +144,26 @@ function termsOf({ dedupe, remembersRefusals, neverRefuses, mayRefuse, resources
   return { ...stated, keyed: dedupe === "key", remembersRefusals, resources, approvalMs: whole(approvalMs), timeoutMs: whole(timeoutMs), keyLifetimeMs: whole(keyLifetimeMs) };
 }
 
-function resultOf(value: unknown): string {
+/** Refuses an input that the function would not get as it is. It fills in the defaults of one that an undo must get too, since they may be made at random. */
+function toSend(tier: Tier, tool: string, schema: Schema<any, unknown>, input: unknown): unknown {
+  const path = `the input of ${tool}`;
+  checkInput(schema, input, path);
+  if (tier !== "reversible") return input;
+  const sent = input === undefined ? undefined : decode(encode(input, path));
   try {
-    return encode(value, "the result");
+    const { value } = parseNow(schema, sent)!;
+    const complete = decode(encode(value, path));
+    const filled = sent === undefined ? complete : withDefaults(sent, complete);
+    return difference(value, parseNow(schema, filled)!.value, path) ? input : filled;
+  } catch {
+    return input; // it does not fit, or the schema's output is not its input. The worker that runs it says which
+  }
+}
+
+function resultOf(tier: Tier, value: unknown): string {
+  try {
+    // An irreversible function's result is used only as JSON, through a placeholder.
+    return tier === "irreversible" ? encode(value, "the result") : encodeResult(value, "the result");
   } catch (error) {
     throw new ResultLost(`its result is not JSON: ${describe(error)}`);
   }

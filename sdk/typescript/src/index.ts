@@ -13,6 +13,7 @@
  */
 export { App, type AppConfig } from "./app.js";
 export { type Client, connect, type Tool } from "./client.js";
+export { bind } from "./current.js";
 export { type Handle, pause, step, type SubmittableWorkflow, type WorkflowOptions } from "./durable.js";
 export { AbortedError, CallError, causeOf, ClosedError, type Code, CommitRefusedError, CommittedError, FailedError, Refused, RefusedError, Retry, SluiceError, UnknownOutcomeError } from "./errors.js";
 export { type ChangeOptions, type HostedFunction, idempotencyKey, type IrreversibleOptions, type ReadOptions, type ReversibleOptions } from "./functions.js";

@@ -8,6 +8,7 @@ import { decode, encode } from "./json.js";
 import { jsonSchemaOf, parse, type Schema } from "./schema.js";
 import type { Run } from "./tx.js";
 import { currentUnit, type Kind, runAsUnit, type Unit } from "./unit.js";
+import { finished, refuseGenerator } from "./values.js";
 
 const maxResourceBytes = 512;
 const badKey = /[\x00-\x1f\x7f-\x9f]|\p{Surrogate}|(^|\/)\.{0,2}(\/|$)/u;
@@ -103,7 +104,7 @@ export class Records<T> {
 
   #unit(): Unit {
     const unit = currentUnit();
-    if (unit && !unit.over) return unit;
+    if (unit) return unit.use();
     throw new SluiceError("INVALID", `${this.name} can be read only in a function from app.transactional: move this read into one, so that what you change is written with what you read`);
   }
 }
@@ -123,8 +124,38 @@ function checkIndex(name: string, schema: Schema<any, unknown>, index: readonly 
 
 /** Returns what calls a function over records. */
 export function addTransactional(app: App, name: string, schema: Schema<any, any>, fn: (input: any) => unknown, description = ""): HostedFunction<any, any> {
-  const call = (input: unknown) => transact(app, name, async () => fn(await parse(schema, input)));
-  return Object.assign(call, { tool: name, description, schema });
+  refuseGenerator(fn, name);
+  const body = async (input: unknown) => {
+    const parsed = await parse(schema, input);
+    return finished(await unspent(currentTx() as Run, name, parsed, fn), name);
+  };
+  return Object.assign((input: unknown) => transact(app, name, () => body(input)), { tool: name, description, schema });
+}
+
+/** For each input that a function has changed or used up, the run in which it did so. */
+const spent = new WeakMap<object, Run>();
+
+/** Calls fn, unless an earlier run has changed this very input. Most schemas copy an input, and z.any() does not. */
+async function unspent(run: Run, name: string, input: any, fn: (input: any) => unknown): Promise<unknown> {
+  if (Object(input) !== input) return fn(input);
+  const earlier = spent.get(input);
+  if (earlier && earlier !== run && earlier.workflow === run.workflow) {
+    run.abort(new SluiceError("INVALID", `${name} changed or used up its input in an earlier run of its workflow, and is given it again: make or copy that input inside the workflow`));
+  }
+  const before = contentsOf(input);
+  try {
+    return await fn(input);
+  } finally {
+    if (typeof input.next === "function" || contentsOf(input) !== before) spent.set(input, run);
+  }
+}
+
+function contentsOf(value: unknown): string | undefined {
+  try {
+    return encode(value, "the input");
+  } catch {
+    return undefined;
+  }
 }
 
 // It is not async, so that the run can tell whether the very promise that it tracks is awaited.

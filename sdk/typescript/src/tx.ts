@@ -134,6 +134,7 @@ export class Run implements Tx {
   readonly streams = new Map<unknown, (event: any) => void>(); // see provisional.ts for these three
   readonly onWithdrawal: (() => void)[] = [];
   readonly afterCommit: (() => unknown)[] = [];
+  readonly documents = new Map<string, unknown>(); // by resource, the JSON of each record that its functions have seen
   readonly #stepCounts = new Map<string, number>();
   readonly #owner: OpenAttempt;
   readonly #transcript?: Transcript;
@@ -156,6 +157,11 @@ export class Run implements Tx {
 
   get attempt(): Attempt {
     return this.#owner.info;
+  }
+
+  /** Is the same object in every run and attempt of one workflow. */
+  get workflow(): object {
+    return this.#owner.job;
   }
 
   get branch(): number {
@@ -270,7 +276,11 @@ export class Run implements Tx {
 
   /** Keeps the run from committing until some work has ended and has been awaited. */
   track<T>(name: string, work: Promise<T>): Promise<T> {
-    return new Work(name, work, this.#work);
+    const watched = work.catch((error) => {
+      if (Object(error) === error) trackUnhandled(error, this.#unhandled);
+      throw error;
+    });
+    return new Work(name, watched, this.#work);
   }
 
   /** Reports whether a call is not a read, and has taken effect or still may. */

@@ -2,13 +2,16 @@
 // Nothing is written until the function returns, so that an exception can drop its writes. Its reads go to the
 // gateway at once, and stay in the run's footprint in either case.
 import { AsyncLocalStorage } from "node:async_hooks";
+import { setImmediate as nextTurn } from "node:timers/promises";
 import { recordActivity, startedCalls } from "./current.js";
-import { describe } from "./errors.js";
-import { decode, encode, sameValue } from "./json.js";
+import { describe, SluiceError } from "./errors.js";
+import { copy, decode, encode, sameValue } from "./json.js";
 import { parse, type Schema } from "./schema.js";
 import type { Call, Run } from "./tx.js";
+import { difference, isObject, keepUnknown } from "./values.js";
 
 const pageSize = 1000; // the most records that one call finds
+const howToWait = "await all that a transactional function starts, as by Promise.allSettled";
 
 /** What a unit needs to know of a collection. */
 export interface Kind {
@@ -22,7 +25,7 @@ interface Slot {
   key: string;
   value: unknown; // undefined if there is no such record
   stored?: string; // the value's JSON when it was read, unless it has been set since
-  unknown?: object; // the members that the schema does not know. A worker with a newer one has written them, so they are kept
+  original?: unknown; // the record's JSON as the run last saw it, with any members that the schema does not know
 }
 
 export interface Search {
@@ -34,13 +37,51 @@ export interface Search {
 }
 
 export class Unit {
-  over = false;
+  /** How its function has ended. */
+  ending?: "returned" | "threw";
+  readonly #inProgress = new Map<Promise<unknown>, string>(); // its nested functions and its reads, with their names
+  readonly #reads: Promise<unknown>[] = [];
   /** The error of a nested function, after which the writes cannot be trusted. */
   failure?: { error: unknown };
   #slots = new Map<string, Slot>(); // by resource
   #uses = 0;
 
-  constructor(readonly run: Run) {}
+  constructor(
+    readonly run: Run,
+    readonly name: string,
+  ) {}
+
+  /** Comes before each use. Code that its function has left behind would get only a part of its work written. */
+  use(): this {
+    if (!this.ending) return this;
+    const error = new SluiceError("INVALID", `${this.name} had ended while code that it started was running: ${howToWait}`);
+    if (this.ending === "returned") this.run.abort(error);
+    throw error;
+  }
+
+  /** Counts some work as in progress until it has settled. */
+  async during<T>(name: string, work: Promise<T>): Promise<T> {
+    this.#inProgress.set(work, name);
+    try {
+      return await work;
+    } finally {
+      this.#inProgress.delete(work);
+    }
+  }
+
+  #read<T>(name: string, work: Promise<T>): Promise<T> {
+    this.#reads.push(work);
+    return this.during(name, work);
+  }
+
+  /** Aborts if the function has returned in the middle of its work, as between a debit and its credit. */
+  async close(): Promise<void> {
+    this.ending = "returned";
+    const [left] = this.#inProgress.values();
+    await Promise.allSettled(this.#reads); // an abort would reject a read that nobody awaits, and Node would end the process
+    if (left) this.run.abort(new SluiceError("INVALID", `${this.name} returned before it had awaited ${left}: ${howToWait}`));
+    await nextTurn(); // code that was not awaited may have just been given a record, and be about to change it
+  }
 
   /**
    * Changes with every use of a record, even of one that needs no call, and with every change in place.
@@ -61,27 +102,36 @@ export class Unit {
 
   async get(kind: Kind, key: string): Promise<unknown> {
     this.#uses++;
-    if (!this.#slots.has(resource(kind, key))) await this.#adopt(kind, key, await this.run.call(`${kind.name}.get`, { key }));
+    if (!this.#slots.has(resource(kind, key))) {
+      const read = this.run.call(`${kind.name}.get`, { key }).then((document) => this.#adopt(kind, key, document));
+      await this.#read(`a read of ${kind.name}`, read);
+    }
     return this.#slots.get(resource(kind, key))?.value;
   }
 
   async #adopt(kind: Kind, key: string, document: unknown): Promise<void> {
-    const value = document === null ? undefined : await checked(kind, `the record ${resource(kind, key)}`, document);
-    const slot: Slot = { kind, key, value };
+    const value = document === null ? undefined : await checked(kind, `the record ${resource(kind, key)}`, copy(document, key));
+    const slot: Slot = { kind, key, value, original: document };
     slot.stored = jsonOf(slot);
-    if (isObject(document) && isObject(value)) slot.unknown = Object.fromEntries(Object.entries(document).filter(([name]) => !Object.hasOwn(value, name)));
-    if (!this.#slots.has(resource(kind, key))) this.#slots.set(resource(kind, key), slot); // it may have been read or set meanwhile
+    if (this.#slots.has(resource(kind, key))) return; // it has been read or set meanwhile
+    this.#slots.set(resource(kind, key), slot);
+    this.run.documents.set(resource(kind, key), document);
   }
 
   set(kind: Kind, key: string, value: unknown): void {
     this.#uses++;
     const earlier = this.#slots.get(resource(kind, key));
+    const original = earlier ? earlier.original : this.run.documents.get(resource(kind, key)); // an earlier function may have read it
     // It is written even if it equals what was read, since it may add members that were read as defaults.
-    this.#slots.set(resource(kind, key), { kind, key, value, unknown: value === undefined ? undefined : earlier?.unknown });
+    this.#slots.set(resource(kind, key), { kind, key, value, original: value === undefined ? undefined : original });
   }
 
   /** Lays the function's own writes over what the gateway finds, which has those of the run's earlier functions. */
-  async find(kind: Kind, search: Search): Promise<Map<string, unknown>> {
+  find(kind: Kind, search: Search): Promise<Map<string, unknown>> {
+    return this.#read(`a search of ${kind.name}`, this.#find(kind, search));
+  }
+
+  async #find(kind: Kind, search: Search): Promise<Map<string, unknown>> {
     const own = new Map(this.#changed().filter((slot) => slot.kind.name === kind.name).map((slot) => [slot.key, slot]));
     const keys = [...own.values()].filter((slot) => matches(search, slot)).map(({ key }) => key);
     let wanted = (search.limit ?? Infinity) + own.size; // each of its own writes may hide a record that is found
@@ -105,13 +155,11 @@ export class Unit {
 
   /** Sends the writes. If only some of them are taken, guardEffects keeps the run from committing. */
   async flush(): Promise<void> {
-    const writes: [tool: string, args: object][] = [];
-    for (const slot of this.#changed()) {
-      const { kind, key, unknown } = slot;
-      const value = decode(jsonOf(slot));
-      if (value !== null) await checked(kind, `the new value of ${resource(kind, key)}`, value); // or no later read could load it
-      writes.push(value === null ? [`${kind.name}.delete`, { key }] : [`${kind.name}.put`, { key, value: isObject(value) ? { ...unknown, ...value } : value }]);
-    }
+    const documents = await Promise.all(this.#changed().map(async (slot) => [slot, await documentOf(slot)] as const));
+    const writes = documents.map(([{ kind, key }, value]): [tool: string, args: object] => {
+      this.run.documents.set(resource(kind, key), value);
+      return value === null ? [`${kind.name}.delete`, { key }] : [`${kind.name}.put`, { key, value }];
+    });
     for (const sent of await Promise.allSettled(writes.map(([tool, args]) => this.run.call(tool, args, { repeat: true })))) {
       if (sent.status === "rejected") throw sent.reason;
     }
@@ -126,14 +174,25 @@ function jsonOf({ kind, key, value }: Slot): string {
   return encode(value, resource(kind, key));
 }
 
+/** Returns what to store. A value that no later read could load, or would load as another, is refused now. */
+async function documentOf(slot: Slot): Promise<unknown> {
+  const { kind, key, value, original } = slot;
+  const [path, sent] = [resource(kind, key), decode(jsonOf(slot))];
+  if (sent === null) return null;
+  const back = await checked(kind, `the new value of ${path}`, decode(jsonOf(slot)));
+  // A member of the record that the schema leaves out is stored all the same, as an unknown one.
+  const changed = difference(value, isObject(value) && isObject(back) ? { ...value, ...back } : back, path);
+  if (changed) throw new TypeError(`${changed}: store plain data, or use a schema that restores it and leaves its own result as it is`);
+  const loaded = decode(encode(back, path)); // with its defaults, and with 7 for "7", as every read will have it
+  const document = isObject(sent) && isObject(loaded) ? { ...sent, ...loaded } : loaded;
+  const known = original && (await parse(kind.schema, decode(encode(original, path))).then((read) => decode(encode(read, path)), () => undefined));
+  return keepUnknown(original, known, document, path);
+}
+
 function checked(kind: Kind, what: string, document: unknown): Promise<unknown> {
   return parse(kind.schema, document).catch((cause) => {
     throw new TypeError(`${what} does not fit its collection's schema: ${describe(cause)}`, { cause });
   });
-}
-
-function isObject(value: unknown): value is Record<string, unknown> {
-  return typeof value === "object" && value !== null && !Array.isArray(value) && [Object.prototype, null].includes(Object.getPrototypeOf(value));
 }
 
 /** Is the cluster's order, that of UTF-8. JavaScript's own compares UTF-16, which differs beyond U+FFFF. */
@@ -157,7 +216,7 @@ interface Queue {
 const queues = new WeakMap<Run, Queue>();
 const current = new AsyncLocalStorage<{ unit: Unit; nested: Queue }>();
 
-/** Returns the unit of the transactional function that is running. It may be over, if its function has left work behind. */
+/** Returns the unit of the transactional function that is running. It may have ended, if its function has left work behind. */
 export function currentUnit(): Unit | undefined {
   return current.getStore()?.unit;
 }
@@ -165,25 +224,27 @@ export function currentUnit(): Unit | undefined {
 /** Runs a transactional function, once the run's earlier ones have ended. */
 export function runAsUnit<T>(run: Run, name: string, body: () => T | Promise<T>): Promise<T> {
   const store = current.getStore();
-  const caller = store && !store.unit.over && store.unit.run === run ? store : undefined;
+  const caller = store?.unit.run === run ? store : undefined;
   const queue = caller?.nested ?? queues.get(run) ?? {};
   if (!caller) queues.set(run, queue);
   const result = Promise.resolve(queue.last).then(() => {
-    const unit = caller?.unit ?? new Unit(run);
+    const unit = caller?.unit ?? new Unit(run, name);
     return current.run({ unit, nested: {} }, () => guardEffects(run, () => (caller ? runNested(unit, body) : runAlone(unit, body))));
   });
   queue.last = result.catch(() => {});
-  return run.track(name, result);
+  return run.track(name, caller ? caller.unit.during(name, result) : result);
 }
 
 async function runAlone<T>(unit: Unit, body: () => T | Promise<T>): Promise<T> {
   let value: T;
   try {
     value = await recordActivity.run(() => unit.activity(), body);
-  } finally {
-    unit.over = true;
+    if (unit.failure) throw unit.failure.error;
+  } catch (error) {
+    unit.ending = "threw";
+    throw error;
   }
-  if (unit.failure) throw unit.failure.error;
+  await unit.close();
   await unit.flush();
   return value;
 }
@@ -195,7 +256,10 @@ async function runAlone<T>(unit: Unit, body: () => T | Promise<T>): Promise<T> {
 async function runNested<T>(unit: Unit, body: () => T | Promise<T>): Promise<T> {
   const before = unit.writes();
   try {
-    return await body();
+    unit.use();
+    const value = await body();
+    unit.use(); // its writes have gone if its caller has thrown meanwhile, so its calls must go too
+    return value;
   } catch (error) {
     if (unit.writes() !== before) unit.failure ??= { error };
     throw error;

@@ -1,13 +1,25 @@
 // Mistakes with records that only JavaScript allows. TestTypeScriptRecordMistakes in sdk/scenarios runs this.
 import assert from "node:assert/strict";
 import { AsyncResource } from "node:async_hooks";
-import { EventEmitter } from "node:events";
+import { randomUUID } from "node:crypto";
+import { EventEmitter, once } from "node:events";
 import { after, test } from "node:test";
 import { z } from "zod";
-import { App, step } from "../src/index.js";
+import { App, bind, step } from "../src/index.js";
 
 const app = new App({ signal: AbortSignal.timeout(120_000) });
 const counts = app.records("counts", z.number());
+const anything = app.records("anything", z.any());
+const events = app.records("events", z.object({ at: z.coerce.date(), seats: z.coerce.number() }));
+const Place = z.object({ city: z.string() });
+const Order = z.object({ to: Place, stops: z.array(Place), shipped: z.boolean() });
+const orders = app.records("orders", Order);
+const echo = app.read("echo", z.any(), (value) => value);
+const dated = app.workflow("dated", z.void(), () => new Date());
+const references: string[] = [];
+const Seat = z.object({ seat: z.object({ reference: z.string().default(() => randomUUID()) }) });
+const undone = new EventEmitter();
+const hold = app.reversible("hold", Seat, ({ seat }) => void references.push(seat.reference), { undo: (_, { seat }) => undone.emit("undone", seat.reference), dedupe: "key", resources: [] });
 const get = app.transactional("get", z.string(), (key) => counts.get(key));
 const increment = app.transactional("increment", z.string(), async (key) => counts.set(key, ((await counts.get(key)) ?? 0) + 1));
 const stored = async (key: string) => (await app.run(() => get(key))).value;
@@ -65,6 +77,73 @@ test("a step that takes no input is run again after a stale read", async () => {
     await counts.set("captured", next);
   });
   assert.equal(await stored("captured"), 101);
+});
+
+test("a function cannot return while its own work is in progress", async () => {
+  const careless = app.transactional("careless", z.void(), () => void counts.get("careless"));
+  await assert.rejects(app.run(careless), /careless returned before it had awaited a read of counts/);
+
+  let late!: Promise<void>;
+  let resume!: () => void;
+  const hasty = app.transactional("hasty", z.void(), async () => {
+    await counts.set("debited", 30);
+    late = new Promise<void>((resolve) => (resume = resolve)).then(() => counts.set("credited", 30));
+  });
+  await assert.rejects(app.run(async () => (await hasty(), resume(), late.catch(() => {}))), /hasty had ended while code that it started was running/);
+  assert.equal(await stored("debited"), undefined);
+});
+
+test("a repair is not given an input that an earlier run has changed", async () => {
+  const order = { total: 20 };
+  const outside = bind(() => app.run(() => increment("spent")));
+  let rival: Promise<unknown> | undefined;
+  const place = app.transactional("place", z.any(), async (order) => {
+    order.total += 5;
+    await counts.set("spent", ((await counts.get("spent")) ?? 0) + order.total);
+    await (rival ??= outside());
+  });
+  await assert.rejects(app.run(() => place(order)), /changed or used up its input in an earlier run/);
+});
+
+test("a value comes back as it was, or is refused", async () => {
+  const changed = /would come back from JSON as/;
+  for (const value of [{ at: new Date() }, [undefined], 7n]) {
+    await assert.rejects(app.run(() => anything.set("one", value)), changed);
+    await assert.rejects(app.run(() => echo(value)), changed);
+  }
+  await assert.rejects((await dated.start()).result(), changed);
+
+  const at = new Date();
+  await app.run(() => events.set("one", { at, seats: "7" as never }));
+  await app.run(app.transactional("read", z.void(), async () => assert.deepEqual(await events.get("one"), { at, seats: 7 })));
+});
+
+test("the members that a schema does not know are kept, or the write is refused", async () => {
+  const client = await app.client();
+  const value = { to: { city: "Oslo", street: "Kai 1" }, stops: [{ city: "Moss", pier: 2 }], shipped: false, n: 1 };
+  const read = app.transactional("read", z.void(), async () => (await orders.get("1"))!);
+  const change = async (edit: (order: z.infer<typeof Order>) => unknown) => {
+    await client.run({ id: randomUUID() }, (tx) => tx.call("orders.put", { key: "1", value }));
+    await app.run(() => read().then((order) => (edit(order), orders.set("1", order))));
+    return (await client.run({ id: randomUUID() }, (tx) => tx.call("orders.get", { key: "1" }))).value;
+  };
+  assert.deepEqual(await change((order) => (order.shipped = true)), { ...value, shipped: true });
+  assert.deepEqual(await change((order) => order.stops.push({ city: "Son" })), { ...value, stops: [...value.stops, { city: "Son" }] });
+  await assert.rejects(change((order) => (order.to.city = "Bergen")), /this change would lose them/);
+});
+
+test("an undo gets the defaults of its call", async () => {
+  const released = once(undone, "undone");
+  await assert.rejects(app.run(() => hold({ seat: {} }).then(() => Promise.reject(new RangeError()))), RangeError);
+  assert.deepEqual(await released, references);
+  await assert.rejects((await app.client()).run({ id: randomUUID() }, (tx) => tx.call("hold", { seat: {} })), /no fixed default/);
+});
+
+test("a generator is not taken for a function", async () => {
+  async function* lazy() {}
+  assert.throws(() => new App().transactional("lazy", z.void(), lazy), /is a generator/);
+  assert.throws(() => new App().reversible("lazy", z.object({}), () => null, { undo: lazy, dedupe: "key", resources: [] }), /is a generator/);
+  await assert.rejects(app.run(app.transactional("wrapped", z.void(), () => lazy())), /returned a generator/);
 });
 
 test("errors say what to do", async () => {

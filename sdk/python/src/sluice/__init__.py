@@ -33,6 +33,7 @@ from ._records import Records
 from ._server import Server
 from ._steps import pause, step
 from ._submissions import Status
+from ._tasks import bind, to_thread
 from ._tx import AsyncCall, AsyncTx, Call, Tx
 from ._types import TLS, Attempt, Change, Observer, Options, Outcome, Placeholder, Result, ServiceWait, Tool
 
@@ -73,11 +74,13 @@ __all__ = [
     "UnknownOutcomeError",
     "Workflow",
     "after_commit",
+    "bind",
     "idempotency_key",
     "pause",
     "provisional",
     "recorded",
     "separate_tasks",
     "step",
+    "to_thread",
     "unrecorded",
 ]

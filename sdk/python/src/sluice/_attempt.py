@@ -57,6 +57,8 @@ class AttemptState:
         self.slowest_step = 0.0
         self.details = link.details  # whether the cluster records them. Until Begin says, it is a guess
         self.assignment: Assignment | None = None  # set for a submitted workflow
+        # By id(), the arguments that a transactional function has changed, each with the run in which it did so.
+        self.spent: dict[int, tuple[object, Run]] = {}
 
         self.started = Event()  # a Begin was acknowledged, or there is a cause
         self.over = Event()  # there is a cause

@@ -1,6 +1,7 @@
 """An app's connection and its declarations. Each kind of declaration is a class that derives from this one."""
 
 import asyncio
+import dataclasses
 import inspect
 import os
 import threading
@@ -16,7 +17,9 @@ from ._current import current_tx
 from ._errors import ClosedError, Code, Retry, SluiceError
 from ._host import Handler, Host
 from ._server import DEFAULT_SLOTS
+from ._signature import plain
 from ._style import Job
+from ._tx import BaseTx
 from ._types import TLS, Options, Result
 
 T = TypeVar("T")
@@ -108,6 +111,8 @@ class BaseApp:
 
     def stop(self, grace: float = 30) -> None:
         """Stops taking calls, waits up to `grace` seconds for the functions that are running, and disconnects."""
+        if self._is_inherited():
+            return
         with self._lock:
             started = self._started
         try:
@@ -117,6 +122,11 @@ class BaseApp:
             self._started, self._stopped = None, True
             if started:
                 started[0].close()
+
+    def _is_inherited(self) -> bool:
+        """Reports whether the app was started before a fork. Its connection is then the parent's."""
+        started = self._started  # without the lock, which a thread of the parent may have held at the fork
+        return started is not None and started[0]._link.is_inherited()
 
     def __enter__(self) -> Self:
         self.start()
@@ -143,15 +153,17 @@ class BaseApp:
         It is `Client.run` for a function that takes no `tx`. Without an `id` it makes one up.
         """
 
-        def blocking(_: object) -> T:
+        values = _Values(id)
+
+        def blocking(tx: BaseTx) -> Any:
             value = function()
             if inspect.iscoroutine(value):
                 value.close()
                 raise TypeError("the workflow is a coroutine: use `await app.run_async(function)`")
-            return value
+            return values.keep(tx, value)
 
         _refuse_nesting()
-        return self.client.run(blocking, id=id or uuid.uuid4().hex, input=input, **options)
+        return values.restore(self.client.run(blocking, id=id or uuid.uuid4().hex, input=input, **options))
 
     async def run_async(
         self,
@@ -162,10 +174,15 @@ class BaseApp:
         **options: Unpack[Options],
     ) -> Result[T]:
         """Like `run`, for a coroutine function."""
+        values = _Values(id)
+
+        async def awaiting(tx: BaseTx) -> Any:
+            return values.keep(tx, await function())
+
         _refuse_nesting()
         if self._started is None:
             await asyncio.to_thread(lambda: self.client)  # which connects
-        return await self.async_client.run(lambda _: function(), id=id or uuid.uuid4().hex, input=input, **options)
+        return values.restore(await self.async_client.run(awaiting, id=id or uuid.uuid4().hex, input=input, **options))
 
     def _on_loop(self, job: Job[T]) -> T:
         """Runs a coroutine where the app's async functions run, and blocks until it ends."""
@@ -190,6 +207,24 @@ class BaseApp:
                     self._started[1].register(self._declarations, self._handlers, self._connect_timeout)
                     raise
             self._declarations, self._handlers = declarations, handlers
+
+
+class _Values:
+    """Lets a workflow with no id return any value of an app's types, such as a record that has a date.
+
+    Nobody can run it again, so its caller always gets the function's own value, and never the stored JSON.
+    """
+
+    def __init__(self, id: str | None):
+        self._can_be_repeated = bool(id)
+        self._by_branch: dict[int, Any] = {}
+
+    def keep(self, tx: BaseTx, value: Any) -> Any:
+        self._by_branch[tx.branch] = value
+        return value if self._can_be_repeated else plain(value)
+
+    def restore(self, result: Result[Any]) -> Result[Any]:
+        return result if result.repeat else dataclasses.replace(result, value=self._by_branch[result.branch])
 
 
 def _refuse_nesting() -> None:

@@ -1,7 +1,9 @@
 """The run that the calling code belongs to, so that a function needs no `tx` argument."""
 
+import asyncio
 import inspect
 import sys
+import threading
 from collections.abc import Awaitable, Callable
 from contextvars import ContextVar
 from typing import Any, TypeVar
@@ -18,9 +20,14 @@ def current_tx() -> BaseTx | None:
     return _current.get()
 
 
+def current_task() -> asyncio.Task[Any] | None:
+    return asyncio.current_task() if asyncio._get_running_loop() else None
+
+
 def enter(tx: X, function: Callable[[X], Any]) -> Any:
     """Calls a workflow's function as the current run. For an `AsyncTx` the result is to be awaited."""
     tx._run.enclosing_calls = framework_calls()
+    tx._run.starting_thread, tx._run.starting_task = threading.get_ident(), current_task()
     token = _current.set(tx)
     try:
         value = function(tx)

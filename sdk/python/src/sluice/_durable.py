@@ -1,5 +1,6 @@
 """The decorator that makes a workflow of a function, which can then be submitted by name."""
 
+import contextlib
 import functools
 import inspect
 from collections.abc import Callable, Coroutine, Sequence
@@ -15,9 +16,10 @@ from ._host import Host, current_invocation
 from ._joining import must_be_awaited, outside_a_workflow
 from ._json import encode
 from ._server import Offer, Server
-from ._signature import Signature, plain
+from ._signature import DoesNotFit, Signature, plain
 from ._style import Awaiting, Blocking, Style, finish
 from ._submissions import Delay, Moment, Status, Submissions
+from ._tasks import note_change
 from ._tx import BaseTx
 from ._types import Options
 
@@ -110,6 +112,8 @@ class Workflows(BaseApp):
 
         Submitted workflows that have not ended by then go to other workers.
         """
+        if self._is_inherited():
+            return
         server, self._server = self._server, None
         try:
             if server:
@@ -174,7 +178,7 @@ class Workflow(Generic[P, T]):
         return Handle(id, self)
 
     async def _submit(self, style: Style, alone: bool, args: Sequence[Any], kwargs: dict[str, Any]) -> "Handle[T]":
-        input = self._signature.dump(args, kwargs)
+        input, _ = self._signature.dump(args, kwargs)
         self._signature.load(encode(input))  # so that a mistake is the caller's error, and not the workflow's failure
         if tx := current_tx():
             if self._id is not None:
@@ -182,6 +186,7 @@ class Workflow(Generic[P, T]):
             if alone:
                 message = f"{self.name} would start even if this workflow aborts: use submit inside a workflow"
                 raise SluiceError(message, Code.INVALID)
+            note_change(tx, self.name)
             return Handle(tx.submit(self.name, input, delay=self._delay, at=self._at), self, tx)
         if (outer := current_invocation.get(None)) and self._id is None:
             message = f"{outer.name} would submit {self.name} each time that it is run: give an id, such as its key"
@@ -193,17 +198,22 @@ class Workflow(Generic[P, T]):
             await submissions.submit(self.name, input, self._id, self._delay, self._at, self._first_tried), self
         )
 
+    def _dump_result(self, value: Any) -> Any:
+        with contextlib.suppress(DoesNotFit):  # which `Handle.result` reports. It is not taken for another value
+            self._signature.result.round_trip(value)
+        return plain(value, by_name=True)
+
     def _offer(self, options: Options) -> Offer:
         def call(input_json: str) -> Any:
             bound = self._signature.load(input_json or "{}")
             return self.function(*bound.args, **bound.kwargs)
 
         async def call_async(_: BaseTx, input_json: str) -> Any:
-            return plain(await call(input_json))
+            return self._dump_result(await call(input_json))
 
         if inspect.iscoroutinefunction(self.function):
             return Offer(call_async, True, options)
-        return Offer(lambda _, input_json: plain(call(input_json)), False, options)
+        return Offer(lambda _, input_json: self._dump_result(call(input_json)), False, options)
 
 
 @dataclass(frozen=True)

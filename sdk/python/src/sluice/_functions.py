@@ -1,6 +1,5 @@
 """The decorators that make tools of functions."""
 
-import asyncio
 import functools
 import inspect
 from collections.abc import Callable, Sequence
@@ -10,14 +9,17 @@ from typing import Any, Literal, TypedDict, TypeVar, Unpack, cast, overload
 from . import sluice_pb2 as pb
 from ._base_app import BaseApp
 from ._current import current_tx
-from ._errors import Code, Refused, SluiceError
+from ._errors import CallError, Code, Refused, SluiceError
 from ._host import ResultLost, current_invocation, log
 from ._joining import must_be_awaited, outside_a_workflow, require_adapter
 from ._json import encode
-from ._signature import Signature
+from ._signature import Signature, plain
 from ._style import Awaiting, Blocking, Style, finish
+from ._tasks import note_change, note_task, on_own_thread
 from ._tx import BaseCall, BaseTx
 from ._types import Placeholder
+from ._unit import current_unit
+from ._values import difference
 
 F = TypeVar("F", bound=Callable[..., Any])
 Seconds = float | timedelta
@@ -185,7 +187,12 @@ class HostedTool:
     async def _call_in(self, tx: BaseTx, style: Style, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
         _ = self._app.client  # which raises if the cluster has refused this contract
         require_adapter(tx, self.name)
-        entry = tx._start(self.name, self._signature.dump(args, kwargs), self._repeat, "declare it with repeat=True")
+        note_task(tx)
+        if self.declaration.tier != "read":
+            note_change(tx, self.name)
+            if (unit := current_unit.get()) and unit.tx is tx:
+                unit.use()  # so that the call does not outlast the writes that it goes with
+        entry = tx._start(self.name, self._arguments(args, kwargs), self._repeat, "declare it with repeat=True")
         value = await BaseCall(tx._state, entry)._result(style)
         if isinstance(value, Placeholder):
             return value
@@ -195,6 +202,12 @@ class HostedTool:
         except ValueError as error:  # the call may have taken effect, so the workflow must not go on without it
             tx.abort(SluiceError(f"the result of {self.name} does not fit its type hint: {error}", Code.INVALID))
 
+    def _arguments(self, args: Sequence[Any], kwargs: dict[str, Any]) -> dict[str, Any]:
+        arguments, misfit = self._signature.dump(args, kwargs)
+        if misfit and self.declaration.tier == "irreversible":  # whose function could say so only after the commit
+            raise CallError(self.name, SluiceError(f"an argument does not fit its type hint: {misfit}", Code.INVALID))
+        return self._signature.with_defaults(arguments) if self._undo else arguments
+
     def serve(self, invocation: pb.Invocation) -> str:
         """Needs no event loop for the function itself, since the function's caller may be blocking that."""
         if invocation.undo and inspect.iscoroutinefunction(self._undo):
@@ -203,7 +216,7 @@ class HostedTool:
 
     async def serve_async(self, invocation: pb.Invocation) -> str:
         run = self._prepare(invocation)
-        value = await (run() if inspect.iscoroutinefunction(run) else asyncio.to_thread(run))
+        value = await (run() if inspect.iscoroutinefunction(run) else on_own_thread(run))
         return self._result_of(invocation, value)
 
     def _prepare(self, invocation: pb.Invocation) -> Callable[[], Any]:
@@ -211,6 +224,7 @@ class HostedTool:
         try:
             bound = self._signature.load(invocation.arguments_json)
             if not invocation.undo:
+                self._require_same_for_undo(invocation, bound)
                 return functools.partial(self._function, *bound.args, **bound.kwargs)
             if not invocation.result_json:
                 raise Refused(f"the undo of {self.name} needs the call's result, which was lost")
@@ -220,11 +234,26 @@ class HostedTool:
         except ValueError as error:
             raise Refused(f"the values do not fit the type hints of {self.name}: {error}") from error
 
+    def _require_same_for_undo(self, invocation: pb.Invocation, bound: inspect.BoundArguments) -> None:
+        """A caller that does not have the function, such as a model, has not filled in its defaults."""
+        if self._undo:
+            again = self._signature.load(invocation.arguments_json)
+            if difference(bound.arguments, again.arguments, "", plain):
+                raise Refused(
+                    f"the undo of {self.name} would get other arguments: give those that have no fixed default"
+                )
+
     def _result_of(self, invocation: pb.Invocation, value: Any) -> str:
         if inspect.isawaitable(value):  # so its work has not been done
             raise TypeError(f"{self.name} or its undo returned something to await: define it with async def")
+        if inspect.isgenerator(value) or inspect.isasyncgen(value):
+            raise TypeError(f"{self.name} or its undo returned a generator, whose code has not run")
+        if invocation.undo:
+            return "null"
         try:
-            return "null" if invocation.undo else self._signature.result.dump(value)
+            if self.declaration.tier == "irreversible":  # whose result is used only as JSON, through a placeholder
+                return self._signature.result.dump(value)
+            return self._signature.result.round_trip(value)[0]
         except Exception as error:
             raise ResultLost(f"its result is not JSON: {error}") from error
 
@@ -240,6 +269,8 @@ def _check(options: Any, allowed: type) -> None:
 
 def _check_undo(function: Callable[..., Any], undo: Callable[..., Any]) -> None:
     """Finds the mistake now. At the first abort it would be too late, and the call would stand."""
+    if inspect.isgeneratorfunction(undo) or inspect.isasyncgenfunction(undo):
+        raise TypeError(f"the undo of {function.__name__} is a generator, whose code would never run")
     signature = inspect.signature(function)
     bound = inspect.BoundArguments(signature, dict.fromkeys(signature.parameters))
     try:

@@ -57,7 +57,7 @@ def outside_a_workflow(what: str, how_to_stand_alone: str) -> SluiceError:
     """
     message = (
         f"{what} outside a workflow. To commit it alone, {how_to_stand_alone}. "
-        "A thread joins its starter's workflow through contextvars.copy_context().run"
+        "A thread's or a queue's job joins its workflow through sluice.bind"
     )
     log.warning("%s", message)  # a pool keeps the error to itself unless it is asked
     return SluiceError(message, Code.INVALID)

@@ -49,9 +49,16 @@ def _fields(value: Any) -> Any:
     if dataclasses.is_dataclass(value) and not isinstance(value, type):
         return {field.name: getattr(value, field.name) for field in dataclasses.fields(value)}
     if hasattr(value, "model_dump"):  # a Pydantic model
-        _check_dump(value, value.model_dump(mode="json", by_alias=False), type(value).__name__)
+        dump_by_name(value)
         return value.model_dump(mode="json")
     raise TypeError(f"a {type(value).__name__} cannot be sent as JSON: convert it to dicts, lists, strings and numbers")
+
+
+def dump_by_name(model: Any) -> Any:
+    """Returns a Pydantic model's JSON under its fields' own names, and not their aliases."""
+    dumped = model.model_dump(mode="json", by_alias=False)
+    _check_dump(model, dumped, type(model).__name__)
+    return dumped
 
 
 def _check_dump(value: Any, dumped: Any, path: str) -> None:

@@ -80,14 +80,18 @@ class Link:
         self._thread.start()
         atexit.register(self.close)  # so that no thread is inside OpenSSL while the interpreter shuts down
 
+    def is_inherited(self) -> bool:
+        """Reports whether this process is a forked child of the one that made the link."""
+        return os.getpid() != self._process
+
     def check_process(self) -> None:
         """Refuses a forked child, which has none of the link's threads. Call it before taking the lock."""
-        if os.getpid() != self._process:
+        if self.is_inherited():
             raise SluiceError("this client was made before a fork: make one in each process, after it", Code.INVALID)
 
     def close(self) -> None:
         atexit.unregister(self.close)
-        if os.getpid() != self._process:
+        if self.is_inherited():
             return  # the connection is the parent's
         self._end(ClosedError("the client is closed"))
         self._thread.join()

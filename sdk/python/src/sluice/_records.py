@@ -1,5 +1,6 @@
 """Collections of records, and the functions that use them as dictionaries."""
 
+import contextlib
 import functools
 import inspect
 import re
@@ -16,6 +17,7 @@ from ._joining import must_be_awaited, outside_a_workflow, require_adapter
 from ._json import decode, encode
 from ._signature import Codec, plain
 from ._style import Awaiting, Blocking, Job, finish
+from ._tx import BaseTx
 from ._unit import ABSENT, Search, Unit, current_unit, run_as_unit, running_loop
 
 T = TypeVar("T")
@@ -156,12 +158,13 @@ class Records(MutableMapping[str, T], Generic[T]):
 
     def _unit(self) -> Unit:
         unit = current_unit.get()
-        if unit is None or unit.over:
+        if unit is None:
             message = f"{self.name} can be read only in a function that has the decorator @app.transactional"
             raise SluiceError(
                 f"{message}: move this read into one, so that what you change is written with what you read",
                 Code.INVALID,
             )
+        unit.use()
         return unit
 
     def _blocking_unit(self) -> Unit:
@@ -173,7 +176,7 @@ class Records(MutableMapping[str, T], Generic[T]):
             raise SluiceError(message, Code.INVALID)
         if self._queues and running_loop():
             message = f"a read of {self.name} may wait for a workflow that needs this event loop"
-            raise SluiceError(f"{message}: make the function async, or call it by asyncio.to_thread", Code.INVALID)
+            raise SluiceError(f"{message}: make the function async, or call it by sluice.to_thread", Code.INVALID)
         return unit
 
 
@@ -225,23 +228,53 @@ class Collections(BaseApp):
                 value = function(*args, **kwargs)
                 if inspect.isawaitable(value):  # so its work has not been done
                     raise TypeError(f"{name} returned something to await: define it with async def")
+                if inspect.isgenerator(value) or inspect.isasyncgen(value):
+                    raise TypeError(f"{name} returned a generator, whose code has not run")
                 return value
 
             if tx := current_tx():
                 require_adapter(tx, name)
-                return finish(run_as_unit(tx, name, body, Blocking()))
+                with _unspent(tx, name, [*args, *kwargs.values()]):
+                    return finish(run_as_unit(tx, name, body, Blocking()))
             _refuse_inside_a_tool(name)
             raise outside_a_workflow(f"{name} was called", "call it in app.run")
 
         async def call_async(*args: Any, **kwargs: Any) -> Any:
             if tx := current_tx():
                 require_adapter(tx, name)
-                return await run_as_unit(tx, name, lambda: function(*args, **kwargs), Awaiting())
+                with _unspent(tx, name, [*args, *kwargs.values()]):
+                    return await run_as_unit(tx, name, lambda: function(*args, **kwargs), Awaiting())
             _refuse_inside_a_tool(name)
             raise outside_a_workflow(f"{name} was called", "call it in app.run_async")
 
         is_async = inspect.iscoroutinefunction(function)
         return cast(F, functools.wraps(function)(must_be_awaited(name, call_async) if is_async else call))
+
+
+@contextlib.contextmanager
+def _unspent(tx: BaseTx, name: str, arguments: list[Any]) -> Iterator[None]:
+    """Aborts if a function is given the very object that it used up, or changed, in an earlier run.
+
+    In `app.run(lambda: deposit_all(rows))` a repair would find an iterator empty, and commit with nothing done.
+    """
+    spent = tx._state.spent
+    if any(id(argument) in spent and spent[id(argument)][1] is not tx._run for argument in arguments):
+        message = f"{name} changed or used up an argument in an earlier run of its workflow, and is given it again"
+        tx.abort(SluiceError(f"{message}: make or copy that argument inside the workflow", Code.INVALID))
+    before = list(map(_contents, arguments))
+    try:
+        yield
+    finally:
+        for argument, contents in zip(arguments, before, strict=True):
+            if isinstance(argument, Iterator) or _contents(argument) != contents:
+                spent[id(argument)] = argument, tx._run
+
+
+def _contents(value: Any) -> str | None:
+    try:
+        return encode(plain(value))
+    except (TypeError, ValueError, RecursionError):
+        return None
 
 
 def _may_be_scalar(schema: Mapping[str, Any], definitions: Mapping[str, Any]) -> bool:

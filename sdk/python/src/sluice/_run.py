@@ -70,6 +70,10 @@ class Run:
         self.unawaited: list[str] = []  # likewise, those of an app's async functions
         self.enclosing_calls: dict[str, object] = {}  # the `framework_calls` within which it was started
         self.tasks: set[asyncio.Task[Any]] = set()  # those that have made a call or a step
+        self.changing_tasks: set[asyncio.Task[Any]] = set()  # those that have changed something through an app
+        self.starting_thread = 0  # which called its function, as did this task, if any:
+        self.starting_task: asyncio.Task[Any] | None = None
+        self.documents: dict[str, Any] = {}  # by resource, the JSON of each record that its functions have seen
         self.agents: Any = None  # what its agents have done, if it has any: see _agent.py
         self.unrecordable = 0  # counts its calls of `unrecorded` functions
         self.streams: dict[Any, Callable[[Any], None]] = {}  # see _provisional.py for these four
@@ -116,6 +120,8 @@ class Run:
             # `_log_traceback` is how asyncio itself knows that an exception "was never retrieved".
             if not task.done() or getattr(task, "_log_traceback", False):
                 return f"the task {task.get_name()}, which used tx, had not been awaited"
+            if task.cancelled() and task in self.changing_tasks:
+                return f"the task {task.get_name()} had changed something, and was cancelled before its end"
         return self.agents.unfinished() if self.agents else None
 
     def has_made(self, tool: str, arguments_json: str) -> bool:

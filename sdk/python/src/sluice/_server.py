@@ -83,6 +83,8 @@ class Server:
 
     def stop(self, grace: float = 30) -> None:
         """Takes no more workflows, and gives those that are running `grace` seconds. Other workers get the rest."""
+        if self._link.is_inherited():
+            return
         with self._changed:
             if self._stopping:
                 return

@@ -1,6 +1,9 @@
 """Schemas from type hints, and the way between typed values and JSON. Pydantic does the work."""
 
+import contextlib
+import copy
 import dataclasses
+import functools
 import inspect
 import typing
 from collections.abc import Callable, Mapping, Sequence
@@ -11,13 +14,25 @@ import pydantic
 import pydantic_core
 import typing_extensions  # Pydantic needs its TypedDict before Python 3.12
 
-from ._json import decode, encode
+from ._assignment import is_plain
+from ._json import decode, dump_by_name, encode
+from ._values import difference, with_defaults
+
+HOW_TO_KEEP = (
+    "use plain JSON, or a type that restores it. The members of a union need a Literal field to tell them apart, "
+    "and a validator must leave its own result as it is"
+)
+
+
+class DoesNotFit(ValueError):
+    """A value's JSON cannot be loaded as its type."""
 
 
 class Codec:
     """One type. Making it raises a `TypeError` if the type has no form in JSON."""
 
     def __init__(self, kind: Any, what: str = "a value"):
+        self._what = what
         try:
             self._adapter: pydantic.TypeAdapter[Any] = pydantic.TypeAdapter(kind)
             self.schema = self._adapter.json_schema(by_alias=False)
@@ -29,28 +44,52 @@ class Codec:
 
     def dump(self, value: Any) -> str:
         """Raises a `TypeError` or a `ValueError` if JSON would lose a part of the value."""
-        return encode(plain(value)).encode().decode()  # bad Unicode must fail here, and not on the stream
+        text = encode(plain(value, by_name=True))
+        return text.encode().decode()  # bad Unicode must fail here, and not on the stream
 
     def load(self, text: str) -> Any:
         """Raises a `ValueError` if the JSON does not fit the type."""
         return self._adapter.validate_python(decode(text), by_alias=False, by_name=True)
 
+    def round_trip(self, value: Any, what: str = "") -> tuple[str, Any]:
+        """Returns a value's JSON, and what that loads as. Raises a `TypeError` if that is another value."""
+        text, what = self.dump(value), what or self._what
+        try:
+            back = self.load(text)
+        except ValueError as error:
+            raise DoesNotFit(str(error)) from error
+        changed = difference(value, back, what, plain)
+        # What the type would make of a value anyway is no change, as when a dict is given for a dataclass.
+        if changed and not is_plain(value):
+            with contextlib.suppress(TypeError, ValueError):
+                converted = self._adapter.validate_python(copy.deepcopy(value), by_alias=False, by_name=True)
+                if not difference(converted, back, what, plain):
+                    return text, back
+            raise TypeError(f"{changed}: {HOW_TO_KEEP}")
+        return text, back
 
-def plain(value: Any) -> Any:
-    """Replaces dates, enums, UUIDs and the like with their JSON. The rest is left to `encode`, which is stricter."""
-    if value is None or isinstance(value, str | int | float | Decimal | pydantic.BaseModel):
+
+def plain(value: Any, *, by_name: bool = False) -> Any:
+    """Replaces dates, enums, UUIDs and the like with their JSON. The rest is left to `encode`, which is stricter.
+
+    With `by_name` it replaces models too, and ignores their aliases, as `Codec.load` does.
+    """
+    convert = functools.partial(plain, by_name=by_name)
+    if value is None or isinstance(value, str | int | float | Decimal):
         return value
+    if isinstance(value, pydantic.BaseModel):
+        return dump_by_name(value) if by_name else value
     if isinstance(value, list | tuple):
-        return [plain(item) for item in value]
+        return [convert(item) for item in value]
     if isinstance(value, set | frozenset):
-        return sorted(map(plain, value), key=encode)  # so that every process spells it alike
+        return sorted(map(convert, value), key=encode)  # so that every process spells it alike
     if isinstance(value, Mapping):
-        members = {_key(key): plain(member) for key, member in value.items()}
+        members = {_key(key): convert(member) for key, member in value.items()}
         if len(members) < len(value):
             raise ValueError("two keys of a mapping would be the same in JSON")
         return members
     if dataclasses.is_dataclass(value) and not isinstance(value, type):
-        return {field.name: plain(getattr(value, field.name)) for field in dataclasses.fields(value)}
+        return {field.name: convert(getattr(value, field.name)) for field in dataclasses.fields(value)}
     if hasattr(value, "get_secret_value") or hasattr(value, "__next__"):
         return value  # its JSON would be asterisks, or use it up
     try:
@@ -71,20 +110,42 @@ class Signature:
         self._signature, name = inspect.signature(function), function.__name__
         hints = typing.get_type_hints(function, include_extras=True)
         fields: dict[str, Any] = {}
+        self._parameters: dict[str, Codec] = {}
         for parameter in self._signature.parameters.values():
             if parameter.kind in (parameter.VAR_POSITIONAL, parameter.VAR_KEYWORD):
                 raise TypeError(f"{name} takes {parameter}, but a tool's schema needs every parameter by name")
             kind = hints.get(parameter.name, Any)
-            Codec(kind, f"the parameter {parameter.name} of {name}")
+            self._parameters[parameter.name] = Codec(kind, f"the parameter {parameter.name} of {name}")
             optional = parameter.default is not parameter.empty
             fields[parameter.name] = typing.NotRequired[kind] if optional else kind
         self._arguments = Codec(_closed_object(name, fields))
         self.schema = self._arguments.schema
         self.result = Codec(hints.get("return", Any), f"the result of {name}")
 
-    def dump(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> dict[str, Any]:
-        """Names a call's arguments. Those that it leaves out get their defaults where the function runs."""
-        arguments: dict[str, Any] = plain(dict(self._signature.bind(*args, **kwargs).arguments))
+    def dump(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> tuple[dict[str, Any], str | None]:
+        """Names a call's arguments, and says why one does not fit its type, if so. Raises as `Codec.round_trip` does.
+
+        Those that the call leaves out get their defaults where the function runs.
+        """
+        arguments, misfit = dict(self._signature.bind(*args, **kwargs).arguments), None
+        for name, value in arguments.items():
+            try:
+                self._parameters[name].round_trip(value)
+            except DoesNotFit as error:
+                if "{{sluice:" not in self._parameters[name].dump(value):  # a placeholder's value is not known yet
+                    misfit = f"{name}: {error}"
+        return plain(arguments, by_name=True), misfit
+
+    def with_defaults(self, arguments: dict[str, Any]) -> dict[str, Any]:
+        """Fills in the defaults, so that a call and its undo get the same ones, even if they are made at random."""
+        with contextlib.suppress(TypeError, ValueError):  # a default need not be JSON
+            loaded = self.load(encode(arguments)).arguments
+            for name, value in loaded.items():
+                with contextlib.suppress(TypeError, ValueError):
+                    complete = decode(self._parameters[name].dump(value))
+                    filled = with_defaults(arguments[name], complete) if name in arguments else complete
+                    if not difference(value, self._parameters[name].load(encode(filled)), name, plain):
+                        arguments = {**arguments, name: filled}
         return arguments
 
     def load(self, text: str) -> inspect.BoundArguments:

@@ -11,18 +11,22 @@ from collections.abc import Awaitable, Callable
 from contextvars import ContextVar
 from typing import Any, TypeVar
 
+from ._current import current_task
 from ._errors import CallError, Code, SluiceError
 from ._event import Event
 from ._json import decode, encode
 from ._run import Entry, Run
-from ._signature import Codec
+from ._signature import HOW_TO_KEEP, Codec, DoesNotFit, plain
 from ._style import Awaiting, Style
-from ._tx import AsyncTx, BaseCall, BaseTx, record_activity, started_calls
+from ._tasks import note_change, note_task
+from ._tx import BaseCall, BaseTx, record_activity, started_calls
+from ._values import difference, keep_unknown
 
 T = TypeVar("T")
 
 ABSENT: Any = object()
 PAGE = 1000  # the most records that one call finds
+WAIT = "wait for all that a transactional function starts, as by gather with return_exceptions=True"
 
 current_unit: ContextVar["Unit | None"] = ContextVar("sluice.unit", default=None)
 
@@ -34,41 +38,47 @@ class Slot:
     codec: Codec
     value: Any
     stored: str | None = None  # the value's JSON when it was read; None if it has been set since, or was not read
-    # The members that the type does not know. A worker with a newer type has written them, so they are kept.
-    unknown: dict[str, Any] = dataclasses.field(default_factory=dict)
+    original: Any = None  # the record's JSON as the run last saw it, with any members that the type does not know
 
     @classmethod
     def read(cls, codec: Codec, resource: str, document: Any) -> "Slot":
         if document is None:
             return cls(codec, ABSENT, "null")
         try:
-            slot = cls(codec, codec.load(encode(document)))
+            slot = cls(codec, codec.load(encode(document)), original=document)
         except ValueError as error:
             raise ValueError(f"the record {resource} does not fit its collection's type: {error}") from error
         slot.stored = slot.json()
-        known = decode(slot.stored)
-        if isinstance(document, dict) and isinstance(known, dict):
-            slot.unknown = {name: member for name, member in document.items() if name not in known}
         return slot
 
     def json(self) -> str:
         return "null" if self.value is ABSENT else self.codec.dump(self.value)
 
     def document(self, resource: str) -> Any:
-        """Returns what to store. A value that no later read could load is refused now."""
+        """Returns what to store. A value that no later read could load, or would load as another, is refused now."""
         if self.value is ABSENT:
             return None
-        text = self.json()
         try:
-            loaded = decode(self.codec.dump(self.codec.load(text)))
-        except ValueError as error:
+            text, back = self.codec.round_trip(self.value, resource)
+            settled, again = self.codec.round_trip(back, resource)
+        except DoesNotFit as error:
             raise ValueError(f"the new value of {resource} does not fit its collection's type: {error}") from error
-        document = decode(text)
-        if not isinstance(document, dict) or not isinstance(loaded, dict):
-            return document
+        if changed := difference(back, again, resource, plain):  # at each write of any part of the record
+            raise TypeError(f"{changed}: {HOW_TO_KEEP}")
         # A model may give "7" for an int. Every read would make that 7, and no search for 7 would find it.
-        converted = {name: member for name, member in loaded.items() if type(member) is not type(document.get(name))}
-        return {**self.unknown, **document, **converted}
+        document, loaded = decode(text), decode(settled)
+        if isinstance(document, dict) and isinstance(loaded, dict):
+            document |= {
+                name: member for name, member in loaded.items() if type(member) is not type(document.get(name))
+            }
+        return keep_unknown(self.original, self._known(), document, resource)
+
+    def _known(self) -> Any:
+        """Returns as much of the original as the type has."""
+        try:
+            return self.original and decode(self.codec.dump(self.codec.load(encode(self.original))))
+        except ValueError:  # it was read through another type, and is being replaced
+            return None
 
 
 @dataclasses.dataclass
@@ -89,11 +99,36 @@ class Search:
 class Unit:
     """The unit of work of an outermost transactional function, which the functions that it calls share."""
 
-    def __init__(self, tx: BaseTx, is_async: bool):
-        self.tx, self.is_async, self.over = tx, is_async, False
+    def __init__(self, tx: BaseTx, name: str, is_async: bool):
+        self.tx, self.name, self.is_async = tx, name, is_async
+        self.over = False  # its function has ended,
+        self.returned = False  # and not with an exception
+        self.in_progress: list[str] = []  # its nested functions and its reads
+        self.tasks: set[asyncio.Task[Any] | None] = set()  # those that have used it
         self._slots: dict[tuple[str, str], Slot] = {}
         self._uses = 0
         self.failure: Exception | None = None  # of a nested function, after which its writes cannot be trusted
+
+    def use(self) -> None:
+        """Comes before each use. Code that its function has left behind would get only a part of its work written."""
+        if not self.over:
+            self.tasks.add(current_task())
+            return
+        error = SluiceError(f"{self.name} had ended while code that it started was running: {WAIT}", Code.INVALID)
+        if self.returned:
+            self.tx.abort(error)
+        raise error
+
+    def close(self) -> None:
+        """Aborts if the function has returned in the middle of its work, as between a debit and its credit."""
+        self.over = self.returned = True
+        left = list(self.in_progress)
+        for task in self.tasks - {current_task()}:
+            # `_log_traceback` is how asyncio itself knows that an exception "was never retrieved".
+            if task and (not task.done() or task.cancelled() or getattr(task, "_log_traceback", False)):
+                left.append(f"the task {task.get_name()}")
+        if left:
+            self.tx.abort(SluiceError(f"{self.name} returned while {left[0]} was unfinished: {WAIT}", Code.INVALID))
 
     def activity(self) -> object:
         """Changes with every use of a record, even of one that needs no call, and with every change in place.
@@ -110,7 +145,11 @@ class Unit:
             return object()
 
     async def _call(self, tool: str, arguments: dict[str, Any], style: Style) -> Any:
-        return await BaseCall(self.tx._state, self.tx._start(tool, arguments, True))._result(style)
+        self.in_progress.append(f"a call of {tool}")
+        try:
+            return await BaseCall(self.tx._state, self.tx._start(tool, arguments, True))._result(style)
+        finally:
+            self.in_progress.remove(f"a call of {tool}")
 
     async def get(self, collection: str, codec: Codec, key: str, style: Style) -> Any:
         self._uses += 1
@@ -124,13 +163,15 @@ class Unit:
     def _adopt(self, collection: str, codec: Codec, key: str, document: Any) -> None:
         if (collection, key) not in self._slots:  # another task may have read or set it meanwhile
             self._slots[collection, key] = Slot.read(codec, f"{collection}/{key}", document)
+            self.tx._run.documents[f"{collection}/{key}"] = document
 
     def set(self, collection: str, codec: Codec, key: str, value: Any) -> None:
         self._uses += 1
-        slot = self._slots.setdefault((collection, key), Slot(codec, value))
+        original = self.tx._run.documents.get(f"{collection}/{key}")  # an earlier function may have read it
+        slot = self._slots.setdefault((collection, key), Slot(codec, value, original=original))
         slot.value, slot.stored = value, None  # even an equal value may add members that were read as defaults
         if value is ABSENT:
-            slot.unknown = {}
+            slot.original = None
 
     async def find(self, collection: str, codec: Codec, search: Search, style: Style) -> dict[str, Any]:
         """Lays the function's own writes over what the gateway finds, which has those of earlier functions."""
@@ -159,6 +200,9 @@ class Unit:
     async def flush(self, style: Style) -> None:
         """Sends the writes. If only some of them are taken, `_Effects` keeps the run from committing."""
         writes = [(name, key, slot.document(f"{name}/{key}")) for (name, key), slot in self._changed()]
+        if writes:
+            note_change(self.tx, self.name)
+        self.tx._run.documents.update({f"{name}/{key}": document for name, key, document in writes})
         entries = [
             self.tx._start(f"{name}.delete", {"key": key}, True)
             if document is None
@@ -196,30 +240,35 @@ _current_turn: ContextVar[Turn | None] = ContextVar("sluice.turn", default=None)
 async def run_as_unit(tx: BaseTx, name: str, body: Callable[[], Awaitable[T]], style: Style) -> T:
     """Runs a transactional function, once the run's earlier ones have ended."""
     outer, caller, is_async = current_unit.get(), _current_turn.get(), isinstance(style, Awaiting)
-    if outer is None or outer.over or outer.tx._run is not tx._run:
+    if outer is None or outer.tx._run is not tx._run:
         outer = caller = None
+    else:
+        outer.use()
     run, turn = tx._run, Turn(running_loop() if is_async else None)
-    if isinstance(tx, AsyncTx) and is_async:
-        tx._note_task()
+    note_task(tx)
     with tx._state.link.lock:
         tx.check()
         queue = caller.nested if caller else _queues.setdefault(run, [])
         ahead = list(queue)
         if not is_async and running_loop() and any(other.loop is running_loop() for other in ahead):
             message = f"{name} would stop the event loop that an async transactional function needs to finish"
-            raise SluiceError(f"{message}: make it async too, or call it by asyncio.to_thread", Code.INVALID)
+            raise SluiceError(f"{message}: make it async too, or call it by sluice.to_thread", Code.INVALID)
         queue.append(turn)
         run.running_steps.append(name)  # so that the workflow cannot commit without it
+        if outer:
+            outer.in_progress.append(name)
     token = _current_turn.set(turn)
     try:
         for other in ahead:
             await style.wait(other.done)
-        return await (_run_nested(outer, body) if outer else _run_alone(Unit(tx, is_async), body, style))
+        return await (_run_nested(outer, body) if outer else _run_alone(Unit(tx, name, is_async), body, style))
     finally:
         _current_turn.reset(token)
         with tx._state.link.lock:
             queue.remove(turn)
             run.running_steps.remove(name)
+            if outer:
+                outer.in_progress.remove(name)
         turn.done.set()
 
 
@@ -228,9 +277,9 @@ async def _run_alone(unit: Unit, body: Callable[[], Awaitable[T]], style: Style)
     try:
         with _Effects(unit.tx):
             value = await body()
-            unit.over = True
             if unit.failure:
                 raise unit.failure
+            unit.close()
             await unit.flush(style)
         return value
     finally:
@@ -245,7 +294,10 @@ async def _run_nested(unit: Unit, body: Callable[[], Awaitable[T]]) -> T:
     before = unit.writes()
     try:
         with _Effects(unit.tx):
-            return await body()
+            unit.use()
+            value = await body()
+            unit.use()  # its writes have gone if its caller has raised meanwhile, so its calls must go too
+            return value
     except BaseException as error:
         if unit.writes() != before:
             interrupted = SluiceError("a transactional function was interrupted after records had changed")

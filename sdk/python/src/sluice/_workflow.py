@@ -62,6 +62,7 @@ class Workflow:
         self._give_up_at = time.monotonic() + (options.get("give_up_after") or math.inf)
         self._attempts: dict[int, AttemptState] = {}  # the latest of each branch
         self._stopped = Event()
+        self._spent: dict[int, tuple[object, Run]] = {}
         self._committed: pb.Outcome | None = None
         self._assignment: Assignment | None = None
 
@@ -156,7 +157,7 @@ class Workflow:
 
     def _start(self, info: Attempt) -> AttemptState:
         state = AttemptState(self._link, info, self._begin, self._options.get("timeout"), self._give_up_at)
-        state.assignment = self._assignment
+        state.assignment, state.spent = self._assignment, self._spent
         with self._link.lock:
             self._attempts[info.branch] = state
             self._link.attempts.add(state)

@@ -1,0 +1,122 @@
+package client_test
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"iter"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"sluice/client"
+	"sluice/client/clienttest"
+)
+
+type place struct {
+	City string `json:"city"`
+}
+
+type shipment struct {
+	To      place   `json:"to"`
+	Stops   []place `json:"stops"`
+	Shipped bool    `json:"shipped"`
+}
+
+type entry struct {
+	Detail any `json:"detail"`
+}
+
+func startApp(t *testing.T, app *client.App) (run func(func(context.Context, *client.Tx) error) error) {
+	worker, err := app.Start(t.Context(), client.Config{Gateways: []string{clienttest.Start(t, "").Gateway}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(worker.Close)
+	return func(fn func(context.Context, *client.Tx) error) error {
+		_, err := client.Run(t.Context(), worker, client.Workflow{ID: rand.Text()}, func(ctx context.Context, tx *client.Tx) (any, error) {
+			return nil, fn(ctx, tx)
+		})
+		return err
+	}
+}
+
+func TestSetKeepsUnknownMembersOrRefuses(t *testing.T) {
+	var app client.App
+	older := client.NewRecords[shipment](&app, client.Collection{Name: "orders"})
+	newer := client.NewRecords[json.RawMessage](new(client.App), client.Collection{Name: "orders"})
+	run := startApp(t, &app)
+	const stored = `{"n":1,"shipped":false,"stops":[{"city":"Moss","pier":2}],"to":{"city":"Oslo","street":"Kai 1"}}`
+	for _, c := range []struct {
+		edit func(*shipment)
+		want string // empty if the write is refused
+	}{
+		{func(s *shipment) { s.Shipped = true }, strings.Replace(stored, "false", "true", 1)},
+		{func(s *shipment) { s.Stops = append(s.Stops, place{"Son"}) }, strings.Replace(stored, "]", `,{"city":"Son"}]`, 1)},
+		{func(s *shipment) { s.To.City = "Bergen" }, ""},
+	} {
+		var got json.RawMessage
+		if err := run(func(ctx context.Context, tx *client.Tx) error {
+			return newer.Set(ctx, tx, "1", json.RawMessage(stored))
+		}); err != nil {
+			t.Fatal(err)
+		}
+		err := run(func(ctx context.Context, tx *client.Tx) error {
+			order, _, err := older.Get(ctx, tx, "1")
+			if err != nil {
+				return err
+			}
+			c.edit(&order)
+			if err := older.Set(ctx, tx, "1", order); err != nil {
+				return err
+			}
+			got, _, err = newer.Get(ctx, tx, "1")
+			return err
+		})
+		if string(got) != c.want || err != nil && !strings.Contains(err.Error(), "this change would lose them") {
+			t.Errorf("got %s and %v, want %s", got, err, c.want)
+		}
+	}
+}
+
+func TestAValueComesBackAsItWasOrIsRefused(t *testing.T) {
+	var app client.App
+	entries := client.NewRecords[entry](&app, client.Collection{Name: "entries"})
+	details := []any{place{"Oslo"}, []place{{"Oslo"}}, map[string]any{"at": time.Now()}, map[int]string{17: "crate"}, []byte("crate")}
+	take := client.Read(&app, client.Tool{Name: "take"}, func(context.Context, entry) (bool, error) { return true, nil })
+	give := client.Read(&app, client.Tool{Name: "give"}, func(_ context.Context, in struct{ Index int }) (entry, error) {
+		return entry{details[in.Index]}, nil
+	})
+	run := startApp(t, &app)
+	for i, detail := range details {
+		_ = run(func(ctx context.Context, tx *client.Tx) error {
+			_, ofArgument := take.Call(ctx, tx, entry{detail})
+			_, ofResult := give.Call(ctx, tx, struct{ Index int }{i})
+			for _, err := range []error{entries.Set(ctx, tx, "1", entry{detail}), ofArgument, ofResult} {
+				if err == nil || !strings.Contains(err.Error(), "would come back from JSON as") {
+					t.Errorf("a %T in an interface: got %v", detail, err)
+				}
+			}
+			return nil
+		})
+	}
+	want, got := entry{map[string]any{"stops": []any{"Oslo", 2.5, nil}}}, entry{}
+	err := run(func(ctx context.Context, tx *client.Tx) (err error) {
+		if err = entries.Set(ctx, tx, "2", want); err == nil {
+			got, _, err = entries.Get(ctx, tx, "2")
+		}
+		return err
+	})
+	if err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v and %v, want %v", got, err, want)
+	}
+}
+
+func TestAnIteratorIsNotTakenForAResult(t *testing.T) {
+	var app client.App
+	client.Read(&app, client.Tool{Name: "lazy"}, func(context.Context, place) (iter.Seq[int], error) { return nil, nil })
+	if _, err := app.Start(t.Context(), client.Config{}); err == nil || !strings.Contains(err.Error(), "would never run") {
+		t.Errorf("got %v", err)
+	}
+}

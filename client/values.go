@@ -1,0 +1,180 @@
+package client
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+)
+
+// encodeAs is encode for a value that will be decoded as a T. It refuses one that would come back as another value,
+// as a struct in an interface does, and one that could not be decoded at all.
+func encodeAs[T any](value T) ([]byte, error) {
+	data, err := encode(value)
+	if err != nil {
+		return nil, err
+	}
+	var back T
+	if err := decode(data, &back); err != nil {
+		return nil, fmt.Errorf("its JSON would not fit a %s: %w", reflect.TypeFor[T](), err)
+	}
+	if err := checkSameTypes(reflect.ValueOf(&value), reflect.ValueOf(&back), "value"); err != nil {
+		return nil, err
+	}
+	again, err := json.Marshal(back)
+	if err != nil || !bytes.Equal(data, again) && !reflect.DeepEqual(documentOf(data), documentOf(again)) {
+		return nil, fmt.Errorf("%.80s would come back from JSON as %.80s: have its type unmarshal what it marshals", data, again)
+	}
+	return data, nil
+}
+
+// checkSameTypes finds a struct, a []byte or a map's key that has lost its type in an interface.
+// Numbers, strings, and lists and maps of them come back in the types that encoding/json documents.
+func checkSameTypes(given, back reflect.Value, path string) error {
+	given, back = concrete(given), concrete(back)
+	if !given.IsValid() || !back.IsValid() || isPlain(given) || marshalsItself(given) && given.Type() == back.Type() {
+		return nil
+	}
+	changed := func() error {
+		return fmt.Errorf("%s is a %s, and would come back from JSON as a %s: declare it with its own type", path, given.Type(), back.Type())
+	}
+	switch kind := given.Kind(); {
+	case given.Type() == reflect.TypeFor[json.RawMessage](), kind == reflect.Struct && given.NumField() == 0:
+	case kind == reflect.Struct:
+		if given.Type() != back.Type() {
+			return changed()
+		}
+		for field, member := range given.Fields() {
+			if err := checkSameTypes(member, back.FieldByIndex(field.Index), path+"."+field.Name); err != nil {
+				return err
+			}
+		}
+	case kind == reflect.Slice, kind == reflect.Array:
+		if back.Kind() != reflect.Slice && back.Kind() != reflect.Array {
+			return changed()
+		}
+		for i := range min(given.Len(), back.Len()) {
+			if isPlain(given.Index(i)) {
+				continue
+			}
+			if err := checkSameTypes(given.Index(i), back.Index(i), fmt.Sprintf("%s[%d]", path, i)); err != nil {
+				return err
+			}
+		}
+	case kind == reflect.Map:
+		if back.Kind() != reflect.Map || given.Type().Key().Kind() != back.Type().Key().Kind() {
+			return changed()
+		}
+		for key, member := range given.Seq2() {
+			if err := checkSameTypes(member, back.MapIndex(key.Convert(back.Type().Key())), fmt.Sprintf("%s[%v]", path, key)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// concrete looks through interfaces and pointers. It is invalid for nil, and for what JSON leaves out as unexported.
+func concrete(v reflect.Value) reflect.Value {
+	for v.Kind() == reflect.Interface || v.Kind() == reflect.Pointer {
+		v = v.Elem()
+	}
+	if v.IsValid() && !v.CanInterface() && v.Kind() != reflect.Struct {
+		return reflect.Value{}
+	}
+	return v
+}
+
+// documentOf decodes valid JSON, and rounds no number.
+func documentOf(data []byte) (document any) {
+	_ = decode(data, &document)
+	return document
+}
+
+// withUnknownMembers returns a record's new JSON, with the members of the stored JSON that T does not have.
+// A worker with a newer type has written them.
+func withUnknownMembers[T any](stored, next []byte, path string) ([]byte, error) {
+	var value T
+	strict := json.NewDecoder(bytes.NewReader(stored))
+	strict.DisallowUnknownFields()
+	if strict.Decode(new(T)) == nil || decode(stored, &value) != nil {
+		return next, nil
+	}
+	known, err := json.Marshal(value)
+	if err != nil {
+		return nil, err
+	}
+	document, err := keepUnknown(documentOf(stored), documentOf(known), documentOf(next), path, true)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(document)
+}
+
+// keepUnknown adds to next the members that stored has and known lacks. If a nested object with such a member has
+// changed, nobody can say whether that member belongs to its new value: the street may be that of the old city.
+func keepUnknown(stored, known, next any, path string, isRecord bool) (any, error) {
+	if next == nil || !hasUnknown(stored, known) {
+		return next, nil
+	}
+	switch next := next.(type) {
+	case map[string]any:
+		stored, _ := stored.(map[string]any)
+		known, isObject := known.(map[string]any)
+		kept := maps.Clone(stored)
+		maps.DeleteFunc(kept, func(name string, _ any) bool { return knows(known, name) })
+		if !isObject || !isRecord && len(kept) > 0 && !reflect.DeepEqual(next, known) {
+			break
+		}
+		maps.DeleteFunc(kept, func(name string, _ any) bool { return knows(next, name) })
+		for name, member := range next {
+			var err error
+			if kept[name], err = keepUnknown(stored[name], known[name], member, path+"."+name, false); err != nil {
+				return nil, err
+			}
+		}
+		return kept, nil
+	case []any:
+		if known, isList := known.([]any); isList && len(next) >= len(known) && reflect.DeepEqual(next[:len(known)], known) {
+			return slices.Concat(stored.([]any), next[len(known):]), nil
+		}
+	}
+	return nil, fmt.Errorf("%s has members that its type here does not know, and this change would lose them: "+
+		"add them to the type, or delete the record before you set it", path)
+}
+
+func hasUnknown(stored, known any) bool {
+	switch known := known.(type) {
+	case map[string]any:
+		stored, _ := stored.(map[string]any)
+		for name, member := range stored {
+			if !knows(known, name) || hasUnknown(member, known[name]) {
+				return true
+			}
+		}
+	case []any:
+		stored, _ := stored.([]any)
+		for i := range min(len(stored), len(known)) {
+			if hasUnknown(stored[i], known[i]) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// knows ignores case, as encoding/json does.
+func knows(members map[string]any, name string) bool {
+	if _, ok := members[name]; ok {
+		return true
+	}
+	for member := range members {
+		if strings.EqualFold(member, name) {
+			return true
+		}
+	}
+	return false
+}

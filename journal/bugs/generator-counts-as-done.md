@@ -1,0 +1,21 @@
+# generator-counts-as-done: a generator was marked done, and never ran
+
+## How it showed
+
+A TypeScript `async function*` as an irreversible function, and a Python generator as an undo, counted as done. Their code never ran.
+
+## Cause
+
+Calling a generator function runs none of its code, and returns without an error. Python checked only the function itself, and TypeScript nothing.
+
+## Fix
+
+A generator is refused where it is declared as a function, an undo or a transactional function. One that an ordinary function returns is that function's error, so the call is not done. Go refuses a function whose result is a function, such as an `iter.Seq`.
+
+## Tests
+
+`TestGeneratorCountsAsDone` in internal/lab/repro; "a generator is not taken for a function" in sdk/typescript/test/records.test.ts; `TestAnIteratorIsNotTakenForAResult` in client.
+
+## Cost
+
+None.

@@ -1,0 +1,26 @@
+# lost-race: a call that has lost a race commits with its replacement
+
+## How it showed
+
+It was found by reading. A workflow stops waiting for a charge without cancelling it, as with `Promise.race`, `asyncio.wait`, a future's time-out or `select`, and charges another card. If the first is answered before the workflow returns, both commit.
+
+## Cause
+
+The language tells the SDK nothing when a race is lost. These two executions make the same calls, at the same times, and read the same answers:
+
+1. The workflow races a charge of card A against a timer, loses, and charges card B in its place. Only B should stand.
+2. The workflow starts a charge of card A, waits for a timer, charges card B for the rest of the bill, and awaits both. Both must stand.
+
+## Fix
+
+None is possible in general. Refusing changes that overlap would not do: the first charge may be answered between the time-out and the second, so that nothing overlaps, and it would refuse every `gather` and `Promise.all` of two changes.
+
+Every documented way to limit a call's time cancels the call, and so aborts the attempt. The one that did not is fixed in [timeout-around-thread](timeout-around-thread.md). A repeat with the same arguments aborts too.
+
+## Tests
+
+None shows the general case, since no right answer exists for it.
+
+## Cost
+
+None.

@@ -1,0 +1,21 @@
+# timeout-around-thread: a time-out around a thread charged both cards
+
+## How it showed
+
+`wait_for(asyncio.to_thread(charge, "slow"))` timed out, and the workflow charged another card. Both charges committed. The documents advised both halves of that line.
+
+## Cause
+
+A cancellation does not reach a thread. The SDK saw a call that was made, answered and read.
+
+## Fix
+
+`sluice.to_thread` is the awaitable form of plain code. If it is cancelled the attempt aborts, as for any abandoned call. A change through an app from any other thread of an async workflow, or from a thread of asyncio's own pool, aborts the attempt with an error that names `sluice.to_thread`. Reads are still allowed there. So are an adapted agent's tools, whose time-outs the adapter sees. Code within such a tool that starts a thread and gives up on it is [a lost race](lost-race.md).
+
+## Tests
+
+`TestTimeoutAroundThread` in internal/lab/repro, which now plays both forms; `test_a_change_is_awaited_through_sluices_to_thread` and `test_a_thread_that_has_timed_out_aborts_its_attempt`. The records runner uses the new form.
+
+## Cost
+
+Code that made a change through `asyncio.to_thread` has to change that name. Each use starts a thread.

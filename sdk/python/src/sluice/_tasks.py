@@ -1,0 +1,106 @@
+"""The tasks, threads and queues through which a workflow calls an app's functions."""
+
+import asyncio
+import contextvars
+import functools
+import inspect
+import threading
+from collections.abc import Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, ParamSpec, TypeVar, cast
+
+from ._agent import running
+from ._current import current_task, current_tx
+from ._errors import Code, SluiceError
+from ._joining import must_be_awaited
+from ._tx import AsyncTx, BaseTx
+
+P = ParamSpec("P")
+T = TypeVar("T")
+F = TypeVar("F", bound=Callable[..., Any])
+
+_awaited_thread: contextvars.ContextVar[int] = contextvars.ContextVar("sluice.awaited_thread", default=0)
+
+
+def bind(function: F) -> F:
+    """Returns a function that belongs to the current workflow, whoever calls it.
+
+    Use it for each job that you give to a pool, a queue or a listener. Such a job otherwise runs outside any workflow,
+    or within the one that happened to start the queue's worker.
+    """
+    context = contextvars.copy_context()
+
+    async def in_a_task(job: Coroutine[Any, Any, Any]) -> Any:
+        return await asyncio.create_task(job, context=context.copy())
+
+    async def call_async(*args: Any, **kwargs: Any) -> Any:
+        return await call(*args, **kwargs)
+
+    def call(*args: Any, **kwargs: Any) -> Any:
+        value = context.copy().run(function, *args, **kwargs)
+        return in_a_task(value) if inspect.iscoroutine(value) else value
+
+    return cast(F, functools.wraps(function)(call_async if inspect.iscoroutinefunction(function) else call))
+
+
+def to_thread(function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Coroutine[Any, Any, T]:
+    """Is `asyncio.to_thread` for plain code that calls an app's functions.
+
+    Nothing can stop a thread. So if this is cancelled, as by a time-out, the workflow's attempt aborts.
+    """
+    tx, name = current_tx(), getattr(function, "__name__", "a function")
+
+    def call() -> T:
+        _awaited_thread.set(threading.get_ident())
+        return function(*args, **kwargs)
+
+    async def awaited() -> T:
+        if tx is None:
+            return await on_own_thread(call)
+        _note_changing_task(tx)
+        try:
+            return await on_own_thread(call)
+        except asyncio.CancelledError:
+            tx._run.abandoned = tx._run.abandoned or SluiceError(f"a call of {name} was abandoned")
+            raise
+
+    return must_be_awaited(name, awaited)()
+
+
+async def on_own_thread(function: Callable[[], T]) -> T:
+    """Uses no shared pool, all of whose threads may be waiting for this very function."""
+    thread = ThreadPoolExecutor(1, "sluice-function")
+    try:
+        return await asyncio.wrap_future(thread.submit(contextvars.copy_context().run, function))
+    finally:
+        thread.shutdown(wait=False)
+
+
+def note_task(tx: BaseTx) -> None:
+    """Keeps a run from committing before the current task has been awaited. It may be between two calls."""
+    task = current_task()
+    if task and task is not tx._run.starting_task:
+        with tx._state.link.lock:
+            tx._run.tasks.add(task)
+
+
+def note_change(tx: BaseTx, name: str) -> None:
+    """Comes before each change that an app makes, and aborts if whoever waits for the change could give up unseen.
+
+    `wait_for(asyncio.to_thread(charge))` times out, and the workflow charges another card. The first thread is told
+    nothing, and goes on. An agent's adapter sees its own tools time out.
+    """
+    if running() is not None:
+        return
+    thread = threading.current_thread()
+    may_be_awaited = isinstance(tx, AsyncTx) or thread.name.startswith("asyncio_")
+    if may_be_awaited and thread.ident not in (tx._run.starting_thread, _awaited_thread.get()):
+        message = f"{name} changes something from a thread, which a time-out of its caller would not stop"
+        tx.abort(SluiceError(f"{message}: use sluice.to_thread in place of asyncio.to_thread", Code.INVALID))
+    _note_changing_task(tx)
+
+
+def _note_changing_task(tx: BaseTx) -> None:
+    note_task(tx)
+    if (task := current_task()) and running() is None:
+        tx._run.changing_tasks.add(task)

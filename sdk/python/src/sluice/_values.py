@@ -1,0 +1,109 @@
+"""Finds what a trip through JSON would do to a value, or to a record that another worker has written."""
+
+import dataclasses
+from collections import OrderedDict
+from collections.abc import Callable, Mapping
+from decimal import Decimal, InvalidOperation
+from enum import Enum
+from typing import Any
+
+import pydantic
+
+
+def difference(given: Any, back: Any, path: str, plain: Callable[[Any], Any]) -> str | None:
+    """Describes the first part of a value that has not come back as it was given. `plain` gives a value's JSON.
+
+    A string or a number may come back as what its type makes of it, if that has the same JSON. A model gives "7" for
+    an int, and "2030-01-02" for a date.
+    """
+    if given is back:
+        return None
+
+    def changed() -> str:
+        return f"{path} would come back from JSON as {back!r:.80}, and not as {given!r:.80}"
+
+    parts: Any
+    if isinstance(given, pydantic.BaseModel) or dataclasses.is_dataclass(given):
+        if _class_of(given) is not _class_of(back):
+            return changed()
+        return difference(_members(given), _members(back), path, plain)
+    if isinstance(given, Mapping):
+        if not isinstance(back, Mapping) or given.keys() != back.keys():
+            return changed()
+        if isinstance(given, OrderedDict) and list(given) != list(back):
+            return changed()
+        parts = ((member, back[key], f"{path}.{key}") for key, member in given.items())
+    elif isinstance(given, list | tuple):
+        kind = type(given) if hasattr(given, "_fields") else list if isinstance(given, list) else tuple
+        if not isinstance(back, kind) or len(given) != len(back):
+            return changed()
+        parts = ((item, back[index], f"{path}[{index}]") for index, item in enumerate(given))
+    else:
+        return None if _is_same(given, back, plain) else changed()
+    return next(filter(None, (difference(ours, theirs, place, plain) for ours, theirs, place in parts)), None)
+
+
+def _class_of(value: Any) -> Any:
+    return getattr(value, "__pydantic_generic_metadata__", {}).get("origin") or type(value)
+
+
+def _members(value: Any) -> dict[str, Any]:
+    if isinstance(value, pydantic.BaseModel):
+        return dict(iter(value))
+    return {field.name: getattr(value, field.name, None) for field in dataclasses.fields(value)}
+
+
+def _is_same(given: Any, back: Any, plain: Callable[[Any], Any]) -> bool:
+    if isinstance(given, Enum) and isinstance(back, Enum):
+        return given is back
+    if given == back:
+        return True
+    if type(given) not in (str, int, float):
+        return False
+    if type(back) not in (int, float, Decimal):
+        return bool(given == plain(back))
+    try:
+        return Decimal(str(given)) == Decimal(str(back))
+    except InvalidOperation:
+        return False
+
+
+def with_defaults(given: Any, complete: Any) -> Any:
+    """Adds to some JSON the members, at any depth, that only its loaded form has."""
+    if isinstance(given, dict) and isinstance(complete, dict):
+        return complete | {name: with_defaults(member, complete.get(name)) for name, member in given.items()}
+    if isinstance(given, list) and isinstance(complete, list) and len(given) == len(complete):
+        return list(map(with_defaults, given, complete))
+    return given
+
+
+def keep_unknown(stored: Any, known: Any, new: Any, path: str, *, is_record: bool = True) -> Any:
+    """Returns a record's new JSON, with the members of the stored JSON that its type does not know.
+
+    `known` is what the type has made of `stored`. A worker with a newer type has written the rest. If a nested object
+    with such a member has changed, nobody can say whether that member belongs to its new value: the street may be
+    that of the old city. That is a `ValueError`.
+    """
+    if new is None or not _has_unknown(stored, known):
+        return new
+    if isinstance(known, dict) and isinstance(new, dict):
+        unknown = {name: member for name, member in stored.items() if name not in known}
+        if is_record or not unknown or new == known:
+            return unknown | {
+                name: keep_unknown(stored.get(name), known.get(name), member, f"{path}.{name}", is_record=False)
+                for name, member in new.items()
+            }
+    if isinstance(known, list) and isinstance(new, list) and new[: len(known)] == known:
+        return stored + new[len(known) :]
+    raise ValueError(
+        f"{path} has members that its type here does not know, and this change would lose them: "
+        "add them to the type, or delete the record before you set it"
+    )
+
+
+def _has_unknown(stored: Any, known: Any) -> bool:
+    if isinstance(stored, dict) and isinstance(known, dict):
+        return any(name not in known or _has_unknown(member, known[name]) for name, member in stored.items())
+    if isinstance(stored, list) and isinstance(known, list):
+        return any(map(_has_unknown, stored, known))
+    return False

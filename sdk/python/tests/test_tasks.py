@@ -1,0 +1,134 @@
+"""Tasks, threads and queues, through which half of a function or of a workflow could commit."""
+
+import asyncio
+import contextlib
+import threading
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import MAX_WAIT_SECONDS
+from test_agent_functions import add, app, count_of  # noqa: F401
+
+import sluice
+
+# ruff: noqa: F811
+
+
+@pytest.fixture
+def accounts(app):
+    accounts = app.records("a" + uuid.uuid4().hex, int)
+    yield accounts
+    assert app.run(app.transactional(lambda: dict(accounts))).value == {}
+
+
+@pytest.mark.parametrize("nested", [True, False])
+def test_a_function_cannot_return_between_its_tasks_debit_and_credit(app, accounts, nested):
+    debited = asyncio.Event()
+
+    async def transfer():
+        accounts["ada"] = -30
+        debited.set()
+        await asyncio.Event().wait()
+
+    @app.transactional
+    async def pay():
+        task = asyncio.create_task((app.transactional(transfer) if nested else transfer)())
+        await debited.wait()
+        return task
+
+    async def workflow():
+        task = await pay()
+        task.cancel()
+        await asyncio.wait([task])
+
+    with pytest.raises(sluice.AbortedError, match="pay returned while"):
+        asyncio.run(app.run_async(workflow))
+
+
+def test_a_function_that_a_failed_one_has_started_does_not_commit_without_it(app, accounts):
+    @app.transactional
+    async def credit():
+        accounts["bob"] = 30
+
+    @app.transactional
+    async def pay(tasks):
+        accounts["ada"] = -30
+        tasks.append(asyncio.create_task(credit()))
+        raise LookupError
+
+    async def workflow():
+        tasks = []
+        with contextlib.suppress(LookupError):
+            await pay(tasks)
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    asyncio.run(app.run_async(workflow))
+
+
+@pytest.mark.parametrize("own_loop", [False, True])
+def test_a_task_that_is_cancelled_between_two_changes_does_not_commit(app, accounts, own_loop):
+    async def workflow():
+        debited = asyncio.Event()
+
+        async def transfer():
+            accounts["ada"] = -30
+            debited.set()
+            await asyncio.Event().wait()
+
+        task = asyncio.create_task(transfer())
+        await debited.wait()
+        task.cancel()
+        await asyncio.wait([task])
+
+    with pytest.raises(sluice.AbortedError, match="was cancelled before its end"):
+        app.run(lambda: asyncio.run(workflow())) if own_loop else asyncio.run(app.run_async(workflow))
+
+
+def test_a_change_is_awaited_through_sluices_to_thread(app, add):
+    with pytest.raises(sluice.AbortedError, match="use sluice.to_thread"):
+        asyncio.run(app.run_async(lambda: asyncio.to_thread(add, 1)))
+    with pytest.raises(sluice.AbortedError, match="use sluice.to_thread"):
+        app.run(lambda: asyncio.run(asyncio.to_thread(add, 1)))
+    assert asyncio.run(app.run_async(lambda: sluice.to_thread(add, 2))).value == 2
+
+
+def test_a_thread_that_has_timed_out_aborts_its_attempt(app, add):
+    release = threading.Event()
+
+    async def workflow():
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(sluice.to_thread(release.wait, MAX_WAIT_SECONDS), 0.01)
+        release.set()
+        await sluice.to_thread(add, 1)
+
+    with pytest.raises(sluice.AbortedError, match="was abandoned"):
+        asyncio.run(app.run_async(workflow))
+    assert count_of(app, add) == 0
+
+
+def test_a_bound_job_joins_its_own_workflow_in_a_pool(app, add):
+    with ThreadPoolExecutor() as pool:
+        assert app.run(lambda: pool.submit(sluice.bind(add), 1).result()).value == 1
+
+
+def test_a_bound_job_joins_its_own_workflow_when_another_runs_it(app, add):
+    async def job():
+        add(1)
+
+    async def main():
+        queue, done = asyncio.Queue(), asyncio.Event()
+
+        async def first():
+            await (await queue.get())()
+            done.set()
+
+        async def second():
+            queue.put_nowait(sluice.bind(job))
+            await done.wait()
+            raise LookupError
+
+        return await asyncio.gather(app.run_async(first), app.run_async(second), return_exceptions=True)
+
+    assert list(map(type, asyncio.run(main()))) == [sluice.Result, LookupError]
+    assert count_of(app, add) == 0

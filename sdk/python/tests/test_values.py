@@ -1,0 +1,194 @@
+"""A value comes back as it was written, or is refused. So do the parts of a record that another worker wrote."""
+
+import dataclasses
+import datetime
+import enum
+import uuid
+from decimal import Decimal
+from typing import Annotated, Any, Literal
+
+import pydantic
+import pytest
+from conftest import MAX_WAIT_SECONDS, until
+from pydantic.alias_generators import to_camel
+from test_agent_functions import app  # noqa: F401
+from test_functions import new_app
+
+import sluice
+
+# ruff: noqa: F811
+
+DAY = datetime.date(2030, 1, 2)
+
+
+def unique():
+    return "v" + uuid.uuid4().hex
+
+
+@dataclasses.dataclass
+class Deposit:
+    amount: int
+
+
+@dataclasses.dataclass
+class Withdrawal:
+    amount: int
+
+
+@dataclasses.dataclass
+class Fee(Deposit):
+    kind: Literal["fee"] = "fee"
+
+
+class Small(enum.IntEnum):
+    ONE = 1
+
+
+class Large(enum.IntEnum):
+    ONE = 1
+
+
+class Parcel(pydantic.BaseModel):
+    model_config = pydantic.ConfigDict(alias_generator=to_camel, serialize_by_alias=True, validate_by_name=True)
+    tracking_number: str | None = None
+
+
+CHANGED = [
+    (Deposit | Withdrawal, Withdrawal(50)),
+    (list[Deposit | Withdrawal], [Deposit(1), Withdrawal(50)]),
+    (Deposit, Fee(1)),
+    (Small | Large, Large.ONE),
+    (dict, {17: "crate"}),
+    (Any, {"due": DAY}),
+    (Any, [(1, "a")]),
+    (Any, {"a"}),
+    (Any, Decimal("0.1")),
+    (Any, Deposit(1)),
+]
+KEPT = [
+    (Parcel, Parcel(tracking_number="TRK-1"), None),
+    (dict[int, tuple[datetime.date, Decimal]], {1: (DAY, Decimal("0.10"))}, None),
+    (Deposit, Deposit("7"), Deposit(7)),
+    (Deposit, {"amount": 7}, Deposit(7)),
+    (list[int], (1, 2), [1, 2]),
+    (datetime.date, "2030-01-02", DAY),
+    (Annotated[str, pydantic.StringConstraints(to_lower=True)], "ADA", "ada"),
+]
+
+
+def write_and_read(app, kind, value):
+    records = app.records(unique(), kind)
+    app.run(lambda: records.update(one=value))
+    return app.run(app.transactional(lambda: records["one"])).value
+
+
+@pytest.mark.parametrize(("kind", "value"), [*CHANGED, (Annotated[int, pydantic.AfterValidator(lambda n: n + 1)], 1)])
+def test_a_record_that_would_change_is_refused(app, kind, value):
+    with pytest.raises(TypeError, match="would come back from JSON as"):
+        write_and_read(app, kind, value)
+
+
+@pytest.mark.parametrize(("kind", "value", "converted"), KEPT)
+def test_a_record_comes_back_in_its_type(app, kind, value, converted):
+    assert write_and_read(app, kind, value) == (converted or value)
+
+
+@pytest.mark.parametrize(("kind", "value"), CHANGED)
+def test_an_argument_or_a_result_that_would_change_is_refused(kind, value):
+    app = new_app()
+
+    def take(entry: kind) -> None:
+        pass
+
+    def give() -> kind:
+        return value
+
+    taking, giving = app.read(name=unique())(take), app.read(name=unique())(give)
+    takes, gives = app.workflow(name=unique())(take), app.workflow(name=unique())(give)
+    with app:
+        for call in [lambda: app.run(lambda: taking(value)), lambda: takes.start(value)]:
+            with pytest.raises(TypeError, match="would come back from JSON as"):
+                call()
+        for call in [lambda: app.run(giving), lambda: gives.start().result(MAX_WAIT_SECONDS)]:
+            with pytest.raises(sluice.SluiceError, match="would come back from JSON as"):
+                call()
+
+
+def test_an_irreversible_call_that_its_function_could_not_load_fails_before_the_commit():
+    def even(n):
+        assert n % 2 == 0
+        return n
+
+    def send(n: Annotated[int, pydantic.AfterValidator(even)]) -> None:
+        pass
+
+    app = new_app()
+    call = app.irreversible(name=unique(), dedupe="key", resources=[], never_refuses=True)(send)
+    with app, pytest.raises(sluice.CallError, match="does not fit its type hint"):
+        app.run(lambda: call(1))
+
+
+class Seat(pydantic.BaseModel):
+    reference: str = pydantic.Field(default_factory=unique)
+
+
+def test_an_undo_gets_the_defaults_of_its_call():
+    app, held, released, name = new_app(), [], [], unique()
+
+    @app.reversible(name=name, undo=lambda _, seat: released.append(seat.reference), dedupe="key", resources=[])
+    def hold(seat: Seat) -> None:
+        held.append(seat.reference)
+
+    with app:
+        with pytest.raises(ZeroDivisionError):
+            app.run(lambda: (hold({}), 1 / 0))
+        until(lambda: released)
+        with pytest.raises(sluice.RefusedError, match="no fixed default"):
+            app.client.run(lambda tx: tx.call(name, {"seat": {}}), id=name)
+    assert held == released
+
+
+@dataclasses.dataclass
+class Place:
+    city: str
+
+
+@dataclasses.dataclass
+class Order:
+    to: Place
+    stops: list[Place]
+    shipped: bool
+
+
+STORED = {"to": {"city": "Oslo", "street": "Kai 1"}, "stops": [{"city": "Moss", "pier": 2}], "shipped": False, "n": 1}
+
+
+@pytest.fixture
+def change(app):
+    """Changes STORED through a type that lacks some of its members, and returns what is stored then."""
+    name = unique()
+    orders = app.records(name, Order)
+    read = app.transactional(lambda: orders["1"])
+
+    def workflow(edit):
+        order = read()
+        edit(order)
+        orders["1"] = order  # in another function than the one that read it
+
+    def change(edit):
+        app.client.run(lambda tx: tx.call(f"{name}.put", {"key": "1", "value": STORED}), id=unique())
+        app.run(lambda: workflow(edit))
+        return app.client.run(lambda tx: tx.call(f"{name}.get", {"key": "1"}), id=unique()).value
+
+    return change
+
+
+def test_unknown_members_are_kept_at_any_depth(change):
+    assert change(lambda order: setattr(order, "shipped", True)) == STORED | {"shipped": True}
+    assert change(lambda order: order.stops.append(Place("Son")))["stops"] == [*STORED["stops"], {"city": "Son"}]
+
+
+def test_a_change_beside_a_nested_unknown_member_is_refused(change):
+    for edit in [lambda order: setattr(order.to, "city", "Bergen"), lambda order: order.stops.insert(0, Place("Son"))]:
+        with pytest.raises(ValueError, match="this change would lose them"):
+            change(edit)

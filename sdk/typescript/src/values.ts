@@ -1,0 +1,100 @@
+// Finds what a trip through JSON would do to a value, or to a record that another worker has written.
+import { inspect, isDeepStrictEqual } from "node:util";
+import { decode, encode } from "./json.js";
+import type { Schema } from "./schema.js";
+
+export function isObject(value: unknown): value is Record<string, unknown> {
+  if (typeof value !== "object" || value === null) return false;
+  const prototype = Object.getPrototypeOf(value);
+  return prototype === null || Object.getPrototypeOf(prototype) === null;
+}
+
+/**
+ * Describes the first part of a value that has not come back as it was given. Defaults may have been added. A string may
+ * come back as what its schema makes of it, if that is spelled alike: a model gives "7" for a number.
+ */
+export function difference(given: unknown, back: unknown, path: string): string | undefined {
+  if (given === back) return undefined;
+  let parts: [given: unknown, back: unknown, path: string][] | undefined;
+  if (Array.isArray(given)) {
+    if (Array.isArray(back) && given.length === back.length) parts = Array.from(given, (item, i) => [item, back[i], `${path}[${i}]`]);
+  } else if (isObject(given)) {
+    if (isObject(back)) parts = Object.entries(given).flatMap(([name, member]) => (member === undefined ? [] : [[member, back[name], `${path}.${name}`]]));
+  } else if (isSame(given, back)) {
+    return undefined;
+  }
+  const show = (value: unknown) => inspect(value, { breakLength: Infinity }).slice(0, 80);
+  if (!parts) return `${path} would come back from JSON as ${show(back)}, and not as ${show(given)}`;
+  return parts.map((part) => difference(...part)).find(Boolean);
+}
+
+function isSame(given: unknown, back: unknown): boolean {
+  if (given === undefined || given === null || back === undefined || back === null) return false;
+  if (typeof given === "string" && (typeof back === "number" || typeof back === "bigint")) return given === String(back);
+  const sameKind = Object.getPrototypeOf(given) === Object.getPrototypeOf(back);
+  return (sameKind || typeof given === "string") && encode(given, "the value") === encode(back, "the value");
+}
+
+/** Returns the JSON of a result, which has no schema to restore it, and so must be plain data. Only undefined may become null. */
+export function encodeResult(value: unknown, path: string): string {
+  const json = encode(value, path);
+  const changed = value === undefined ? undefined : difference(value, decode(json), path);
+  if (changed) throw new TypeError(`${changed}: return plain objects, arrays, strings and numbers`);
+  return json;
+}
+
+/** Returns what a schema makes of a value, unless the value does not fit or the schema is asynchronous. */
+export function parseNow(schema: Schema<any, unknown>, value: unknown): { value: unknown } | undefined {
+  const result = schema["~standard"].validate(value);
+  if (result instanceof Promise) return void result.catch(() => {});
+  return result.issues ? undefined : result;
+}
+
+/** Refuses an input of which its schema would make something else after the trip, as z.any() does of a Date. */
+export function checkInput(schema: Schema<any, unknown>, input: unknown, path: string): void {
+  const sent = decode(encode(input, path));
+  if (input === undefined || !difference(input, sent, path)) return;
+  const [here, there] = [parseNow(schema, input), parseNow(schema, sent)];
+  const changed = here && there && difference(here.value, there.value, path);
+  if (changed) throw new TypeError(`${changed}: give it a schema that restores it, such as z.coerce.date(), or pass plain data`);
+}
+
+/** Adds to some JSON the members, at any depth, that only its parsed form has. */
+export function withDefaults(given: unknown, complete: unknown): unknown {
+  if (Array.isArray(given) && Array.isArray(complete)) return given.map((item, i) => withDefaults(item, complete[i]));
+  if (!isObject(given) || !isObject(complete)) return given;
+  return { ...complete, ...Object.fromEntries(Object.entries(given).map(([name, member]) => [name, withDefaults(member, complete[name])])) };
+}
+
+/**
+ * Returns a record's new JSON, with the members of the stored JSON that its schema does not know. known is what the schema
+ * has made of stored, and a worker with a newer one has written the rest. If a nested object with such a member has changed,
+ * nobody can say whether that member belongs to its new value: the street may be that of the old city. That is a TypeError.
+ */
+export function keepUnknown(stored: any, known: any, next: unknown, path: string, isRecord = true): unknown {
+  if (next === null || !hasUnknown(stored, known)) return next;
+  if (isObject(known) && isObject(next)) {
+    const unknown = Object.entries(stored).filter(([name]) => !Object.hasOwn(known, name));
+    if (isRecord || unknown.length === 0 || isDeepStrictEqual(next, known)) {
+      return Object.fromEntries([...unknown, ...Object.entries(next).map(([name, member]) => [name, keepUnknown(stored[name], known[name], member, `${path}.${name}`, false)])]);
+    }
+  }
+  if (Array.isArray(known) && Array.isArray(next) && isDeepStrictEqual(next.slice(0, known.length), known)) return [...stored, ...next.slice(known.length)];
+  throw new TypeError(`${path} has members that its schema here does not know, and this change would lose them: add them to the schema, or delete the record before you set it`);
+}
+
+function hasUnknown(stored: unknown, known: unknown): boolean {
+  if (Array.isArray(stored) && Array.isArray(known)) return stored.some((item, i) => hasUnknown(item, known[i]));
+  return isObject(stored) && isObject(known) && Object.entries(stored).some(([name, member]) => !Object.hasOwn(known, name) || hasUnknown(member, known[name]));
+}
+
+/** Refuses a generator function. Calling one runs none of its code, and would count as having done its work. */
+export function refuseGenerator(fn: unknown, what: string): void {
+  if (/GeneratorFunction/.test(Object.prototype.toString.call(fn))) throw new TypeError(`${what} is a generator, whose code would never run: make it a function with one result`);
+}
+
+/** Is refuseGenerator for what a function has returned. */
+export function finished<T>(value: T, what: string): T {
+  if (/Generator/.test(Object.prototype.toString.call(value))) throw new TypeError(`${what} returned a generator, whose code has not run`);
+  return value;
+}
