@@ -14,7 +14,7 @@ From level 3 the outbox that owes the purchase makes the hold again (`internal/t
 
 - After two thirds of the lifetime a new hold is made beside the old one, so the seat is never free. The old one is then undone, if its undo names it by an id of its own. Otherwise it is left to expire, because an undo that names the seat would release the new hold too.
 - If that is refused, the old hold is kept until it expires, and is then undone and made again at once.
-- If that is refused too, the hold is tried once more at the purchase's turn, and only then is the purchase parked.
+- If that is refused too, the hold is tried once more at the purchase's turn, and only then is the purchase parked. An operator's retry asks for a hold again, and sends the purchase even without one.
 
 The purchase keeps its key. If an earlier copy was unanswered, a refusal under the new hold is parked in doubt, and the old hold is not undone.
 

@@ -14,7 +14,7 @@ import (
 type holdExpired struct{}
 
 func (holdExpired) Error() string {
-	return "its hold has expired, and could not be made again; a retry sends it all the same, and giving it up undoes the hold"
+	return "its hold has expired, and could not be made again; a retry asks for another and sends it with or without, and giving it up undoes the hold"
 }
 
 // sendUntil returns when an effect's hold may have expired by its service's clock, or zero if it never does.

@@ -6935,6 +6935,18 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HoldWaived {
+		i--
+		if m.HoldWaived {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.FirstClockUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstClockUs))
 		i--
@@ -11150,6 +11162,9 @@ func (m *Links) SizeVT() (n int) {
 	}
 	if m.FirstClockUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstClockUs))
+	}
+	if m.HoldWaived {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -28476,6 +28491,26 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 844:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldWaived", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldWaived = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -114,8 +114,22 @@ func (o *Outbox) renewExpired(e *wire.Effect, kind wire.Result_Kind) {
 	if kind == wire.Result_REFUSED && e.Grants == 1 {
 		e.Grants = 0 // none of its requests took effect
 	}
+	if !o.mayRenew(e) { // it has been waived
+		e.HoldExpiresWallMs = 0
+		o.enqueue(e, true)
+		return
+	}
 	e.Links.HoldEndsUs = min(e.Links.HoldEndsUs, o.owner.ClockUs())
 	o.renew(e)
+}
+
+// waiveHold takes an operator's retry of a purchase whose hold has expired. It gets one more try at a hold, and then goes all the same.
+func waiveHold(e *wire.Effect) {
+	if lifetimeMs(e) == 0 {
+		e.HoldExpiresWallMs = 0
+	} else {
+		e.Links.HoldRefused, e.Links.HoldWaived = false, true
+	}
 }
 
 // renew has a purchase wait while its hold is made again. An expired hold is undone first, since its service may keep it for

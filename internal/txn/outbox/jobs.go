@@ -325,7 +325,7 @@ func (o *Outbox) Report(gateway uint64, r *wire.Report) {
 		o.startDetour(job.Gateway, e)
 		o.postpone(e, r.Postponement)
 		o.yieldToPurchase(e)
-	case r.Result.HoldExpired && o.mayRenew(e):
+	case r.Result.HoldExpired && (o.mayRenew(e) || e.Links.HoldWaived):
 		o.renewExpired(e, kind)
 	case e.Undo && e.Links.Account:
 		o.Park(e, inDoubtIfInherited(e, r.Result))

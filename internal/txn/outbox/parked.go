@@ -96,7 +96,7 @@ func (o *Outbox) Retry(id, configurationVersion uint64) {
 	}
 	e.ConfigurationVersion = configurationVersion
 	if e.Parked.HoldExpired { // the operator has been told so
-		e.HoldExpiresWallMs = 0
+		waiveHold(e)
 	}
 	e.InheritedSend = 0
 	e.Generation++
