@@ -100,6 +100,7 @@ func (g *gateways) dropAll() {
 
 func (s *server) serveGateway(conn *link.Conn, key sessionKey, greeting link.Greeting) {
 	from := &session{sessionKey: key, conn: conn, name: greeting.Name, level: greeting.Level, since: time.Now()}
+	conn.FinishWhenFull()
 	if !s.check(func() bool { return s.admit(from) }) {
 		return
 	}
@@ -110,6 +111,7 @@ func (s *server) serveGateway(conn *link.Conn, key sessionKey, greeting link.Gre
 		switch {
 		case err != nil:
 			return
+		case conn.Finished(): // it could not be answered, and the gateway will send it again
 		case kind == link.Commands:
 			asked.withCommands = true
 			ok = len(payload) <= link.MaxCommands && s.submit(proposal{from, payload}, &asked)

@@ -13,6 +13,13 @@ import (
 // maxOwnWrites is the most connections that the machine writes to in turn. With more, the last would wait too long.
 const maxOwnWrites = 4
 
+// maxHeldReplies bounds the bytes of the replies to one gateway in one task. The gateway gets those that fit, and then
+// connects anew and sends the other commands again. It must get some, or it would never get any:
+//
+//	fifty workers wait for submissions, and each is granted 2 MiB in one entry     all fifty replies are dropped
+//	the gateway sends the fifty commands again, in one entry                       they have the same replies
+const maxHeldReplies = link.MaxFrame / 2
+
 // runner runs the machine. It has a goroutine, but while that is idle another
 // may hold the machine for a moment, which is cheaper than waking it.
 type runner struct {
@@ -189,6 +196,9 @@ func (r *runner) answer(all ...questions) (queries int) {
 
 func (r *runner) answerOne(asked questions) {
 	for _, q := range asked.queries {
+		if asked.conn.Finished() {
+			break // the gateway asks again
+		}
 		reply := r.applier.Query(q)
 		if reply.Status != nil && q.GetStatus().GetMembers() {
 			reply.Status.Connected = r.gateways.list()
@@ -211,9 +221,8 @@ func (r *runner) reply(gateway uint64, reply *wire.Reply) {
 	switch {
 	case s == nil:
 		return
-	case len(s.replies) > link.MaxFrame: // as for a full queue. The gateway sends again what is unanswered
-		s.conn.Close()
-		return
+	case len(s.replies) > maxHeldReplies || s.conn.Finished():
+		return // see releaseReplies
 	case len(s.replies) == 0:
 		r.answered = append(r.answered, s)
 	}
@@ -222,7 +231,11 @@ func (r *runner) reply(gateway uint64, reply *wire.Reply) {
 
 func (r *runner) releaseReplies() {
 	for _, s := range r.answered {
+		full := len(s.replies) > maxHeldReplies
 		s.conn.PutAll(&s.replies)
+		if full {
+			s.conn.Finish()
+		}
 		r.touch(s.conn)
 	}
 	r.answered, r.last = slices.Delete(r.answered, 0, len(r.answered)), nil

@@ -11,6 +11,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sluice/internal/transport/socket"
@@ -27,7 +28,7 @@ const (
 	Status        // a core.Status, as JSON
 	Message       // a core.Message
 	Chunk         // a core.Chunk of a snapshot or a backup
-	End           // of a snapshot; sent back once it is installed
+	End           // of a snapshot, and sent back once it is installed; or of a connection's replies
 	Commands      // core.Batch.Commands
 	Taken         // empty: the leader has taken one more Commands frame
 	Query         // a wire.Query
@@ -47,6 +48,8 @@ const (
 	// deadlineSlack spares a busy connection moving its deadline for every read.
 	deadlineSlack = 10 * time.Millisecond
 	keepBuffer    = 1 << 20
+	// finishWithin is how long a reader has for the frames that were queued before Finish.
+	finishWithin = 10 * time.Second
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -120,8 +123,10 @@ type Conn struct {
 	closed      chan struct{}
 	once        sync.Once
 
-	mu     sync.Mutex
-	queued []byte
+	mu             sync.Mutex
+	queued         []byte
+	finishWhenFull bool
+	finished       atomic.Bool // is set with mu held
 
 	writing sync.Mutex
 	spare   []byte
@@ -189,7 +194,7 @@ func (c *Conn) Drain() {
 }
 
 // Put queues a frame, whose payload fill appends, until the next Flush, Send, Push or ping.
-// It never blocks. Rather than skip a frame, it closes a connection whose queue is full.
+// It never blocks. Rather than skip a frame, it closes a connection whose queue is full, or finishes it.
 func (c *Conn) Put(kind Kind, fill func([]byte) []byte) {
 	c.queue(func(queued []byte) []byte { return appendFrame(queued, kind, fill) })
 }
@@ -210,15 +215,48 @@ func (c *Conn) PutAll(f *Frames) {
 
 func (c *Conn) queue(add func(queued []byte) []byte) {
 	c.mu.Lock()
-	full := len(c.queued) > MaxFrame
-	if !full {
+	full, finish := len(c.queued) > MaxFrame, c.finishWhenFull
+	if !full && !c.Finished() {
 		c.queued = add(c.queued)
 	}
 	c.mu.Unlock()
-	if full {
+	switch {
+	case full && finish:
+		c.Finish()
+	case full:
 		c.Close()
 	}
 }
+
+// FinishWhenFull has a full queue end the connection by Finish, and not by Close. It is for
+// a reader that will ask again for what it has missed, and so would fill the queue again.
+func (c *Conn) FinishWhenFull() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.finishWhenFull = true
+}
+
+// Finish sends what is queued and then End, and drops every later frame. It never blocks.
+// The reader hangs up at End. If this side did, the reset could discard frames that are on their way.
+func (c *Conn) Finish() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.finished.Swap(true) {
+		return
+	}
+	c.queued = appendFrame(c.queued, End, Bytes(nil))
+	c.Flush()
+	go func() {
+		select {
+		case <-time.After(finishWithin):
+			c.Close()
+		case <-c.closed:
+		}
+	}()
+}
+
+// Finished reports whether Finish has been called.
+func (c *Conn) Finished() bool { return c.finished.Load() }
 
 // Flush has what is queued written soon, in one piece with whatever else is queued by then.
 func (c *Conn) Flush() {

@@ -105,3 +105,18 @@ func TestSendNeverWaitsAndKeepsTheOrder(t *testing.T) {
 		i++
 	}
 }
+
+func TestAFullQueueIsDeliveredBeforeItsEnd(t *testing.T) {
+	near, far := net.Pipe()
+	c, reader := newConn(t.Context(), socket.NewWriteBuffer(near), near), bufio.NewReader(far)
+	c.FinishWhenFull()
+	for range 5 {
+		c.Put(Reply, Bytes(make([]byte, MaxFrame/3)))
+	}
+	go func() { _ = c.Push() }()
+	for _, want := range []Kind{Reply, Reply, Reply, End} {
+		if kind, _, err := ReadFrame(reader); err != nil || kind != want {
+			t.Fatalf("got a frame of kind %d and %v, want kind %d", kind, err, want)
+		}
+	}
+}
