@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"encoding/hex"
-	"slices"
 
 	"sluice/api"
 	"sluice/internal/catalog/placeholder"
@@ -47,14 +46,19 @@ func (c *Call) referable() bool { return c.stands() && c.Tool.Held() && !c.Tool.
 
 // referencedPaths returns the parts of c's result that later calls of the run use. The whole result is "".
 func (t *Attempt) referencedPaths(c *Call) (paths []string) {
+	var seen map[string]bool
 	for _, later := range t.calls[c.index+1:] {
 		if !later.stands() {
 			continue
 		}
 		for _, p := range later.References {
-			if int(p.Call) == c.index && !slices.Contains(paths, p.Path) {
-				paths = append(paths, p.Path)
+			if int(p.Call) != c.index || seen[p.Path] {
+				continue
 			}
+			if seen == nil {
+				seen = map[string]bool{}
+			}
+			seen[p.Path], paths = true, append(paths, p.Path)
 		}
 	}
 	return paths

@@ -11,16 +11,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"sluice/client"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/replica"
 )
 
 // A report reads a whole collection, within every documented limit, and one record changes before it commits.
 // That costs the report a repair. It must not stop the cluster for everybody else.
 func TestTheRepairOfALargeSearchDoesNotStopTheCluster(t *testing.T) {
-	if knownbug.Open(t, "large-search") {
-		return
-	}
 	const records, perWorkflow = 70_000, 250
 	c := prepare(t)
 	c.text = strings.NewReplacer("lease = '1m'\n", "", "relay_lease = '5s'\n", "").Replace(c.text) // the defaults
@@ -83,7 +79,9 @@ func TestTheRepairOfALargeSearchDoesNotStopTheCluster(t *testing.T) {
 	})
 	close(reported)
 	watching.Wait()
-	t.Logf("the report ended with %+v, %v", report, err)
+	if err != nil || report.Value != records {
+		t.Errorf("the report ended with %+v, %v", report, err)
+	}
 	if bystander.Lease() != lease {
 		t.Error("an unrelated, healthy worker lost its lease")
 	}

@@ -8,14 +8,10 @@ import (
 	"time"
 
 	"sluice/client"
-	"sluice/internal/lab/knownbug"
 )
 
 // A held call returns a list of 200 kB, and twelve later calls of the run each reference 1,500 of its elements.
 func TestReferencesToManyPartsOfOneResultDoNotStopTheCluster(t *testing.T) {
-	if knownbug.Open(t, "many-references") {
-		return
-	}
 	c := start(t)
 	app := new(client.App)
 	list := client.Irreversible(app, client.Tool{Name: "list", Unkeyed: true, Resources: []string{}, MayRefuse: true}, func(context.Context, parcel) ([]int, error) { return make([]int, 100_000), nil })

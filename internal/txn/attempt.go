@@ -94,6 +94,10 @@ func moved(t *attempts.Attempt) *wire.Reply {
 	return cluster.Failure(api.Error_UNAVAILABLE, "workflow %q has been resumed elsewhere", t.Id.Workflow)
 }
 
+// maxBranches bounds the open attempts of one id, since every command of the id looks at all of them.
+// A branch that is refused may be tried again, and is then told of the commit if another has won.
+const maxBranches = 128
+
 // unwelcome says why an attempt that has just opened cannot go on.
 func (m *Machine) unwelcome(t *attempts.Attempt) *api.Error {
 	switch {
@@ -101,6 +105,8 @@ func (m *Machine) unwelcome(t *attempts.Attempt) *api.Error {
 		return leases.Lost(t.Id.Lease)
 	case t.Id.DeadlineUs <= m.log.ClockUs:
 		return m.tooLate(t)
+	case m.log.Level() >= 3 && len(m.attempts.Branches(t.Id.Workflow)) > maxBranches:
+		return api.Errorf(api.Error_OVERLOADED, "%d attempts of workflow %q are open already", maxBranches, t.Id.Workflow)
 	case !m.waitingLists.Admits(wire.OpenBound, t.Id.Workflow, m.countOpen()-1, uint64(m.log.Settings.MaxOpen)):
 		return m.tooMany()
 	}

@@ -142,8 +142,9 @@ func (m *Machine) sendBack(t *attempts.Attempt, seal *wire.Seal, v *wire.Verdict
 		m.claims.Release(t) // another program may keep its lock for any time
 		t.NextSeal = seal.Number + 1
 	} else {
+		decided, rows := decidedRecords(seal), intents.RowsOf(v)
 		for i, b := range reply.Bases {
-			if decidedAccess(seal, b.Resource) != nil && intents.RowOf(v, b.Resource) == nil {
+			if decided[b.Resource] && rows[b.Resource] == nil {
 				reply.Bases[i] = &wire.Base{Resource: b.Resource, State: wire.Base_ASK_SERVICE}
 			}
 		}
@@ -153,11 +154,13 @@ func (m *Machine) sendBack(t *attempts.Attempt, seal *wire.Seal, v *wire.Verdict
 	m.endWaits(t, reply)
 }
 
-func decidedAccess(seal *wire.Seal, resource string) *wire.Access {
+// decidedRecords returns the resources of a seal that its decider checks.
+func decidedRecords(seal *wire.Seal) map[string]bool {
+	decided := map[string]bool{}
 	for _, a := range seal.Records {
-		if a.Decided && a.Base.Resource == resource {
-			return a
+		if a.Decided {
+			decided[a.Base.Resource] = true
 		}
 	}
-	return nil
+	return decided
 }

@@ -8,7 +8,6 @@ import (
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/dispatch"
 	"sluice/internal/txn/intents"
-	"sluice/internal/txn/outbox"
 	"sluice/internal/txn/record"
 )
 
@@ -98,7 +97,7 @@ func (m *Machine) release(run sealedRun, decided []byte) {
 				m.resources.Owe(e, m.resources.UseForEffect(resource))
 			}
 			if call := decidingCall(seal); chained && chain == 0 && call.GetReferenced() {
-				outbox.Reference(call, decided, e)
+				m.outbox.Reference(call, decided, e)
 			}
 			if held.Irreversible {
 				e.Links.Orphaned = m.restsOnLostWrite(seal)

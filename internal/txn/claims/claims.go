@@ -18,6 +18,8 @@ import (
 const (
 	maxBudgetMs  = 60_000 // the most that a worker's own estimate counts for
 	maxDoublings = 12
+	// indexFrom is the length from which a list of claims is indexed. A search claims every record that it found.
+	indexFrom = 16
 )
 
 // Table is the claims and the waits.
@@ -40,6 +42,14 @@ type Table struct {
 type claimant struct {
 	wire.ClaimsRow
 	attempt *attempts.Attempt
+	// indexes has, for Scope or Claims if that is long, all of its claims.
+	indexes map[*[]*wire.Claim]map[use]*wire.Claim
+}
+
+// use tells the claims of one list apart.
+type use struct {
+	resource string
+	mode     frontier.Mode
 }
 
 // Load opens the tables, whose prefixes are 'm' and 'M', and enqueues again the waits that the attempts have.
@@ -103,22 +113,44 @@ func (c *Table) TakeTimestamp(t *attempts.Attempt) {
 
 // add makes a claim live and puts it in one of the claimant's lists, unless it is there.
 func (c *Table) add(h *claimant, list *[]*wire.Claim, resource string, mode frontier.Mode) *wire.Claim {
-	claim := findClaim(*list, resource, mode)
+	claim := h.find(list, resource, mode)
 	if claim == nil {
 		claim = &wire.Claim{Resource: strings.Clone(resource), Mode: uint32(mode)}
 		*list = append(*list, claim)
+		if index := h.indexes[list]; index != nil {
+			index[use{claim.Resource, mode}] = claim
+		}
 		c.frontier.Add(h.claim(claim))
 	}
 	return claim
 }
 
-func findClaim(list []*wire.Claim, resource string, mode frontier.Mode) *wire.Claim {
-	for _, c := range list {
+// find returns a claim of one of the claimant's lists, or nil.
+func (h *claimant) find(list *[]*wire.Claim, resource string, mode frontier.Mode) *wire.Claim {
+	if len(*list) >= indexFrom {
+		return h.index(list)[use{resource, mode}]
+	}
+	for _, c := range *list {
 		if c.Resource == resource && c.Mode == uint32(mode) {
 			return c
 		}
 	}
 	return nil
+}
+
+func (h *claimant) index(list *[]*wire.Claim) map[use]*wire.Claim {
+	if index := h.indexes[list]; index != nil {
+		return index
+	}
+	index := make(map[use]*wire.Claim, len(*list))
+	for _, c := range *list {
+		index[use{c.Resource, frontier.Mode(c.Mode)}] = c
+	}
+	if h.indexes == nil {
+		h.indexes = map[*[]*wire.Claim]map[use]*wire.Claim{}
+	}
+	h.indexes[list] = index
+	return index
 }
 
 func (c *Table) remove(h *claimant, list *[]*wire.Claim) {
@@ -129,6 +161,7 @@ func (c *Table) remove(h *claimant, list *[]*wire.Claim) {
 		c.frontier.Remove(h.claim(claim))
 	}
 	*list = nil
+	delete(h.indexes, list)
 	c.WakeWaitersFor(h.attempt)
 }
 
@@ -167,9 +200,14 @@ func (c *Table) EndQuiet(t *attempts.Attempt) {
 
 // Drop ends the attempt's claims on a whole record, apart from its scope.
 func (c *Table) Drop(t *attempts.Attempt, resource string) {
+	h := c.rows.Get(t.Born)
+	if h == nil {
+		return
+	}
 	for _, mode := range []frontier.Mode{frontier.Read, frontier.Add, frontier.Write} {
-		if claim := findClaim(c.of(t).GetClaims(), resource, mode); claim != nil {
-			h := c.claimant(t)
+		if claim := h.find(&h.Claims, resource, mode); claim != nil {
+			c.rows.Edit(t.Born)
+			delete(h.indexes[&h.Claims], use{resource, mode})
 			h.Claims = slices.DeleteFunc(h.Claims, func(other *wire.Claim) bool { return other == claim })
 			c.remove(h, &[]*wire.Claim{claim})
 		}
@@ -225,7 +263,7 @@ func (c *Table) Escrows(t *attempts.Attempt, resource string) iter.Seq2[*attempt
 	return func(yield func(*attempts.Attempt, []*wire.Op) bool) {
 		for timestamp := range c.frontier.Older(frontier.Claim{Timestamp: t.Age(), Resource: resource, Mode: frontier.Answers}) {
 			h := c.byTimestamp[timestamp]
-			if !yield(h.attempt, findClaim(h.Claims, resource, frontier.Answers).Answers) {
+			if !yield(h.attempt, h.find(&h.Claims, resource, frontier.Answers).Answers) {
 				return
 			}
 		}

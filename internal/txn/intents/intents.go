@@ -230,8 +230,9 @@ func (in *Table) Discard() {
 // Learn keeps the hints in a verdict, and notes the changes that an accepted intent has made.
 func (in *Table) Learn(seal *wire.Seal, v *wire.Verdict) {
 	accepted, position := v.Kind == wire.Verdict_ACCEPTED, in.log.Next()
+	rows := RowsOf(v)
 	for _, a := range seal.Records {
-		row, written := RowOf(v, a.Base.Resource), accepted && slices.ContainsFunc(a.Ops, record.Writes)
+		row, written := rows[a.Base.Resource], accepted && slices.ContainsFunc(a.Ops, record.Writes)
 		if !a.Decided || !written && v.Kind != wire.Verdict_STALE {
 			continue
 		}
@@ -251,12 +252,16 @@ func (in *Table) Learn(seal *wire.Seal, v *wire.Verdict) {
 	}
 }
 
-// RowOf returns a record as a verdict shows it, or nil if the verdict leaves it out.
-func RowOf(v *wire.Verdict, resource string) *wire.Row {
-	if i := slices.IndexFunc(v.Rows, func(row *wire.Row) bool { return row.Resource == resource }); i >= 0 {
-		return v.Rows[i]
+// RowsOf returns the records that a verdict shows, by resource.
+func RowsOf(v *wire.Verdict) map[string]*wire.Row {
+	if len(v.Rows) == 0 {
+		return nil
 	}
-	return nil
+	rows := make(map[string]*wire.Row, len(v.Rows))
+	for _, row := range slices.Backward(v.Rows) { // the first of a name counts
+		rows[row.Resource] = row
+	}
+	return rows
 }
 
 // Empty reports whether no intent is pending.

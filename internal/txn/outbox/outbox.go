@@ -211,7 +211,7 @@ func (o *Outbox) finish(e *wire.Effect, result *wire.Result, inJob uint64) {
 	o.flow.Count()
 	o.owner.Finished(e, result)
 	if e.Links.Successor != 0 {
-		passResult(e, result, o.edit(e.Links.Successor))
+		o.passResult(e, result, o.edit(e.Links.Successor))
 	}
 	o.releaseFollowers(e, result.Kind, inJob)
 	o.releaseNextUndo(e)

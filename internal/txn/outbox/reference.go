@@ -2,6 +2,8 @@ package outbox
 
 import (
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -14,15 +16,22 @@ import (
 // runtime.max_arguments can be, so the references of any one call fit.
 const maxReferencedBytes = 2 << 20
 
+const (
+	// indexFrom is the number of paths from which a result is indexed, and no longer scanned for each of them.
+	indexFrom = 16
+	// maxIndexedDepth bounds how often one byte of a result is scanned.
+	maxIndexedDepth = 64
+)
+
 // Reference gives the first effect of a chain the result of the call that decided its commit.
-func Reference(call *wire.Held, result []byte, first *wire.Effect) {
+func (o *Outbox) Reference(call *wire.Held, result []byte, first *wire.Effect) {
 	links := &wire.Links{Index: call.Index, Referenced: call.Referenced, ReferencedPaths: call.ReferencedPaths}
-	passResult(&wire.Effect{Links: links}, &wire.Result{Value: result}, first)
+	o.passResult(&wire.Effect{Links: links}, &wire.Result{Value: result}, first)
 }
 
 // passResult hands the references of a finished effect to the next effect of its chain, with
 // the parts of its own result that later calls reference. An undo gets the whole result.
-func passResult(e *wire.Effect, result *wire.Result, successor *wire.Effect) {
+func (o *Outbox) passResult(e *wire.Effect, result *wire.Result, successor *wire.Effect) {
 	done := result.Kind == wire.Result_DONE
 	successor.References = slices.Clone(e.References)
 	successor.Links.Noop = successor.Undo && !done
@@ -37,15 +46,67 @@ func passResult(e *wire.Effect, result *wire.Result, successor *wire.Effect) {
 	for _, reference := range successor.References {
 		size += len(reference.Result)
 	}
+	whole := &part{text: string(result.Value)}
 	for _, path := range paths {
-		reference := &wire.Reference{Index: e.Links.Index, Path: path, Result: slices.Clone(result.Value)}
-		if path != "" {
-			reference.Result = []byte(gjson.GetBytes(result.Value, path).Raw)
+		text := whole.text
+		switch {
+		case path == "":
+		case len(paths) >= indexFrom && o.owner.Level() >= 3:
+			text = whole.find(path)
+		default:
+			text = gjson.Get(whole.text, path).Raw
 		}
-		if size+len(reference.Result) > maxReferencedBytes {
-			reference.Result, reference.TooLarge = nil, true // only an effect that references it is parked
+		reference := &wire.Reference{Index: e.Links.Index, Path: path}
+		if size+len(text) > maxReferencedBytes {
+			reference.TooLarge = true // only an effect that references it is parked
+		} else if text != "" {
+			reference.Result = []byte(text)
 		}
 		size += len(reference.Result)
 		successor.References = append(successor.References, reference)
+	}
+}
+
+// part is a JSON value within a result. It is scanned once, when the first path leads into it.
+type part struct {
+	text     string
+	scanned  bool
+	members  map[string]*part
+	elements []part
+}
+
+// find returns the text at a placeholder's path, or "" if there is none or it lies too deep.
+func (p *part) find(path string) string {
+	if strings.Count(path, ".") >= maxIndexedDepth {
+		return ""
+	}
+	for segment := range strings.SplitSeq(path, ".") {
+		p.scan()
+		if i, err := strconv.ParseUint(segment, 10, 31); err == nil && int(i) < len(p.elements) {
+			p = &p.elements[i]
+		} else if p = p.members[segment]; p == nil {
+			return ""
+		}
+	}
+	return p.text
+}
+
+func (p *part) scan() {
+	if p.scanned {
+		return
+	}
+	p.scanned = true
+	switch value := gjson.Parse(p.text); {
+	case value.IsArray():
+		for _, element := range value.ForEach {
+			p.elements = append(p.elements, part{text: element.Raw})
+		}
+	case value.IsObject():
+		p.members = map[string]*part{}
+		for name, member := range value.ForEach {
+			if p.members[name.Str] == nil {
+				p.members[name.Str] = &part{text: member.Raw}
+			}
+		}
 	}
 }

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	// maxNames bounds the names that have ever been offered. Each entry of the log looks at all of them.
+	// maxNames bounds the names that are known of one owner, so that no token can use up another's.
+	// Each entry of the log looks at all of them.
 	maxNames = 4096
 	// maxGrantsAtOnce bounds the work of one entry, for each name.
 	maxGrantsAtOnce = 1024
@@ -30,6 +31,7 @@ type queue struct {
 	name             string
 	trusted, suspect *btree.BTreeG[*Row]
 	takers           []*wire.TakerRow
+	users            int // the submissions of this name in any state, and the leases that offer it
 }
 
 func (q *queue) tree(row *Row) *btree.BTreeG[*Row] {
@@ -91,7 +93,7 @@ func (h *holding) byGrant() []*Row {
 // If there are none it returns nil, and Dispatch replies.
 func (s *Table) Take(take *wire.Take, waiter *wire.Waiter) *wire.Reply {
 	r := take.Request
-	if err := s.learnNames(r.Names); err != nil {
+	if err := s.learnNames(take.Owner, r.Names); err != nil {
 		return &wire.Reply{Error: err}
 	}
 	taker := s.takers.Edit(r.Lease)
@@ -101,7 +103,9 @@ func (s *Table) Take(take *wire.Take, waiter *wire.Waiter) *wire.Reply {
 	if last := s.stopWaiting(taker); last != nil && !same(last, waiter) {
 		s.owner.Tell(last, &wire.Reply{})
 	}
+	s.countUsers(taker.Names, -1)
 	taker.Lease, taker.Names, taker.Slots = r.Lease, slices.Compact(slices.Sorted(slices.Values(r.Names))), r.Slots
+	s.countUsers(taker.Names, +1)
 	taker.TimeoutUs = take.TimeoutUs
 	if unheard := s.grantsAfter(taker, r.After); len(unheard) > 0 || r.Slots == 0 {
 		return &wire.Reply{Assignments: unheard}
@@ -111,18 +115,66 @@ func (s *Table) Take(take *wire.Take, waiter *wire.Waiter) *wire.Reply {
 	return nil
 }
 
-func (s *Table) learnNames(names []string) *api.Error {
+func (s *Table) learnNames(owner string, names []string) *api.Error {
+	if s.log.Level() >= 3 && !s.makeRoom(owner, names) {
+		return api.Errorf(api.Error_TOO_LARGE, "this caller would have over %d names of workflows that are offered or submitted", maxNames)
+	}
 	for _, name := range names {
-		if s.queue(name) != nil {
-			continue
-		}
-		if len(s.queues) >= maxNames {
+		if s.log.Level() < 3 && s.queue(name) == nil && len(s.queues) >= maxNames {
 			return api.Errorf(api.Error_TOO_LARGE, "the cluster knows %d names of workflows already", maxNames)
 		}
+		s.learnName(name)
+	}
+	return nil
+}
+
+func (s *Table) learnName(name string) {
+	if s.queue(name) == nil {
+		name = strings.Clone(name)
 		s.names.Insert(name).Name = name
 		s.addQueue(name)
 	}
-	return nil
+}
+
+// makeRoom reports whether an owner can have some more names. If need be, it forgets those that nothing uses.
+func (s *Table) makeRoom(owner string, names []string) bool {
+	unknown := 0
+	for _, name := range names {
+		if s.queue(name) == nil {
+			unknown++
+		}
+	}
+	if unknown == 0 {
+		return true
+	}
+	first, _ := s.findQueue(owner)
+	end, _ := s.findQueue(owner + "\xff") // which no text has
+	excess := end - first + unknown - maxNames
+	if excess <= 0 {
+		return true
+	}
+	offered, unused := slices.Sorted(slices.Values(names)), map[*queue]bool{}
+	for _, q := range s.queues[first:end] {
+		if _, needed := slices.BinarySearch(offered, q.name); q.users == 0 && !needed && len(unused) < excess {
+			unused[q] = true
+		}
+	}
+	if len(unused) < excess {
+		return false
+	}
+	s.queues = slices.DeleteFunc(s.queues, func(q *queue) bool {
+		if unused[q] {
+			s.names.Delete(q.name)
+		}
+		return unused[q]
+	})
+	return true
+}
+
+func (s *Table) countUsers(names []string, change int) {
+	for _, name := range names {
+		s.queue(name).users += change
+	}
 }
 
 // grantsAfter finds the grants whose reply may have been lost (W3). Without it:
@@ -178,6 +230,7 @@ func (s *Table) LoseLease(lease uint64, refusal *api.Error) {
 		s.Lose(row, fmt.Sprintf("its worker's lease %d expired", lease))
 	}
 	delete(s.held, lease)
+	s.countUsers(taker.Names, -1)
 	s.takers.Delete(lease)
 }
 

@@ -22,6 +22,8 @@ const (
 	blobsInMemory = 100_000
 	// keptAnswers is how many of a submission's last answers are known when they are sent again after its end.
 	keptAnswers = 256
+	// indexFrom is the number of steps in one request from which it is cheaper to index the keys that are kept.
+	indexFrom = 16
 )
 
 // blobKey names a step of a submission, or its input if step is nil.
@@ -31,20 +33,33 @@ func blobKey(row *Row, step []byte) string {
 
 // Record keeps the steps of a submission for which it has room.
 func (s *Table) Record(row *Row, steps []*api.RecordedStep) {
+	if len(steps) < indexFrom {
+		for _, step := range steps {
+			s.keep(row, step, hasStep(row, step.Key), 1)
+		}
+		return
+	}
+	kept := make(map[[KeyBytes]byte]bool, len(row.StepKeys)/KeyBytes)
+	for key := range slices.Chunk(row.StepKeys, KeyBytes) {
+		kept[[KeyBytes]byte(key)] = true
+	}
 	for _, step := range steps {
-		s.keep(row, step, 1)
+		if len(step.Key) == KeyBytes && s.keep(row, step, kept[[KeyBytes]byte(step.Key)], 1) {
+			kept[[KeyBytes]byte(step.Key)] = true
+		}
 	}
 }
 
-// keep stores a step in place of any with its key. It reports false if that would exceed slack times the bounds.
-func (s *Table) keep(row *Row, step *api.RecordedStep, slack int) bool {
+// keep stores a step. replaces says that the row has one with its key.
+// It reports false if that would exceed slack times the bounds.
+func (s *Table) keep(row *Row, step *api.RecordedStep, replaces bool, slack int) bool {
 	size := len(step.ResultJson)
 	if len(step.Key) != KeyBytes || len(row.StepKeys) >= slack*maxSteps*KeyBytes || int(row.StepBytes)+size > slack*maxStepBytes {
 		return false
 	}
 	s.rows.Edit(row.Workflow)
 	key := blobKey(row, step.Key)
-	if hasStep(row, step.Key) {
+	if replaces {
 		row.StepBytes -= uint64(len(s.blobs.Get(key).Text))
 		s.blobs.Edit(key).Text = step.ResultJson
 	} else {
@@ -57,8 +72,11 @@ func (s *Table) keep(row *Row, step *api.RecordedStep, slack int) bool {
 
 // hasStep looks only at the row, because a miss in the table of blobs could read the disk.
 func hasStep(row *Row, key []byte) bool {
-	for kept := range slices.Chunk(row.StepKeys, KeyBytes) {
-		if bytes.Equal(kept, key) {
+	if len(key) != KeyBytes {
+		return false
+	}
+	for kept := row.StepKeys; len(kept) >= KeyBytes; kept = kept[KeyBytes:] {
+		if [KeyBytes]byte(kept) == [KeyBytes]byte(key) {
 			return true
 		}
 	}
@@ -72,7 +90,7 @@ func (s *Table) Answer(row *Row, answer *api.RecordedStep) *api.Error {
 		return nil
 	case row.State != api.Submission_PAUSED || !bytes.Equal(row.Question.Key, answer.Key):
 		return api.Errorf(api.Error_NOT_FOUND, "workflow %q is not paused with that question: it has been answered, or asks another", row.Workflow)
-	case !s.keep(row, answer, answerSlack):
+	case !s.keep(row, answer, hasStep(row, answer.Key), answerSlack):
 		return api.Errorf(api.Error_TOO_LARGE, "workflow %q has no room for another answer", row.Workflow)
 	}
 	if s.log.Level() >= 3 {

@@ -73,6 +73,7 @@ func Load(set *table.Set, log *cluster.State, owner Owner) *Table {
 	}
 	bySince := func(a, b *wire.TakerRow) int { return cmp.Compare(a.Since, b.Since) }
 	for _, taker := range slices.SortedFunc(s.takers.All(), bySince) {
+		s.countUsers(taker.Names, +1)
 		if taker.Waiter != nil {
 			s.joinQueues(taker)
 		}
@@ -129,6 +130,7 @@ func (s *Table) Add(submit *wire.Submit) *Row {
 	if old := s.Get(r.Workflow); old != nil {
 		return old
 	}
+	s.learnName(r.Name) // which may have been forgotten while the submitting workflow waited for its verdict
 	row := s.rows.Insert(r.Workflow)
 	*row = Row{
 		Workflow: strings.Clone(r.Workflow), Name: s.queue(r.Name).name, Digest: submit.Digest, Born: s.log.Next(),
@@ -180,6 +182,7 @@ func (s *Table) index(row *Row) {
 	if detached(row) {
 		s.detached++
 	}
+	s.queue(row.Name).users++
 	switch row.State {
 	case api.Submission_WAITING:
 		s.queue(row.Name).tree(row).ReplaceOrInsert(row)
@@ -196,6 +199,7 @@ func (s *Table) unindex(row *Row) {
 	if detached(row) {
 		s.detached--
 	}
+	s.queue(row.Name).users--
 	switch row.State {
 	case api.Submission_WAITING:
 		s.queue(row.Name).tree(row).Delete(row)

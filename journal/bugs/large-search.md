@@ -1,0 +1,22 @@
+# large-search
+
+## How it showed
+
+A report searched 70,000 records, and one changed before its commit. All three replicas stopped for 30 s or more, and healthy workers lost their leases.
+
+## Cause
+
+A repair claims every record that its run has read, and each claim was looked for in a list of the earlier ones.
+
+## Fix
+
+A list of 16 claims or more has an index, which also serves a scope that is narrowed to a large footprint. The handling of a verdict had the same loop in two places, and now uses maps.
+No decision changes, so this applies at every level.
+
+## Tests
+
+`TestTheRepairOfALargeSearchDoesNotStopTheCluster`, which now also requires the report to commit.
+
+## Cost
+
+A map for each attempt with many claims.

@@ -1,0 +1,21 @@
+# many-references
+
+## How it showed
+
+Twelve calls referenced 18,000 elements of one result of 200 kB, and all three replicas stopped for 15 s.
+
+## Cause
+
+The result was copied and scanned for each path. The gateway also looked for each path in a list of the earlier ones.
+
+## Fix
+
+A result is copied once. From level 3, one with 16 paths or more is indexed, so that each of its lists and objects is scanned once. The gateway keeps a set.
+
+## Tests
+
+`TestReferencesToManyPartsOfOneResultDoNotStopTheCluster` and `TestAnIndexedResultHasWhatAScanFinds`.
+
+## Cost
+
+A protocol level. Among 16 paths or more, one of over 64 segments finds nothing, so its effect is parked.
