@@ -19,6 +19,9 @@ const (
 	slowStart, maxSlowStart = 45.0, 12.0
 	// leastCrowd bounds how fast the trough after a wave is filled, or that would be the next wave.
 	leastCrowd = 0.6
+	// leastRate is the lowest estimate of the capacity, in Begins a second. The rate is a multiple of
+	// the average rate of admissions, so from an average near 0 nobody would ever be admitted to raise it.
+	leastRate = 1
 )
 
 // limit is the rate at which Begins are admitted in an overload. It is the product of three factors:
@@ -80,5 +83,5 @@ func (l *limit) rate() float64 {
 	room := 1 - l.load(max(l.mean, l.silence(l.now)))
 	room += min(slowStart*l.beyondSettling(l.lowSince), maxSlowStart)
 	crowd := max(leastCrowd, (1+l.open)/(1+l.opened.value()))
-	return l.admitted.value() * math.Pow(gain, room) / (crowd * crowd)
+	return max(l.admitted.value(), leastRate) * math.Pow(gain, room) / (crowd * crowd)
 }

@@ -1,0 +1,21 @@
+# stuck-admission
+
+## How it showed
+
+A gateway with 128 attempts that waited for people, and little traffic, had a few slow seconds. From then on it refused every new workflow.
+
+## Cause
+
+The rate of admissions is a multiple of its own average. From an average near 0 no whole permit ever accrued, so the average only fell.
+
+## Fix
+
+The estimate of the capacity is at least one Begin a second. From there the rate rises as it does after any overload.
+
+## Tests
+
+`TestStuckLimitEndsWithItsCause` and `TestStuckAdmission`.
+
+## Cost
+
+None.
