@@ -24,7 +24,7 @@ func configCommand() *cobra.Command {
 
 func forgetCommand() *cobra.Command {
 	request := &api.ForgetRequest{}
-	cmd := adminCommand("forget FUNCTION", "Remove a function that no worker offers any more, such as charge or charge-v2", 1,
+	cmd := adminCommand("forget NAME", "Remove a function that no worker offers any more, such as charge-v2, or empty collections, such as 'records.old_*'", 1,
 		func(ctx context.Context, o *admin.Operator, args []string) error {
 			request.Tool = args[0]
 			return o.Forget(ctx, request)

@@ -8,14 +8,10 @@ import (
 	"time"
 
 	"sluice/client"
-	"sluice/internal/lab/knownbug"
 )
 
 // Version 2 of "charge" and version 1 of "charge-v2" are one tool, but tokens are asked about different names.
 func TestHostileATokenIsNotGivenTheCallsOfAFunctionThatItMayNotOffer(t *testing.T) {
-	if knownbug.Open(t, "version-alias") {
-		return
-	}
 	r := newHostileRig(t)
 	billing := r.run("token", r.tokens, "billing", "worker", "--tools", "charge", "--offers", "charge")
 	reports := r.run("token", r.tokens, "reports", "worker", "--offers", "charge-*") // for charge-report, say

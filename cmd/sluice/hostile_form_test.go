@@ -9,15 +9,11 @@ import (
 	"time"
 
 	"sluice/api"
-	"sluice/internal/lab/knownbug"
 )
 
 // A form repeats a member's name for each element below it, so 64 KiB of arguments become gigabytes.
 // The test kills and restarts a node that passes 2 GiB, as the Compose file and the Helm chart would.
 func TestHostileArgumentsOfAFormDoNotExhaustEveryGateway(t *testing.T) {
-	if knownbug.Open(t, "form-poison") {
-		return
-	}
 	service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if _, err := io.ReadAll(http.MaxBytesReader(w, r.Body, 32<<20)); err != nil {
 			w.WriteHeader(http.StatusRequestEntityTooLarge)

@@ -32,7 +32,7 @@ func (m *Merge) growCollection(i int, own *api.CollectionDeclaration, starting b
 	present := m.Declarations[i].GetCollection()
 	grown := proto.CloneOf(present)
 	for _, field := range own.Index {
-		if !slices.Contains(grown.Index, field) {
+		if len(grown.Index) <= maxIndexes && !slices.Contains(grown.Index, field) { // one too many is refused like any more
 			grown.Index = append(grown.Index, field)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -45,11 +46,33 @@ func Describe(d *api.Declaration) Declared {
 	return Declared{}
 }
 
-func describeTool(t *api.ToolDeclaration) Declared {
+// Identify is Describe for a caller that needs only the names. It reads no schema.
+func Identify(d *api.Declaration) Declared {
+	switch kind := d.GetKind().(type) {
+	case *api.Declaration_Tool:
+		return identifyTool(kind.Tool)
+	case *api.Declaration_Collection:
+		return Declared{Table: "records", Name: kind.Collection.GetName()}
+	}
+	return Declared{}
+}
+
+func identifyTool(t *api.ToolDeclaration) Declared {
 	d := Declared{Table: "tools", Name: t.GetName(), Function: t.GetName()}
 	if t.GetVersion() > 1 {
 		d.Name += fmt.Sprint("-v", t.Version)
 	}
+	return d
+}
+
+var versionSuffix = regexp.MustCompile(`-v([2-9]|[1-9]\d+)$`)
+
+// Unversioned returns the function of which a tool's name is a version. That is Function, unless the
+// function's own name ends like a version: "charge-v2" is the same tool as version 2 of "charge".
+func (d Declared) Unversioned() string { return versionSuffix.ReplaceAllString(d.Name, "") }
+
+func describeTool(t *api.ToolDeclaration) Declared {
+	d := identifyTool(t)
 	d.service = map[string]any{
 		"dedupe":             string(DedupeNone),
 		"remembers_refusals": t.GetRemembersRefusals(),
@@ -73,7 +96,7 @@ func describeTool(t *api.ToolDeclaration) Declared {
 	schema := cmp.Or(t.GetSchemaJson(), `{"type":"object"}`)
 	d.contract = maps.Clone(d.values)
 	maps.Copy(d.contract, d.service)
-	d.contract["schema"] = normalSchema(schema)
+	d.contract["schema"], _ = normalSchema(schema)
 	d.values["schema"], d.values["description"], d.values["service"] = schema, t.GetDescription(), d.Service()
 	// These change nothing that is done with a call, so a worker that adds one still agrees with those that lack it.
 	if t.GetNeverRefuses() {
@@ -106,6 +129,9 @@ func (d Declared) Difference(earlier Declared) string {
 	return strings.Join(differences("", earlier.contract, d.contract), "; ")
 }
 
+// maxDifferences bounds those that a message names.
+const maxDifferences = 20
+
 func differences(path string, was, is any) (found []string) {
 	wasObject, wasOK := was.(map[string]any)
 	isObject, isOK := is.(map[string]any)
@@ -118,7 +144,10 @@ func differences(path string, was, is any) (found []string) {
 	keys := slices.Concat(slices.Collect(maps.Keys(wasObject)), slices.Collect(maps.Keys(isObject)))
 	slices.Sort(keys)
 	for _, key := range slices.Compact(keys) {
-		found = append(found, differences(strings.TrimPrefix(path+"."+key, "."), wasObject[key], isObject[key])...)
+		inner := fmt.Sprintf("%.300s", strings.TrimPrefix(path+"."+key, "."))
+		if found = append(found, differences(inner, wasObject[key], isObject[key])...); len(found) >= maxDifferences {
+			return found[:maxDifferences]
+		}
 	}
 	return found
 }
@@ -196,7 +225,7 @@ func MergeDeclarations(present, own []*api.Declaration, describe bool) Merge {
 	m := Merge{Declarations: slices.Clone(present)}
 	places := map[string]int{}
 	for i, declaration := range present {
-		places[Describe(declaration).Path()] = i
+		places[Identify(declaration).Path()] = i
 	}
 	for _, declaration := range own {
 		d := Describe(declaration)

@@ -9,17 +9,33 @@ import (
 )
 
 // normalSchema returns a JSON Schema in a form that is the same for the same types, whether Pydantic, Zod or Go wrote
-// it. It is only compared, and never used to check arguments. Text that is not JSON is returned as it is.
-func normalSchema(text string) any {
-	decoder := json.NewDecoder(strings.NewReader(text))
-	decoder.UseNumber()
-	var root any
-	if decoder.Decode(&root) != nil {
-		return text
+// it. It is only compared, and never used to check arguments. It also returns the work that this took.
+// Text that is not JSON, or that takes more than MaxSchemaWork, is returned as it is.
+func normalSchema(text string) (normal any, work int) {
+	root, ok := decodeSchema(text)
+	if !ok {
+		return text, len(text)
 	}
 	n := normalizer{root: root, references: maxReferences}
-	return n.schema(root, nil)
+	if normal = n.schema(root, nil); n.exhausted() {
+		return text, n.work
+	}
+	return normal, n.work
 }
+
+func decodeSchema(text string) (root any, ok bool) {
+	decoder := json.NewDecoder(strings.NewReader(text))
+	decoder.UseNumber()
+	err := decoder.Decode(&root)
+	return root, err == nil
+}
+
+const (
+	// stepWork is the work of a step that copies no text.
+	stepWork = 16
+	// maxNormalDepth bounds the stack, since each reference can lead down through the whole schema again.
+	maxNormalDepth = 4 * maxReferences
+)
 
 // maxReferences bounds the work for a schema in which each definition uses the next twice.
 const maxReferences = 1000
@@ -30,24 +46,50 @@ var annotations = []string{"$schema", "$id", "$defs", "definitions", "title", "d
 type normalizer struct {
 	root       any
 	references int // that may still be followed
+	depth      int
+	// work counts every byte that is put in the normal form or encoded. A list of types repeats all that is below it,
+	// so 24 of them within each other would have a schema of 4 kB take 50 GB.
+	work int
+}
+
+func (n *normalizer) exhausted() bool { return n.work > MaxSchemaWork }
+
+// spell is asJSON, and counts its work.
+func (n *normalizer) spell(value any) string {
+	if n.exhausted() {
+		return ""
+	}
+	text := asJSON(value)
+	n.work += stepWork + len(text)
+	return text
 }
 
 // schema is given the references that it is inside of, since a type may contain itself.
 func (n *normalizer) schema(value any, inside []string) any {
+	if n.depth == maxNormalDepth {
+		n.work += MaxSchemaWork
+	}
+	n.work += stepWork
 	written, ok := value.(map[string]any)
-	if !ok {
-		if value == true {
-			return map[string]any{}
-		}
+	switch {
+	case n.exhausted():
+		return nil
+	case value == true:
+		return map[string]any{}
+	case !ok:
+		n.spell(value)
 		return value
 	}
+	n.depth++
+	defer func() { n.depth-- }()
 	normal := map[string]any{}
 	for _, keyword := range slices.Sorted(maps.Keys(written)) {
-		if !slices.Contains(annotations, keyword) {
+		n.work += stepWork + len(keyword)
+		if !n.exhausted() && !slices.Contains(annotations, keyword) {
 			n.keyword(normal, keyword, written[keyword], inside)
 		}
 	}
-	spreadTypes(normal)
+	n.spreadTypes(normal)
 	return normal
 }
 
@@ -59,6 +101,7 @@ func (n *normalizer) keyword(normal map[string]any, keyword string, value any, i
 		properties, _ := value.(map[string]any)
 		members := map[string]any{}
 		for _, name := range slices.Sorted(maps.Keys(properties)) {
+			n.work += len(name)
 			members[name] = n.schema(properties[name], inside)
 		}
 		if len(members) > 0 {
@@ -66,8 +109,8 @@ func (n *normalizer) keyword(normal map[string]any, keyword string, value any, i
 		}
 	case "items", "additionalProperties", "propertyNames":
 		// Zod closes every object, and says that names are strings. Pydantic does neither.
-		if inner := n.schema(value, inside); inner != false && asJSON(inner) != "{}" &&
-			(keyword != "propertyNames" || asJSON(inner) != `{"type":"string"}`) {
+		if inner := n.schema(value, inside); inner != false && n.spell(inner) != "{}" &&
+			(keyword != "propertyNames" || n.spell(inner) != `{"type":"string"}`) {
 			normal[keyword] = inner
 		}
 	case "anyOf", "oneOf", "allOf", "prefixItems":
@@ -77,23 +120,27 @@ func (n *normalizer) keyword(normal map[string]any, keyword string, value any, i
 			inner = append(inner, n.schema(element, inside))
 		}
 		if normal[keyword] = inner; keyword != "prefixItems" {
-			normal[keyword] = asSet(inner)
+			normal[keyword] = n.asSet(inner)
 		}
 	case "const":
+		n.spell(value)
 		normal["enum"] = []any{value}
 	case "required", "enum":
 		if list, _ := value.([]any); len(list) > 0 {
-			normal[keyword] = asSet(list)
+			normal[keyword] = n.asSet(list)
 		}
 	case "minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum", "multipleOf":
 		addBound(normal, keyword, value)
+		n.spell(normal[keyword])
 	default:
+		n.spell(value)
 		normal[keyword] = value
 	}
 }
 
 func (n *normalizer) follow(normal map[string]any, value any, inside []string) {
 	reference, _ := value.(string)
+	n.work += len(reference) + len(inside)
 	if n.references == 0 || slices.Contains(inside, reference) {
 		normal["$ref"] = len(inside) - slices.Index(inside, reference) // languages name their definitions differently
 		return
@@ -105,6 +152,7 @@ func (n *normalizer) follow(normal map[string]any, value any, inside []string) {
 		target = object[segment]
 	}
 	inner, _ := n.schema(target, append(slices.Clip(inside), reference)).(map[string]any)
+	n.work += stepWork * len(inner)
 	maps.Copy(normal, inner)
 }
 
@@ -123,13 +171,17 @@ func addBound(normal map[string]any, keyword string, value any) {
 }
 
 // spreadTypes writes {"type": ["string", "null"]} as Pydantic and Zod do, with anyOf.
-func spreadTypes(normal map[string]any) {
+func (n *normalizer) spreadTypes(normal map[string]any) {
 	types, ok := normal["type"].([]any)
 	if !ok {
 		return
 	}
 	var choices []any
 	for _, name := range types {
+		n.work += stepWork * len(normal)
+		if n.exhausted() {
+			return
+		}
 		choice := map[string]any{}
 		if name != "null" {
 			choice = maps.Clone(normal)
@@ -138,9 +190,22 @@ func spreadTypes(normal map[string]any) {
 		choices = append(choices, choice)
 	}
 	clear(normal)
-	normal["anyOf"] = asSet(choices)
+	normal["anyOf"] = n.asSet(choices)
 }
 
-func asSet(list []any) []any {
-	return slices.SortedFunc(slices.Values(list), func(a, b any) int { return strings.Compare(asJSON(a), asJSON(b)) })
+// asSet sorts values by their JSON.
+func (n *normalizer) asSet(list []any) (sorted []any) {
+	type spelled struct {
+		value any
+		text  string
+	}
+	all := make([]spelled, len(list))
+	for i, value := range list {
+		all[i] = spelled{value, n.spell(value)}
+	}
+	slices.SortFunc(all, func(a, b spelled) int { return strings.Compare(a.text, b.text) })
+	for _, element := range all {
+		sorted = append(sorted, element.value)
+	}
+	return sorted
 }

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
 	"github.com/tidwall/gjson"
@@ -21,15 +22,26 @@ type schema struct {
 	flat   *fastcheck.Schema // nil unless the schema is simple enough
 }
 
+const anySchema = `{"type":"object"}`
+
 // parseSchema reads a schema that is written as a TOML table or as JSON in a string.
 func parseSchema(t *table) *schema {
-	compiled, err := compileSchema(get[any](t, "schema", `{"type":"object"}`, "a value"))
+	compiled, err := compileSchema(get[any](t, "schema", anySchema, "a value"))
 	if err != nil {
 		t.failf("schema", "must be a JSON Schema for an object: %s", strings.Join(strings.Fields(err.Error()), " "))
 		return &schema{}
 	}
 	return compiled
 }
+
+// builtInSchemas are compiled once, since every collection has them.
+var builtInSchemas = sync.OnceValue(func() map[string]*schema {
+	compiled := map[string]*schema{}
+	for _, text := range []string{anySchema, getSchema, keySchema, putSchema, findSchema} {
+		compiled[text], _ = compileSchemaText(text) // a constant
+	}
+	return compiled
+})
 
 func compileSchema(written any) (*schema, error) {
 	text, isJSON := written.(string)
@@ -40,6 +52,13 @@ func compileSchema(written any) (*schema, error) {
 		}
 		text = string(encoded)
 	}
+	if compiled := builtInSchemas()[text]; compiled != nil {
+		return compiled, nil
+	}
+	return compileSchemaText(text)
+}
+
+func compileSchemaText(text string) (*schema, error) {
 	compact, err := compactObject(text)
 	if err != nil {
 		return nil, err

@@ -2,9 +2,12 @@ package catalog
 
 import (
 	"maps"
+	"regexp/syntax"
 	"slices"
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
+
+	"sluice/api"
 )
 
 // The library cannot be interrupted, and references let a small schema ask for any amount of work. Fifty definitions,
@@ -58,4 +61,87 @@ func affordableAt(s *jsonschema.Schema, value any, steps *int, depth int) bool {
 func schemaIn(keyword any) *jsonschema.Schema {
 	s, _ := keyword.(*jsonschema.Schema)
 	return s
+}
+
+// MaxSchemaWork bounds what it takes to load all the schemas that workers have declared, which every gateway does for
+// each version of the configuration. Its unit is a byte of memory, or some nanoseconds.
+const MaxSchemaWork = 64 << 20
+
+// CheckSchemaWork refuses declarations whose schemas together take more than MaxSchemaWork. It takes no more itself.
+func CheckSchemaWork(declarations []*api.Declaration) *api.Error {
+	total, most, culprit := 0, 0, ""
+	for _, declaration := range declarations {
+		text := declaration.GetTool().GetSchemaJson()
+		if text == "" {
+			continue
+		}
+		_, work := normalSchema(text)
+		if root, ok := decodeSchema(text); ok {
+			work += compileWork(root)
+		}
+		if work > most {
+			most, culprit = work, Identify(declaration).Name
+		}
+		if total += work; total > MaxSchemaWork {
+			return api.Errorf(api.Error_TOO_LARGE, "the declared schemas are too complex, and that of %.100q the most: "+
+				"give it fewer parts, references, lists of types or patterns, and check the rest in the function", culprit)
+		}
+	}
+	return nil
+}
+
+// compileWork estimates what the library takes to compile a schema. It stops counting beyond MaxSchemaWork.
+func compileWork(root any) (work int) {
+	parts := 0
+	addPattern := func(pattern string) {
+		if work > MaxSchemaWork {
+			return
+		}
+		if parsed, err := syntax.Parse(pattern, syntax.Perl); err == nil {
+			const instructionBytes, runeBytes = 40, 4
+			instructions, runes := patternSize(parsed)
+			work += instructionBytes*instructions + runeBytes*runes
+		}
+	}
+	var visit func(value any)
+	visit = func(value any) {
+		switch value := value.(type) {
+		case bool:
+			parts++
+		case []any:
+			for _, element := range value {
+				visit(element)
+			}
+		case map[string]any:
+			parts++
+			if pattern, ok := value["pattern"].(string); ok {
+				addPattern(pattern)
+			}
+			patterns, _ := value["patternProperties"].(map[string]any)
+			for pattern := range patterns {
+				addPattern(pattern)
+			}
+			for _, member := range value {
+				visit(member)
+			}
+		}
+	}
+	visit(root)
+	return work + parts*parts/4 // it looks for each part in a list of them all
+}
+
+// patternSize measures a compiled regular expression. a{1000} has a thousand instructions, which share their classes.
+func patternSize(re *syntax.Regexp) (instructions, runes int) {
+	instructions, runes = 1, len(re.Rune)
+	if re.Op == syntax.OpLiteral {
+		instructions = len(re.Rune)
+	}
+	for _, sub := range re.Sub {
+		subInstructions, subRunes := patternSize(sub)
+		instructions, runes = instructions+subInstructions, runes+subRunes
+	}
+	if re.Op == syntax.OpRepeat {
+		instructions *= max(re.Min, re.Max, 1)
+	}
+	return instructions, runes
 }

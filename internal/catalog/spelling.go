@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -13,7 +14,28 @@ import (
 // Queries, forms and headers cannot spell every JSON value. A call with a value that its request
 // would lose is refused. Otherwise "DELETE /orders?id={ids}" would go out as "DELETE /orders" for an empty list.
 
-// checkLists returns an error for a value that a query or a form would lose. It ignores holes without a value.
+// An argument's form may take leastFormBytes, or formGrowth times its JSON if that is more.
+const leastFormBytes, formGrowth = 1 << 20, 8
+
+// FitsForm reports whether a value takes at most limit bytes as a form, without building that. One name of 32 kB
+// around a list of 32 kB would take 1.5 GB.
+func FitsForm(value gjson.Result, limit int) bool { return fitsForm(value, 0, &limit) }
+
+func fitsForm(value gjson.Result, nameBytes int, room *int) bool {
+	if value.Type != gjson.JSON {
+		*room -= nameBytes + len(url.QueryEscape(value.String())) + len("=&")
+		return *room >= 0
+	}
+	for part, inner := range value.ForEach {
+		if !fitsForm(inner, nameBytes+len(url.QueryEscape(part.String()))+len("%5B%5D"), room) {
+			return false
+		}
+	}
+	return true
+}
+
+// checkLists returns an error for a value that a query or a form would lose, or that is too large for a form.
+// It ignores holes without a value.
 func (r *Request) checkLists(values *template.Values) error {
 	if r == nil {
 		return nil
@@ -30,6 +52,10 @@ func (r *Request) checkLists(values *template.Values) error {
 	}
 	for _, hole := range r.Body.Holes() {
 		value := values.Get(hole)
+		if limit := max(leastFormBytes, formGrowth*len(value.Raw)); !FitsForm(value, limit) {
+			return fmt.Errorf("%s would take over %d bytes as a form, which repeats a name for each value within it; "+
+				"use shorter names, or fewer values in one call", hole, limit)
+		}
 		noArguments := hole.Name == "@arguments" && hole.Whole() && value.Raw == "{}"
 		if !noArguments && (isNull(value) || losesElements(value)) {
 			return fmt.Errorf("%s has an empty list, an empty object or a null, which a form cannot carry; leave it out", hole)

@@ -159,6 +159,9 @@ func (g *Gateway) scopeOf(r *api.BeginRequest) (scope []string, err error) {
 	return scope, nil
 }
 
+// CheckWorkflow returns an error unless id can be a workflow's.
+func CheckWorkflow(id string) *api.Error { return checkName("workflow", id) }
+
 func checkName(field, name string) *api.Error {
 	if name == "" || len(name) > maxNameBytes || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
 		return api.Errorf(api.Error_INVALID, "%s must be 1 to %d bytes of text without control characters", field, maxNameBytes)

@@ -21,6 +21,7 @@ type Call struct {
 	index         int
 	version       uint64 // of the catalog that it is bound to
 	asked         struct{ tool, arguments string }
+	abridged      bool              // it was too large, so asked has only digests, and it stays invalid
 	digest        [sha256.Size]byte // of its arguments and its tool's name and terms, if it is an opaque read or is reversible
 	name          callName          // valid while named: see Attempt.name
 	named         bool
@@ -141,13 +142,16 @@ func (t *Attempt) place(index uint32, tool, arguments string, told tag) (*Call, 
 	if old := t.calls[index]; old != nil && old.done != nil {
 		return nil, api.Errorf(api.Error_INVALID, "call %d is in flight already", index)
 	}
-	if old := t.calls[index]; old != nil && old.stands() && (old.asked.tool != tool || old.asked.arguments != arguments) {
+	c := &Call{index: int(index), told: told}
+	c.asked.tool, c.asked.arguments = tool, arguments
+	tools := t.gateway.Catalog()
+	t.bind(c, tools)
+	c.abridge(tools.Runtime.MaxArguments)
+	if old := t.calls[index]; old != nil && old.stands() && old.asked != c.asked &&
+		(old.asked.tool != tool || old.asked.arguments != arguments) {
 		return nil, api.Errorf(api.Error_INVALID, "call %d of run %d was another call, which this one would drop. "+
 			"Give a new call the next index", index, t.run)
 	}
-	c := &Call{index: int(index), told: told}
-	c.asked.tool, c.asked.arguments = tool, arguments
-	t.bind(c, t.gateway.Catalog())
 	if t.underminesLaterCall(c) {
 		return nil, api.Errorf(api.Error_INVALID, "call %d cannot be replaced while a later call is in flight", index)
 	}
@@ -157,8 +161,23 @@ func (t *Attempt) place(index uint32, tool, arguments string, told tag) (*Call, 
 	return c, nil
 }
 
+// abridge keeps only a digest of what makes an invalid call too large. Otherwise
+// a run would keep max_calls times the size of a message, and not of max_arguments.
+func (c *Call) abridge(maxArguments int) {
+	cut := func(text *string, limit int) {
+		if c.invalid != nil && len(*text) > limit {
+			*text, c.abridged = fmt.Sprintf("%s%x", wire.Abridged, sha256.Sum256([]byte(*text))), true
+		}
+	}
+	cut(&c.asked.tool, maxNameBytes)
+	cut(&c.asked.arguments, maxArguments)
+}
+
 func (t *Attempt) bind(c *Call, tools *catalog.Catalog) {
 	c.version, c.reversible = tools.Version, nil
+	if c.abridged {
+		return
+	}
 	c.invalid = c.bind(tools.Offer(c.asked.tool, t.permits), c.asked.tool, c.asked.arguments)
 	if c.invalid != nil {
 		c.Call, c.reversible = nil, nil

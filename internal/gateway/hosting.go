@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -22,6 +23,8 @@ const (
 	declarePause = 100 * time.Millisecond
 	// maxDeclaredBytes keeps a configuration well within one message.
 	maxDeclaredBytes = 2 << 20
+	// maxDeclaredCollections bounds what every gateway keeps for collections. Each has four tools, and is declared in a few bytes.
+	maxDeclaredCollections = 4096
 )
 
 // hosting is the offers that were last logged.
@@ -65,6 +68,10 @@ func (g *Gateway) Declare(ctx context.Context, r *api.Register, by string, check
 		if !merge.Changed {
 			return nil
 		}
+		if err := CheckDeclarations(merge.Declarations); err != nil {
+			return api.Errorf(api.Error_INVALID, "with those that the cluster has, %s. "+
+				"An operator can remove those that are not used with `sluice config forget`", err.Message)
+		}
 		level, err := g.Level(ctx)
 		if err != nil {
 			return err
@@ -96,25 +103,52 @@ func (g *Gateway) Declare(ctx context.Context, r *api.Register, by string, check
 	}
 }
 
-// Forget removes a hosted function's declaration, and returns the configuration without it.
-func (g *Gateway) Forget(ctx context.Context, tool, by string) (*wire.Configuration, error) {
-	isIt := func(d *api.Declaration) bool { return d.GetTool() != nil && catalog.Describe(d).Name == tool }
+// CheckDeclarations refuses declarations that are too many or too large to load. Call it before anything else reads them.
+func CheckDeclarations(declarations []*api.Declaration) *api.Error {
+	size, collections := 0, 0
+	for _, d := range declarations {
+		size += d.SizeVT()
+		if d.GetCollection() != nil {
+			collections++
+		}
+	}
+	switch {
+	case size > maxDeclaredBytes:
+		return api.Errorf(api.Error_TOO_LARGE, "the declarations would take %d bytes, and the limit is %d", size, maxDeclaredBytes)
+	case collections > maxDeclaredCollections:
+		return api.Errorf(api.Error_TOO_LARGE, "%d collections would be declared, and the limit is %d", collections, maxDeclaredCollections)
+	}
+	return catalog.CheckSchemaWork(declarations)
+}
+
+// Forget removes the declaration of a hosted function, and returns the configuration without it.
+// For "records." and a pattern, it removes those of the collections that match.
+func (g *Gateway) Forget(ctx context.Context, name, by string) (*wire.Configuration, error) {
+	isIt := func(d *api.Declaration) bool { return d.GetTool() != nil && catalog.Identify(d).Name == name }
+	services, kind := []string{wire.HostedService(name)}, "function"
+	if pattern, ok := strings.CutPrefix(name, "records."); ok { // no function has a dot in its name
+		services, kind = nil, "collection"
+		isIt = func(d *api.Declaration) bool {
+			matches, _ := path.Match(pattern, d.GetCollection().GetName())
+			return d.GetCollection() != nil && matches
+		}
+	}
 	present, err := g.Configuration(ctx)
 	if err == nil && !slices.ContainsFunc(present.Declarations, isIt) {
-		return nil, api.Errorf(api.Error_NOT_FOUND, "no worker has declared a function named %.100q", tool)
+		return nil, api.Errorf(api.Error_NOT_FOUND, "no worker has declared a %s named %.100q", kind, name)
 	}
 	for err == nil && slices.ContainsFunc(present.Declarations, isIt) {
-		present, err = g.tryToForget(ctx, present, isIt, wire.HostedService(tool), by)
+		present, err = g.tryToForget(ctx, present, isIt, services, by)
 	}
 	return present, err
 }
 
-func (g *Gateway) tryToForget(ctx context.Context, present *wire.Configuration, isIt func(*api.Declaration) bool, service, by string) (*wire.Configuration, error) {
+func (g *Gateway) tryToForget(ctx context.Context, present *wire.Configuration, isIt func(*api.Declaration) bool, services []string, by string) (*wire.Configuration, error) {
 	tools, err := g.catalogAt(ctx, present.Version)
 	if err != nil {
 		return nil, err
 	}
-	rest := catalog.Merge{Declarations: slices.DeleteFunc(slices.Clone(tools.Declarations), isIt), Replaced: []string{service}}
+	rest := catalog.Merge{Declarations: slices.DeleteFunc(slices.Clone(tools.Declarations), isIt), Replaced: services}
 	declare, err := newDeclare(tools, rest, func(*catalog.Catalog) error { return nil })
 	if err != nil {
 		return nil, api.Errorf(api.Error_INVALID, "%v", err) // as when a tool of the file has it as its hold
@@ -130,6 +164,10 @@ func (g *Gateway) tryToForget(ctx context.Context, present *wire.Configuration, 
 // obstacle leaves out the advice that is for a configuration file.
 func obstacle(refusal *api.Error) string {
 	reason, _, _ := strings.Cut(refusal.Message, ", which this configuration")
+	if rest, ok := strings.CutPrefix(reason, "this configuration drops or moves "); ok {
+		collection, _, _ := strings.Cut(rest, ",")
+		return collection + " has records"
+	}
 	return reason
 }
 

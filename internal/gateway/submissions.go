@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"sluice/api"
 	"sluice/internal/catalog/placeholder"
@@ -186,11 +187,11 @@ func (g *Gateway) Take(ctx context.Context, r *api.Take, owner string) ([]*api.A
 }
 
 // RecordSteps sends steps to the log ahead of any later command, without blocking. done and wait are as in
-// LeaderClient.Start. Steps that are too large, or come in an overload, are dropped.
+// LeaderClient.Start. Steps that are too large, are not text, or come in an overload, are dropped.
 func (g *Gateway) RecordSteps(ctx context.Context, r *api.RecordSteps, done func(error)) (wait func()) {
 	kept := &api.RecordSteps{Workflow: r.Workflow, Grant: r.Grant}
 	for _, step := range wire.Cut(r.Steps, maxRecordBytes) {
-		if len(step.ResultJson) <= maxStepBytes && checkStepKey(step.Key) == nil {
+		if len(step.ResultJson) <= maxStepBytes && utf8.ValidString(step.ResultJson) && checkStepKey(step.Key) == nil {
 			kept.Steps = append(kept.Steps, step)
 		}
 	}

@@ -108,9 +108,6 @@ request = { path = "/label" }
 
 // The password is in a member that is redacted. A later call of the same run quotes it.
 func TestKnownLimitADeliveryShowsASecretOfItsRun(t *testing.T) {
-	if knownbug.Open(t, "history-shows-secret") {
-		return
-	}
 	t.Parallel()
 	c := startWithHistory(t, "details = ['*']", "redact = ['password']")
 	w := c.begin("w")

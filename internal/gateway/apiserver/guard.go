@@ -26,6 +26,7 @@ type caller struct {
 	attempts atomic.Int64
 	refused  waitingList // at its bound on attempts
 	streams  atomic.Int64
+	inFlight atomic.Int64 // bytes: see charge
 }
 
 type callerKey struct{}
@@ -99,7 +100,11 @@ func (s *server) admitHTTP(next http.Handler) http.Handler {
 			httpjson.WriteError(w, err)
 			return
 		}
-		next.ServeHTTP(w, r.WithContext(ctx))
+		body := &chargedBody{ReadCloser: r.Body, charge: charge{caller: callerOf(ctx)}}
+		defer body.release()
+		r = r.WithContext(ctx)
+		r.Body = body
+		next.ServeHTTP(w, r)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/catalog"
+	"sluice/internal/gateway"
 	"sluice/internal/gateway/driver/workerdriver"
 	"sluice/internal/transport/auth"
 )
@@ -31,7 +32,7 @@ func (h *hosting) end() {
 }
 
 // serveRegister takes a stream's registrations in order, since each replaces the offers of the last.
-func (st *stream) serveRegister(id uint64, r *api.Register) {
+func (st *stream) serveRegister(id uint64, r *api.Register, release func()) {
 	h := &st.hosting
 	if h.host == nil {
 		h.host = st.Workers.Connect(workerdriver.Stream{Invoke: st.invoke, HangUp: st.hangUp, Lease: h.lease.Load})
@@ -40,6 +41,7 @@ func (st *stream) serveRegister(id uint64, r *api.Register) {
 	h.registered = done
 	go func() {
 		defer close(done)
+		defer release()
 		if before != nil {
 			<-before
 		}
@@ -85,12 +87,18 @@ func (st *stream) declare(r *api.Register) error {
 
 // mayChangeCollections lets a worker add a collection, or add to one, only if it may write there.
 func (st *stream) mayChangeCollections(r *api.Register) error {
+	present := map[string][]*api.Declaration{}
+	for _, declaration := range st.gateway.Catalog().Declarations {
+		if collection := declaration.GetCollection(); collection != nil {
+			present[collection.Name] = []*api.Declaration{declaration}
+		}
+	}
 	for _, declaration := range r.Declarations {
 		name := declaration.GetCollection().GetName()
 		if declaration.GetCollection() == nil || st.caller.Permits(name+".put") {
 			continue
 		}
-		if catalog.MergeDeclarations(st.gateway.Catalog().Declarations, []*api.Declaration{declaration}, r.First).Changed {
+		if catalog.MergeDeclarations(present[name], []*api.Declaration{declaration}, r.First).Changed {
 			return api.Errorf(api.Error_INVALID, "token %s may not write to %.100q, so it cannot be the first to declare that collection "+
 				"or one of its settings: start a worker that may write there, or add %.100q to the token's tools", st.caller.Name, name, name+".*")
 		}
@@ -101,14 +109,20 @@ func (st *stream) mayChangeCollections(r *api.Register) error {
 func checkDeclarations(caller *auth.Caller, declarations []*api.Declaration) (all []catalog.Declared, err error) {
 	seen := map[string]bool{}
 	for _, declaration := range declarations {
-		d := catalog.Describe(declaration)
+		d := catalog.Identify(declaration)
 		if err := mayDeclare(caller, declaration, d); err != nil {
 			return nil, err
 		}
 		if seen[d.Path()] {
 			return nil, api.Errorf(api.Error_INVALID, "%.100s is declared twice", d.Path())
 		}
-		seen[d.Path()], all = true, append(all, d)
+		seen[d.Path()] = true
+	}
+	if err := gateway.CheckDeclarations(declarations); err != nil {
+		return nil, api.Errorf(api.Error_INVALID, "%s", err.Message) // which a worker takes for a final refusal
+	}
+	for _, declaration := range declarations {
+		all = append(all, catalog.Describe(declaration))
 	}
 	return all, nil
 }
@@ -118,6 +132,16 @@ func mayDeclare(caller *auth.Caller, declaration *api.Declaration, d catalog.Dec
 	case *api.Declaration_Tool:
 		if !caller.MayOffer(d.Function) {
 			return api.Errorf(api.Error_INVALID, "token %s may not offer %.100q: add that to its offers", caller.Name, d.Function)
+		}
+		if other := d.Unversioned(); !caller.MayOffer(other) {
+			return api.Errorf(api.Error_INVALID, "%.100q is also the name of a version of %.100q, which token %s may not offer: "+
+				"add that to its offers, or rename the function", d.Name, other, caller.Name)
+		}
+		for _, resource := range declaration.GetTool().GetResources() {
+			if !caller.MayName(resource) {
+				return api.Errorf(api.Error_INVALID, "token %s may not offer a function with the resource %.100q: "+
+					"add its first segment to the token's resources", caller.Name, resource)
+			}
 		}
 		return nil
 	case *api.Declaration_Collection:

@@ -82,6 +82,10 @@ func (d *session) admit(r *api.BeginRequest, decide func(begin func() (*api.Begi
 
 // reserve counts a Begin as an open attempt, unless it gives decide a refusal. A resumed attempt is never refused.
 func (d *session) reserve(r *api.BeginRequest, decide func(refusal error)) {
+	if err := gateway.CheckWorkflow(r.Workflow); err != nil { // before a waiting list keeps the id
+		decide(err)
+		return
+	}
 	resumed := r.Incarnation > 0
 	if limit := d.gateway.Catalog().Runtime.MaxOpen; !resumed && !d.refused.admits(r.Workflow, d.open.Load(), int64(limit)) {
 		decide(api.Errorf(api.Error_OVERLOADED, "this gateway has %d workflows open already", limit))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sluice/api"
@@ -32,6 +33,7 @@ type stream struct {
 	room    chan struct{} // a token for each unanswered request
 
 	hosting hosting
+	takes   atomic.Int32 // that are not answered yet
 
 	out     sync.Mutex
 	ready   []*api.Response
@@ -131,19 +133,34 @@ func (st *stream) serve(request *api.Request) {
 		st.note(body.Note)
 		<-st.room
 	case *api.Request_Register:
-		st.serveRegister(id, body.Register)
+		if release, ok := st.hold(request); ok {
+			st.serveRegister(id, body.Register, release)
+		}
 	case *api.Request_Return:
 		st.serveReturn(id, body.Return)
 	case *api.Request_RecordSteps:
-		st.recordSteps(id, body.RecordSteps)
+		if release, ok := st.hold(request); ok {
+			st.recordSteps(id, body.RecordSteps, release)
+		}
 	case *api.Request_Submit, *api.Request_Submission, *api.Request_Steer, *api.Request_Take, *api.Request_Release:
-		st.sched.Go(func() { st.respond(st.serveSubmission(request)) })
+		st.serveLater(request, (*stream).serveSubmission)
 	case *api.Request_Begin:
 		st.serveBegin(id, body.Begin)
 	case *api.Request_Commit, *api.Request_Abort, *api.Request_Outcome:
-		st.sched.Go(func() { st.respond(st.await(request)) })
+		st.serveLater(request, (*stream).await)
 	default:
 		st.respond(&api.Response{Id: id}, api.Errorf(api.Error_INVALID, "request %d has no body", id))
+	}
+}
+
+// serveLater has another goroutine serve a request that waits.
+func (st *stream) serveLater(request *api.Request, serve func(*stream, *api.Request) (*api.Response, error)) {
+	if release, ok := st.hold(request); ok {
+		st.sched.Go(func() {
+			response, err := serve(st, request)
+			release()
+			st.respond(response, err)
+		})
 	}
 }
 

@@ -111,7 +111,15 @@ func (st *stream) serveSubmission(request *api.Request) (response *api.Response,
 	return &api.Response{Id: request.Id, Body: &api.Response_Submission{Submission: submission}}, err
 }
 
+// maxTakes bounds a stream's unanswered Takes, of which a worker needs one. Each can have
+// every replica put 2 MiB of assignments together, so a flood of them would stop the log.
+const maxTakes = 32
+
 func (st *stream) take(r *api.Take) ([]*api.Assignment, error) {
+	defer st.takes.Add(-1)
+	if st.takes.Add(1) > maxTakes {
+		return nil, api.Errorf(api.Error_OVERLOADED, "this stream has %d Takes that are not answered yet", maxTakes)
+	}
 	owner := st.caller.Owner()
 	for i, name := range r.Names {
 		if !st.caller.MayOffer(name) {
@@ -127,12 +135,13 @@ func (st *stream) take(r *api.Take) ([]*api.Assignment, error) {
 }
 
 // recordSteps does not block, so the steps are in the log before the seal or the pause that follows them on the stream.
-func (st *stream) recordSteps(id uint64, r *api.RecordSteps) {
+func (st *stream) recordSteps(id uint64, r *api.RecordSteps, release func()) {
 	r.Workflow = st.caller.Workflow(r.Workflow)
 	var failure error
 	wait := st.gateway.RecordSteps(st.ctx, r, func(err error) { failure = err })
 	go func() {
 		wait()
+		release()
 		if response := (&api.Response{Id: id, Body: acknowledged}); failure != nil {
 			st.respond(response, failure)
 		} else {

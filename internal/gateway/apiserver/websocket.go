@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"sluice/api"
+	"sluice/internal/transport/codec"
 	"sluice/internal/transport/httpjson"
 	"sluice/internal/transport/workstream"
 )
@@ -44,12 +45,23 @@ func (s *server) serveStream(w http.ResponseWriter, r *http.Request) {
 	defer hangUp()
 	context.AfterFunc(ctx, conn.Close)
 	st := &stream{
-		session: s.newSession(ctx, caller), conn: conn, hangUp: hangUp,
+		session: s.newSession(ctx, caller), conn: screenedConn{conn}, hangUp: hangUp,
 		maxWait: 2 * s.gateway.Catalog().Runtime.Lease, room: make(chan struct{}, maxUnanswered),
 	}
 	st.write(s.welcome(ctx))
 	st.read()
 	st.hosting.end()
+}
+
+// screenedConn screens what a worker sends, and mends what it is sent.
+type screenedConn struct{ *workstream.Conn }
+
+func (c screenedConn) Read(m workstream.Message) error {
+	return c.Conn.Read(codec.Screened{Message: m.(codec.Message)})
+}
+
+func (c screenedConn) Write(m workstream.Message) error {
+	return c.Conn.Write(codec.Mended{Message: m.(codec.Message)})
 }
 
 // awaitStreams returns once every stream has noticed that the gateway's life is over.

@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -119,4 +120,71 @@ func TestDetailsAreDroppedRatherThanWaitedFor(t *testing.T) {
 			t.Errorf("only %d were dropped", dropped)
 		}
 	})
+}
+
+// recorded returns what is stored of a run with some calls' arguments.
+func recorded(t *testing.T, input string, steps []*api.HistoryStep, arguments ...string) *api.HistoryRun {
+	c, run := settings(t, "redact = ['pin']"), &api.HistoryRun{}
+	for _, text := range arguments {
+		run.Calls = append(run.Calls, &api.HistoryCall{ArgumentsJson: text})
+	}
+	k := &Keeper{config: Config{Catalog: func() *catalog.Catalog { return c }}}
+	k.Begin(&api.BeginRequest{InputJson: input}, func(*api.Outcome) *api.HistoryRun { return run }).EndRun(nil, steps)
+	var stored wire.Detail
+	if err := stored.UnmarshalVT(k.takeBatches(0)[0].Details[0]); err != nil {
+		t.Fatal(err)
+	}
+	return stored.Run
+}
+
+func TestASecretOfAValueThatIsLeftOutIsHidden(t *testing.T) {
+	const secret, quote, hidden = `{"pin":"open sesame"}`, `"it is open sesame"`, `"it is (redacted)"`
+	steps := make([]*api.HistoryStep, maxSteps, maxSteps+1)
+	for i := range steps {
+		steps[i] = &api.HistoryStep{}
+	}
+	var many []string
+	for i := range maxSecrets {
+		many = append(many, strconv.Itoa(10_000+i))
+	}
+	embedded := secret
+	for range maxEmbedding + 1 {
+		embedded = "[" + strconv.Quote(embedded) + "]"
+	}
+	for name, test := range map[string]struct {
+		run  *api.HistoryRun
+		want string
+	}{
+		"a large input":        {recorded(t, secret+strings.Repeat(" ", maxValueBytes), nil, quote), hidden},
+		"a step too many":      {recorded(t, "", append(steps, &api.HistoryStep{ResultJson: secret}), quote), hidden},
+		"too large to queue":   {recorded(t, "", nil, quote, secret+strings.Repeat(" ", maxLeftOutBytes)), withheldValue},
+		"an abridged call":     {recorded(t, "", nil, quote, wire.Abridged+"0123"), withheldValue},
+		"too many secrets":     {recorded(t, `{"pin":[`+strings.Join(many, ",")+`,"open sesame"]}`, nil, quote), withheldValue},
+		"JSON deep in strings": {recorded(t, embedded, nil, quote), withheldValue},
+	} {
+		if got := test.run.Calls[0].ArgumentsJson; got != test.want {
+			t.Errorf("%s: got %s, want %s", name, got, test.want)
+		}
+	}
+}
+
+func TestSecretsAreFoundOnlyInTheOriginalText(t *testing.T) {
+	run := recorded(t, `{"pin":["sesame","redact","dacte","meal time"]}`, nil, `"a sesame, a sesameal time"`)
+	if got := run.Calls[0].ArgumentsJson; got != `"a (redacted), a (redacted)"` {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestAnEffectShowsOnlyWhatItsRunShows(t *testing.T) {
+	c := settings(t, "redact = ['pin']")
+	const plain, quote = `{"to":"ann"}`, `{"text":"it is open sesame"}`
+	h := &api.History{
+		Runs:       []*api.HistoryRun{recorded(t, `{"pin":"open sesame"}`, nil, plain, quote)},
+		Deliveries: []*api.HistoryDelivery{{ArgumentsJson: plain}, {ArgumentsJson: quote, ValueJson: quote, Reason: quote}},
+		Parked:     []*api.Parked{{ArgumentsJson: plain}, {ArgumentsJson: quote, Reason: quote}},
+	}
+	(&Keeper{config: Config{Catalog: func() *catalog.Catalog { return c }}}).Redact(h)
+	if strings.Contains(h.String(), "sesame") || h.Deliveries[0].ArgumentsJson != plain || h.Parked[0].ArgumentsJson != plain {
+		t.Errorf("got %v", h)
+	}
 }

@@ -52,7 +52,7 @@ type Keeper struct {
 type queuedDetail struct {
 	workflow string
 	detail   *wire.Detail
-	input    string // the workflow's, which is not stored with a repair, though that may quote its secrets
+	leftOut
 }
 
 // Start returns a Keeper, which must be closed.
@@ -76,7 +76,7 @@ func (k *Keeper) Dropped() uint64 { return k.dropped.Load() }
 
 // add never blocks. The detail is the Keeper's from now on.
 func (k *Keeper) add(q queuedDetail) {
-	size := q.detail.SizeVT() + len(q.input)
+	size := q.detail.SizeVT() + q.size()
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.queuedBytes+size > maxQueuedBytes {
@@ -159,9 +159,15 @@ func (k *Keeper) takeBatches(homes uint32) map[uint32]*wire.DetailBatch {
 			batches[home] = batch
 		}
 		fields := fieldsOfDetail(q.detail)
-		fields.values = append(fields.values, &q.input)
+		fields.leftOut = q.leftOut
 		fields.makeValid()
 		fields.redact(settings)
+		if d := q.detail.Delivery; d != nil && settings.Redact != nil {
+			withholdAnswer(d)
+			if d.ArgumentsJson != "" {
+				d.ArgumentsJson = digestOf(d.ArgumentsJson)
+			}
+		}
 		encoded, _ := q.detail.MarshalVT()
 		batch.Workflows, batch.Details = append(batch.Workflows, q.workflow), append(batch.Details, encoded)
 	}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/json"
+	"strings"
 	"sync"
 	"time"
 
@@ -42,17 +43,30 @@ func (t *Attempt) EndRun(outcome *api.Outcome, steps []*api.HistoryStep) {
 	}
 	run.BeganMs, run.EndedMs, run.Steps = t.began.UnixMilli(), now.UnixMilli(), steps[:min(len(steps), maxSteps)]
 	q := queuedDetail{workflow: t.workflow, detail: &wire.Detail{Run: run}}
-	hidesMembers := t.keeper.config.Catalog().History.Redact != nil
+	f := fieldsOfDetail(q.detail)
 	if t.runs == 0 {
 		run.InputJson = t.input
-	} else if hidesMembers {
-		q.input = t.input
+	} else {
+		f.unstored = append(f.unstored, t.input)
+	}
+	for _, step := range steps[len(run.Steps):] {
+		f.unstored = append(f.unstored, step.InputJson, step.ResultJson)
+	}
+	for _, c := range run.Calls {
+		if strings.HasPrefix(c.ArgumentsJson, wire.Abridged) {
+			c.ArgumentsJson, f.unknown = `"`+tooLarge+`"`, true
+		}
 	}
 	t.began, t.runs = now, t.runs+1
-	f := fieldsOfDetail(q.detail)
-	f.values = append(f.values, &q.input)
-	if shortened := f.shorten(); shortened && hidesMembers && run.Outcome != nil {
-		run.Outcome = asRecorded(run.Outcome, nil) // it may quote a secret of the value that was left out
+	shortened := f.shorten() || len(t.input) > maxValueBytes
+	if t.keeper.config.Catalog().History.Redact != nil {
+		q.leftOut = f.leftOut
+		if q.size() > maxLeftOutBytes {
+			q.leftOut = leftOut{unknown: true}
+		}
+		if shortened && run.Outcome != nil {
+			run.Outcome = asRecorded(run.Outcome, nil)
+		}
 	}
 	t.keeper.add(q)
 }

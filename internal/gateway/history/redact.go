@@ -2,7 +2,9 @@ package history
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -20,15 +22,36 @@ const (
 	// A shorter secret is not looked for in other text, where it would match by chance.
 	leastSecretBytes = 4
 	// withheld replaces a whole text that may quote secrets which are not known here.
-	withheld = "(withheld)"
+	withheld      = "(withheld)"
+	withheldValue = `"` + withheld + `"`
 	// A message that is this long may have been cut before it came here. The list of decisions cuts shortest, at 200 bytes.
 	leastCutBytes = 200 - (utf8.UTFMax - 1)
+
+	// These bound the work of redacting one detail. One that is beyond any of them is withheld whole.
+	maxSecrets, maxSecretBytes = 4096, 1 << 20
+	maxLeftOutBytes            = 4 << 20
+	// maxEmbedding is how deep JSON may lie within strings of JSON. Encoding it again doubles its escapes at each level.
+	maxEmbedding = 4
 )
 
 // fields points at everything in some messages that an agent or a service wrote.
 type fields struct {
 	values []*string // JSON, or empty
 	texts  []*string
+	leftOut
+}
+
+// leftOut is the values that are not stored, though the others may quote their secrets.
+type leftOut struct {
+	unstored []string
+	unknown  bool // some have not even been kept here
+}
+
+func (l *leftOut) size() (bytes int) {
+	for _, value := range l.unstored {
+		bytes += len(value) + 16 // for its header
+	}
+	return bytes
 }
 
 func fieldsOfDetail(d *wire.Detail) *fields {
@@ -77,6 +100,7 @@ func (f *fields) shorten() (shortened bool) {
 	fit := func(list []*string, substitute string) {
 		for _, field := range list {
 			if len(*field) > min(room, maxValueBytes) {
+				f.unstored = append(f.unstored, *field)
 				*field, shortened = substitute, true
 			} else {
 				room -= len(*field)
@@ -106,13 +130,18 @@ func (f *fields) redact(settings catalog.History) {
 	if settings.Redact == nil && settings.RedactText == nil {
 		return
 	}
-	r := &redactor{History: settings}
+	r := &redactor{History: settings, noted: map[string]bool{}}
 	values := make([]any, len(f.values))
 	for i, value := range f.values {
-		values[i] = r.hideMembers(decode(*value))
+		values[i] = r.hideMembers(decode(*value), 0)
 	}
-	slices.SortFunc(r.secrets, func(a, b string) int { return cmp.Or(len(b)-len(a), strings.Compare(a, b)) }) // one may contain another
-	r.secrets = slices.Compact(r.secrets)
+	for _, value := range f.unstored {
+		r.hideMembers(decode(value), 0)
+	}
+	if f.unknown || r.overwhelmed {
+		f.withhold()
+		return
+	}
 	for i, value := range f.values {
 		if *value != "" {
 			*value = encode(mapLeaves(values[i], r.hideInLeaf, r.hideText))
@@ -126,12 +155,30 @@ func (f *fields) redact(settings catalog.History) {
 	}
 }
 
-type redactor struct {
-	catalog.History
-	secrets []string
+// withhold is for fields that may quote secrets which are not known.
+func (f *fields) withhold() {
+	for _, value := range f.values {
+		if *value != "" {
+			*value = withheldValue
+		}
+	}
+	for _, text := range f.texts {
+		if *text != "" {
+			*text = withheld
+		}
+	}
 }
 
-func (r *redactor) hideMembers(value any) any {
+type redactor struct {
+	catalog.History
+	secrets     []string
+	noted       map[string]bool
+	secretBytes int
+	overwhelmed bool // some secrets may not have been noted
+}
+
+// hideMembers is told within how many strings the value lies.
+func (r *redactor) hideMembers(value any, embedding int) any {
 	switch value := value.(type) {
 	case map[string]any:
 		for name, member := range value {
@@ -139,24 +186,33 @@ func (r *redactor) hideMembers(value any) any {
 				mapLeaves(member, r.noteSecret, func(name string) string { return name })
 				value[name] = redacted
 			} else {
-				value[name] = r.hideMembers(member)
+				value[name] = r.hideMembers(member, embedding)
 			}
 		}
 	case []any:
 		for i, element := range value {
-			value[i] = r.hideMembers(element)
+			value[i] = r.hideMembers(element, embedding)
 		}
 	case string: // a model gives a call's arguments as JSON within a string
 		if inner := strings.TrimSpace(value); inner != "" && strings.ContainsRune("{[", rune(inner[0])) && json.Valid([]byte(inner)) {
-			return encode(r.hideMembers(decode(inner)))
+			if embedding == maxEmbedding {
+				r.overwhelmed = true
+				return withheld
+			}
+			return encode(r.hideMembers(decode(inner), embedding+1))
 		}
 	}
 	return value
 }
 
 func (r *redactor) noteSecret(leaf any) any {
-	if text := textOf(leaf); len(text) >= leastSecretBytes && text != redacted {
-		r.secrets = append(r.secrets, text)
+	switch text := textOf(leaf); {
+	case len(text) < leastSecretBytes || text == redacted || r.noted[text]:
+	case len(r.secrets) == maxSecrets || r.secretBytes+len(text) > maxSecretBytes:
+		r.overwhelmed = true
+	default:
+		r.secrets, r.noted[text] = append(r.secrets, text), true
+		r.secretBytes += len(text)
 	}
 	return leaf
 }
@@ -169,14 +225,46 @@ func (r *redactor) hideInLeaf(leaf any) any {
 	return leaf
 }
 
+// hideText finds everything in the text as it was given. If each secret were looked for in what the
+// last one had left, then a few hundred that match within "(redacted)" would multiply the text without end.
 func (r *redactor) hideText(text string) string {
+	var ends []int // of the longest match that starts at each byte
+	found := func(start, end int) {
+		if ends == nil {
+			ends = make([]int, len(text)+1)
+		}
+		ends[start] = max(ends[start], end)
+	}
 	if r.RedactText != nil {
-		text = r.RedactText.ReplaceAllLiteralString(text, redacted)
+		for _, match := range r.RedactText.FindAllStringIndex(text, -1) {
+			found(match[0], match[1])
+		}
 	}
 	for _, secret := range r.secrets {
-		text = strings.ReplaceAll(text, secret, redacted)
+		for from := 0; len(text)-from >= len(secret); {
+			i := strings.Index(text[from:], secret)
+			if i < 0 {
+				break
+			}
+			found(from+i, from+i+len(secret))
+			from += i + 1
+		}
 	}
-	return text
+	if ends == nil {
+		return text
+	}
+	var hidden strings.Builder
+	for i, hiddenUntil := 0, 0; i < len(text); i++ {
+		switch {
+		case i < hiddenUntil: // matches that overlap are hidden as one
+		case ends[i] > i:
+			hidden.WriteString(redacted)
+		default:
+			hidden.WriteByte(text[i])
+		}
+		hiddenUntil = max(hiddenUntil, ends[i])
+	}
+	return hidden.String()
 }
 
 // hideCutEnd hides an end of a text that may be the start of something secret, such as 15 digits of a card's 16.
@@ -258,16 +346,65 @@ func (k *Keeper) Redact(h *api.History) {
 	for _, run := range h.Runs {
 		f.addRun(run)
 	}
+	calls := callsOf(h.Runs)
 	for _, d := range h.Deliveries {
+		if strings.HasPrefix(d.ArgumentsJson, digestPrefix) {
+			d.ArgumentsJson = cmp.Or(calls[d.ArgumentsJson], withheldValue)
+		}
 		f.addDelivery(d)
 	}
 	f.redact(settings)
+	if settings.Redact == nil {
+		return
+	}
+	calls = callsOf(h.Runs)
+	show := func(arguments *string) {
+		if *arguments != "" {
+			*arguments = cmp.Or(calls[digestOf(*arguments)], withheldValue)
+		}
+	}
+	for _, d := range h.Deliveries { // which may have been stored before `redact` was set
+		show(&d.ArgumentsJson)
+		withholdAnswer(d)
+	}
+	for _, p := range h.Parked {
+		show(&p.ArgumentsJson)
+		(&fields{texts: []*string{&p.Reason}}).withhold()
+	}
+}
+
+// An effect may quote a secret of its run, which the gateway that delivers it does not know:
+//
+//	a run stores {"password": "hunter22"}, and mails "your password is hunter22"
+//
+// So while `redact` is set, an effect's arguments are shown only if a recorded run shows just the same, and
+// what its service said is withheld. A delivery is stored with a digest of its redacted arguments in their place.
+
+const digestPrefix = `"` + withheld + ` sha256:`
+
+func digestOf(arguments string) string {
+	return fmt.Sprintf(`%s%x"`, digestPrefix, sha256.Sum256([]byte(arguments)))
+}
+
+// callsOf returns the arguments of the runs' calls, by their digests.
+func callsOf(runs []*api.HistoryRun) map[string]string {
+	calls := map[string]string{}
+	for _, run := range runs {
+		for _, c := range run.Calls {
+			calls[digestOf(c.ArgumentsJson)] = c.ArgumentsJson
+		}
+	}
+	return calls
+}
+
+func withholdAnswer(d *api.HistoryDelivery) {
+	(&fields{values: []*string{&d.ValueJson}, texts: []*string{&d.Reason}}).withhold()
 }
 
 // asRecorded returns an outcome with the result and the message that were recorded with its run, and withholds them if none was.
 // They may quote a member that `redact` names, and only the gateway that recorded the run knew what that held.
 func asRecorded(logged *api.Outcome, runs []*api.HistoryRun) *api.Outcome {
-	o, result, message := wire.Copy(logged), `"`+withheld+`"`, withheld
+	o, result, message := wire.Copy(logged), withheldValue, withheld
 	for _, run := range runs {
 		if r := run.Outcome; r != nil && r.State == o.State && r.Attempt == o.Attempt && r.Epoch == o.Epoch {
 			result, message = cmp.Or(r.ResultJson, result), cmp.Or(r.Error.GetMessage(), message)

@@ -221,9 +221,6 @@ func TestStopInAForkedChild(t *testing.T) {
 }
 
 func TestReplyOverflow(t *testing.T) {
-	if knownbug.Open(t, "reply-overflow") {
-		return
-	}
 	play(t, "$SCRIPTS/with_sdk.sh $SCRIPTS/outcome_flood.py $SLUICE")
 }
 
@@ -249,16 +246,10 @@ func TestFalseIdle(t *testing.T) {
 }
 
 func TestStuckAdmission(t *testing.T) {
-	if knownbug.Open(t, "stuck-admission") {
-		return
-	}
 	play(t, "python3 $SCRIPTS/stuck_admission.py $SLUICE resumed")
 }
 
 func TestInvalidUtf8(t *testing.T) {
-	if knownbug.Open(t, "invalid-utf8") {
-		return
-	}
 	play(t,
 		"$SCRIPTS/with_sdk.sh $SCRIPTS/invalid_text.py $SLUICE description",
 		"$SCRIPTS/with_sdk.sh $SCRIPTS/invalid_text.py $SLUICE abort",

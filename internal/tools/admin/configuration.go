@@ -93,7 +93,7 @@ func (o *Operator) Functions(ctx context.Context) error {
 	})
 }
 
-// Forget removes a hosted function that no worker offers any more.
+// Forget removes a hosted function that no worker offers any more, or declared collections.
 func (o *Operator) Forget(ctx context.Context, r *api.ForgetRequest) error {
 	after, err := o.admin.Forget(ctx, r)
 	if err != nil {

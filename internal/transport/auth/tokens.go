@@ -48,6 +48,8 @@ type Caller struct {
 	Tools  []string `toml:"tools,omitempty"` // patterns, as path.Match takes them
 	// Offers are patterns too, for the functions that a worker may declare and run.
 	Offers []string `toml:"offers,omitempty"`
+	// Resources are patterns for the first segments of the resources that those functions may name. None allows all.
+	Resources []string `toml:"resources,omitempty"`
 	// A worker's bounds, on each gateway.
 	MaxOpen    int `toml:"max_open,omitempty"`
 	MaxStreams int `toml:"max_streams,omitempty"`
@@ -84,7 +86,23 @@ func (c *Caller) covers(other *Caller) bool {
 		missing := func(pattern string) bool { return !slices.Contains(patterns, pattern) }
 		return slices.Contains(patterns, "*") || !slices.ContainsFunc(others, missing)
 	}
-	return c.Name == other.Name && c.Role == other.Role && includes(c.Tools, other.Tools) && includes(c.Offers, other.Offers)
+	return c.Name == other.Name && c.Role == other.Role && includes(c.Tools, other.Tools) && includes(c.Offers, other.Offers) &&
+		includes(c.resources(), other.resources())
+}
+
+func (c *Caller) resources() []string {
+	if len(c.Resources) == 0 {
+		return []string{"*"}
+	}
+	return c.Resources
+}
+
+// MayName reports whether c's functions may have a resource, which is a template such as "order/{id}".
+// A call that is parked holds up its resources for everybody. A first segment with a hole could be anything.
+func (c *Caller) MayName(resource string) bool {
+	first, _, _ := strings.Cut(resource, "/")
+	patterns := c.Latest().resources()
+	return slices.Contains(patterns, "*") || !strings.Contains(first, "{") && matchesAny(patterns, first)
 }
 
 // Anyone reports whether c is the zero Caller.
@@ -131,7 +149,7 @@ func (c *Caller) Workflow(id string) string {
 var properName = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._@-]{0,31}$`)
 
 func (c *Caller) check() error {
-	for _, pattern := range slices.Concat(c.Tools, c.Offers) {
+	for _, pattern := range slices.Concat(c.Tools, c.Offers, c.Resources) {
 		if _, err := path.Match(pattern, ""); err != nil {
 			return fmt.Errorf("tools or offers: %q: %w", pattern, err)
 		}
@@ -230,8 +248,8 @@ func (t *Tokens) replace(next map[string]*Caller) {
 	t.callers.Store(&next)
 	for hash, old := range before {
 		if next[hash] != old {
-			slog.Info("a token was removed or narrowed, so its connections are closed", "name", old.Name, "sha256", hash[:8])
 			old.standing.revoke()
+			slog.Info("a token was removed or narrowed, so its connections are closed", "name", old.Name, "sha256", hash[:8])
 		}
 	}
 }

@@ -73,6 +73,9 @@ func (m method) serve(w http.ResponseWriter, r *http.Request) {
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		WriteError(w, api.Errorf(api.Error_TOO_LARGE, "the body is over the limit of %d bytes", maxBodyBytes))
 		return
+	} else if refusal, refused := errors.AsType[*api.Error](err); refused {
+		WriteError(w, refusal)
+		return
 	} else if err != nil {
 		WriteError(w, api.Errorf(api.Error_INVALID, "reading the body: %v", err))
 		return

@@ -50,3 +50,6 @@ func (l *Listed) Cursor() *HistoryCursor { return &HistoryCursor{WallMs: l.WallM
 func NewestFirst(a, b *Listed) int {
 	return cmp.Or(cmp.Compare(b.WallMs, a.WallMs), cmp.Compare(b.Epoch, a.Epoch))
 }
+
+// Abridged starts the digest that a gateway keeps in place of a call's tool or arguments that are too large.
+const Abridged = "(too large) "

@@ -227,6 +227,9 @@ func (d *Driver) render(pattern *catalog.Request, values *template.Values) (*req
 		r.body = r.rendered
 		media := "application/json"
 		if pattern.Form {
+			if err := checkForm(r.body); err != nil {
+				return nil, err
+			}
 			r.body, media = asForm(r.body), "application/x-www-form-urlencoded"
 		}
 		r.headers = append(r.headers, header{"Content-Type", media})

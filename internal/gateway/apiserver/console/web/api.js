@@ -5,9 +5,9 @@ import { $ } from "./view.js";
 const timeoutMs = 10_000;
 const refreshMs = 1000;
 
-// exact keeps an integer that a double would round, such as one in an effect's arguments.
+// exact keeps a number that a double would round, or cannot hold, such as one in an effect's arguments.
 const exact = (_, value, context) =>
-  Number.isInteger(value) && !Number.isSafeInteger(value) && context ? JSON.rawJSON(context.source) : value;
+  typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER && context ? JSON.rawJSON(context.source) : value;
 
 export const parse = (text) => JSON.parse(text, exact);
 

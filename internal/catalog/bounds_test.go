@@ -1,0 +1,73 @@
+package catalog
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"sluice/api"
+)
+
+func repeated(n int, format string) string {
+	var parts []string
+	for i := range n {
+		parts = append(parts, strings.ReplaceAll(format, "#i", fmt.Sprint(i)))
+	}
+	return strings.Join(parts, ",")
+}
+
+func declaredWith(schemas ...string) (declarations []*api.Declaration) {
+	for i, schema := range schemas {
+		tool := &api.ToolDeclaration{Name: fmt.Sprint("f", i), SchemaJson: schema}
+		declarations = append(declarations, &api.Declaration{Kind: &api.Declaration_Tool{Tool: tool}})
+	}
+	return declarations
+}
+
+func TestASchemaThatMultipliesIsRefused(t *testing.T) {
+	doubling := func(levels int) string {
+		return strings.Repeat(`{"type":["array","object"],"items":`, levels) + `{"const":"` + strings.Repeat("x", 3000) + `"}` + strings.Repeat("}", levels)
+	}
+	for name, schemas := range map[string][]string{
+		"lists of types":     {doubling(24)},
+		"many that each fit": {doubling(11), doubling(11), doubling(11), doubling(11)},
+		"deep references":    {strings.Repeat(`{"items":`, 9000) + `{"prefixItems":[` + repeated(1000, `{"$ref":"#i"}`) + "]}" + strings.Repeat("}", 9000)},
+		"a large definition": {`{"$defs":{"a":{"const":"` + strings.Repeat("x", 1<<20) + `"}},"prefixItems":[` + repeated(1000, `{"$ref":"#/$defs/a"}`) + "]}"},
+		"types by keywords":  {`{"type":[` + repeated(20_000, `"#i"`) + "]," + repeated(20_000, `"k#i":1`) + "}"},
+		"many parts":         {`{"properties":{` + repeated(50_000, `"p#i":{}`) + "}}"},
+		"long patterns":      {`{"$defs":{` + repeated(100, `"d#i":{"pattern":"`+strings.Repeat("a{1000}", 100)+`"}`) + "}}"},
+	} {
+		if err := CheckSchemaWork(declaredWith(schemas...)); err.GetCode() != api.Error_TOO_LARGE {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+	if err := CheckSchemaWork(declaredWith(doubling(11))); err != nil {
+		t.Errorf("one of those that fit: %v", err)
+	}
+}
+
+func TestAFullConfigurationOfOrdinarySchemasIsAccepted(t *testing.T) {
+	address := `{"type":"object","properties":{` + repeated(10, `"line#i":{"type":["string","null"],"pattern":"^[A-Z]{2}\\d{1,9}$"}`) + "}}"
+	schema := `{"$defs":{"address":` + address + `},"properties":{` + repeated(4, `"to#i":{"$ref":"#/$defs/address"}`) + "}}"
+	var schemas []string
+	for range (2 << 20) / len(schema) {
+		schemas = append(schemas, schema)
+	}
+	if err := CheckSchemaWork(declaredWith(schemas...)); err != nil {
+		t.Errorf("%d schemas: %v", len(schemas), err)
+	}
+}
+
+func TestAFormIsBoundedAtTheCall(t *testing.T) {
+	c, err := Parse("sluice.toml", []byte("[services.pay]\nurl = 'http://localhost'\ndone = '2xx'\ndedupe = 'key'\n"+
+		"[tools.invoice]\nservice = 'pay'\nrequest = { path = '/invoices', encoding = 'form' }\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, fits := range map[string]bool{"ids": true, strings.Repeat("%", 32_000): false} {
+		_, refusal := c.Tools["invoice"].Bind(`{"metadata":{"` + name + `":[` + repeated(16_000, "1") + `]}}`)
+		if (refusal == nil) != fits || !fits && !strings.Contains(refusal.Message, "as a form") {
+			t.Errorf("with a name of %d bytes: %v", len(name), refusal)
+		}
+	}
+}

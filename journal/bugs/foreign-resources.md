@@ -1,0 +1,22 @@
+# foreign-resources
+
+## How it showed
+
+It was found by reading. A token that may offer a function could give it any resources, and a parked call of that function then held up others' work on them.
+
+## Cause
+
+A token had patterns for tools and for functions, and none for resources.
+
+## Fix
+
+`sluice token --resources` lists the first segments that the token's functions may name, and a declaration with any other is refused. To remove a pattern narrows the token.
+A token without the option may name any resource, as before: programs share resources on purpose, and only the operator knows which may.
+
+## Tests
+
+`TestATokenDeclaresOnlyWhatIsItsOwn`.
+
+## Cost
+
+A gateway of the previous release cannot read a tokens file that uses the option.

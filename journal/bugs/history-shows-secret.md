@@ -1,0 +1,24 @@
+# history-shows-secret
+
+## How it showed
+
+With `redact = ["password"]`, the history showed a password in two ways: in the delivery of a mail that quoted it, and in a call that quoted it from an input of over 16 KiB.
+
+## Cause
+
+Secrets were learned from one detail at a time, after its large values had been left out. The gateway that delivers an effect does not know the secrets of its run.
+
+## Fix
+
+Values that are left out, which includes the steps beyond 256, are still searched for secrets. If that cannot be done, the run is withheld whole.
+
+While `redact` is set, a delivery is stored with only a digest of its redacted arguments. They are shown if a recorded run shows the very same, and are withheld otherwise.
+What the service said is withheld. The same rule is applied when a history is shown, so it covers parked effects, which had the same leak, and deliveries that were stored earlier.
+
+## Tests
+
+`TestKnownLimitADeliveryShowsASecretOfItsRun`, `TestHostileASecretOfALargeInputIsHiddenWhereTheRunQuotesIt`, `TestASecretOfAValueThatIsLeftOutIsHidden` and `TestAnEffectShowsOnlyWhatItsRunShows`.
+
+## Cost
+
+While `redact` is set, the history shows no service's answer to a delivery, and no values of writes to records. The run's calls still show those writes.

@@ -1,0 +1,22 @@
+# invalid-utf8
+
+## How it showed
+
+A Go worker declared a description that was cut inside a letter, and no Python worker that could call the tool was able to connect. An abort's reason with such a byte never reached its Python caller.
+
+## Cause
+
+The generated marshalling checks no text in either direction, and other decoders refuse a whole message for one such byte.
+
+## Fix
+
+A gateway mends every string that it sends on a stream or over gRPC (`codec.Mended`): each byte that is not UTF-8 becomes `?`. That covers every field, and text that was stored earlier.
+Values are never mended, since they are checked when they arrive. Recorded steps were the exception, and one that is not text is now dropped, so that it runs again.
+
+## Tests
+
+The two tests in `internal/node/invalid_text_bug_test.go`, `TestHostileOneWorkersDescriptionDoesNotBreakEveryWelcome`, `TestInvalidUtf8` and `TestOnlyTextIsMended`.
+
+## Cost
+
+Each response is walked once more after it is encoded.

@@ -1,0 +1,24 @@
+# removed-token
+
+## How it showed
+
+An operator opened `Configure` over gRPC and sent only its headers. The token was removed. The call then sent its message, and the configuration changed.
+
+## Cause
+
+A token was checked when the headers arrived. Only WebSockets and attempts ended with it.
+
+## Fix
+
+Every unary method, over gRPC and HTTP, is registered through `guarded`. It checks the token again once the message has been read, ends the request's context when the token ends, and withholds the answer from a token that has ended meanwhile.
+The error is `UNAVAILABLE`, since the request may have taken effect, and a token that was only narrowed may ask again.
+
+`docs/operations.md` now says that an operator's token is as good as a shell on every gateway.
+
+## Tests
+
+`TestHostileARemovedTokenCannotFinishACallThatItHadOpened`.
+
+## Cost
+
+One context for each unary request with a token.

@@ -1,0 +1,25 @@
+# shared-limits
+
+## How it showed
+
+One token declared 20,000 collections, after which every node took 1 GB, and no operator could remove them. Another took all 4,096 names of workflows, for good.
+
+## Cause
+
+Collections were bounded only in bytes, and each compiled four schemas. The names had one bound for all tokens, and nothing ever removed one.
+
+## Fix
+
+The schemas of collections are compiled once, and at most 4,096 collections are declared. `sluice config forget 'records.PATTERN'` removes those that have no embedded records.
+
+From level 3 each token's name has 4,096 names of workflows. When those are used up, names that no worker offers and no submission has are forgotten.
+
+Declarations, submissions and approval requests still have one bound for all tokens. A token can fill them, but an operator can remove the token and then take each of them back.
+
+## Tests
+
+The two tests in `cmd/sluice/hostile_collections_test.go`, `TestAnOperatorCanForgetCollectionsThatAreEmpty` and `TestNamesOfWorkflowsAreBoundedForEachOwnerAndCanBeReplaced`.
+
+## Cost
+
+A protocol level. A cluster that has over 4,096 declared collections still loads them, but takes no new declaration until some are forgotten.
