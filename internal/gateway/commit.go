@@ -111,6 +111,9 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 	if err := t.resumeApprovalRequest(ctx, r); err != nil {
 		return err
 	}
+	if err := t.checkSubmissionIDs(ctx, r); err != nil {
+		return err
+	}
 	t.declining = r.Decline != ""
 	defer func() { t.declining = false }()
 	for {

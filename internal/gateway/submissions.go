@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -72,6 +73,35 @@ func (t *Attempt) takeSubmissions(requests []*api.SubmitRequest) *api.Error {
 		}
 		ids[r.Workflow] = true
 		t.submissions = append(t.submissions, submit)
+	}
+	return nil
+}
+
+// derivedID matches the ids that the SDKs give to children. Such an id has a digest of its input, so no other can have used it.
+var derivedID = regexp.MustCompile(`/[0-9a-f]{32}$`)
+
+// checkSubmissionIDs asks the homes whether an id that the run submits has been used with other input. The orderer
+// checks that too, but remembers an added home's outcomes only briefly.
+func (t *Attempt) checkSubmissionIDs(ctx context.Context, r *api.CommitRequest) error {
+	if r.Decline != "" {
+		return nil
+	}
+	for _, submit := range t.submissions {
+		if derivedID.MatchString(submit.Request.Workflow) {
+			continue // so the commit need not wait for that id's home
+		}
+		peek := &wire.Query{Body: &wire.Query_Peek{Peek: &wire.Attempt{Workflow: submit.Request.Workflow, Digest: submit.Digest}}}
+		var reply *wire.Reply
+		var err error
+		t.unlocked(func() {
+			reply, err = t.gateway.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Query{Query: peek}})
+		})
+		if err != nil {
+			return unavailable(err)
+		}
+		if reply.Error.GetCode() == api.Error_ID_REUSED {
+			return reply.Error
+		}
 	}
 	return nil
 }

@@ -61,7 +61,7 @@ func (m *Machine) awaitsPerson(t *attempts.Attempt) bool {
 }
 
 // maxYields bounds the attempts that yield to waiting commands in one entry, so that they cannot hold up the log.
-const maxYields = 4096
+const maxYields = 1024
 
 // makeWay has a blocker's holder yield, and reports whether that waits for a person. The holders that the command would
 // meet next yield with it. To find each by trying the command again would take a look at all the others.

@@ -40,7 +40,8 @@ func (m *Machine) logCall(t *attempts.Attempt, gateway, command uint64, logCall 
 			return m.logCallAgain(c, gateway, command), nil
 		}
 	}
-	if gateway == t.RefusedGateway && command <= t.RefusedCommand {
+	firstCopy := waited && m.log.Level() >= 3 // a second is turned down here, and so never gets to wait
+	if gateway == t.RefusedGateway && command <= t.RefusedCommand && !firstCopy {
 		// It may be the second copy of one that was turned down, and then nobody waits for its job.
 		if r, _ := m.accounts.Debited(t, logCall); r != nil || logCall.Informed && p.Account {
 			return m.askService(p.Resources[0]), nil
@@ -48,7 +49,7 @@ func (m *Machine) logCall(t *attempts.Attempt, gateway, command uint64, logCall 
 		return cluster.Failure(api.Error_OVERLOADED, "workflow %q has just had a reversible call turned down", t.Id.Workflow), nil
 	}
 	refusal, o := m.admitCall(t, logCall, waited)
-	if refusal != nil {
+	if refusal != nil && (gateway != t.RefusedGateway || command > t.RefusedCommand) {
 		t.RefusedGateway, t.RefusedCommand = gateway, command
 	}
 	if refusal != nil || o != nil {

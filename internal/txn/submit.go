@@ -74,13 +74,23 @@ func (m *Machine) unsubmittable(seal *wire.Seal) *api.Error {
 		if err := m.submissions.Check(submit); err != nil {
 			return err
 		}
+		if m.log.Level() < 3 {
+			continue
+		}
+		// The commit would add a submission that can never run.
+		_, ended := m.find(&wire.Attempt{Workflow: submit.Request.Workflow, Digest: submit.Digest})
+		if ended.GetError().GetCode() == api.Error_ID_REUSED {
+			return ended.Error
+		}
 	}
 	return nil
 }
 
 // submittedWithOtherInput keeps a workflow that is run directly from ending a submission with a result that is not its own.
+// An id that an intent is about to submit counts too, since nothing can stop that commit.
 func (m *Machine) submittedWithOtherInput(id *wire.Attempt) bool {
-	return outcome.Differ(m.submissions.Get(id.Workflow).GetDigest(), id.Digest)
+	return outcome.Differ(m.submissions.Get(id.Workflow).GetDigest(), id.Digest) ||
+		m.log.Level() >= 3 && outcome.Differ(m.intents.Submits(id.Workflow), id.Digest)
 }
 
 func (m *Machine) take(take *wire.Take, waiter *wire.Waiter) *wire.Reply {

@@ -10,13 +10,14 @@ A wait names its oldest holder. That holder yielded, which woke the reader, whic
 
 ## Fix
 
-From level 3 a blocker can list all its holders, and those that wait for a person yield after one search, oldest first. At most 4,096 yield in one entry, and each sweep of the log goes on with the rest.
-The limit on idling leaves them alone meanwhile. The longest wait in the first case is now about 70 ms.
+From level 3 a blocker can list all its holders, and those that wait for a person yield after one search, oldest first. At most 1,024 yield in one entry, and each sweep of the log goes on with the rest.
+The limit on idling leaves them alone meanwhile. The longest wait in the first case is now about 20 ms.
 
 ## Tests
 
 `TestOneReadBesideManyPausedWorkflowsDoesNotStopTheCluster`. `TestOneEntryMakesOnlySoManyPausedWorkflowsYield` and `TestPausedWorkflowsYieldAfterOneSearch` count the work.
+The first of the three measures time, which the race detector makes seventy times as long, so it is built only without that.
 
 ## Cost
 
-The reader waits 100 ms for each 4,096 paused workflows in its way, beside the time that their undos take.
+The reader waits 100 ms for each 1,024 paused workflows in its way, beside the time that their undos take.

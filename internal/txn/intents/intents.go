@@ -55,6 +55,7 @@ type Table struct {
 	// Indexes.
 	locks       frontier.Table
 	escrow      map[string]*escrow // by record
+	children    map[string]child   // by id
 	byTimestamp map[frontier.Timestamp]*attempts.Attempt
 	byLaneKey   map[string][]*attempts.Attempt // by the ordering keys of their statements in a lane
 	// embeddedVersions counts the intents that use embedded records, by the version of their configuration.
@@ -67,7 +68,8 @@ func Load(set *table.Set, log *cluster.State, owner Owner, parts Parts) *Table {
 		log: log, owner: owner, resources: parts.Resources, attempts: parts.Attempts, claims: parts.Claims,
 		accounts: parts.Accounts, outbox: parts.Outbox,
 		rows: table.Resident[uint64, wire.PendingIntent](set, 'i'), lanes: table.Resident[string, lane](set, 'n'),
-		escrow: map[string]*escrow{}, byTimestamp: map[frontier.Timestamp]*attempts.Attempt{}, embeddedVersions: map[uint64]int{},
+		children: map[string]child{},
+		escrow:   map[string]*escrow{}, byTimestamp: map[frontier.Timestamp]*attempts.Attempt{}, embeddedVersions: map[uint64]int{},
 		byLaneKey: map[string][]*attempts.Attempt{},
 	}
 	byNumber := func(a, b *wire.PendingIntent) int { return cmp.Compare(a.Number, b.Number) }

@@ -31,6 +31,7 @@ const orderingKeys = "(ordering key)/"
 type escrow struct {
 	ops     map[*attempts.Attempt][]*wire.Op
 	bounded int // how many of them some value would answer differently
+	large   int // how many have an add that is not small
 }
 
 // use is what a seal does to one resource.
@@ -119,6 +120,7 @@ func (in *Table) lock(t *attempts.Attempt, seal *wire.Seal) {
 	in.byTimestamp[t.Age()] = t
 	in.countVersion(seal, +1)
 	in.lockLaneKeys(t, seal)
+	in.countChildren(seal, +1)
 	for u := range usesOf(t, seal) {
 		if u.locks != frontier.LogCall {
 			in.locks.Add(frontier.Claim{Timestamp: t.Age(), Resource: u.resource, Mode: u.locks})
@@ -137,6 +139,9 @@ func (in *Table) lock(t *attempts.Attempt, seal *wire.Seal) {
 		if !record.Unconditional(a.Ops) {
 			e.bounded++
 		}
+		if slices.ContainsFunc(a.Ops, largeAdd) {
+			e.large++
+		}
 	}
 }
 
@@ -144,6 +149,7 @@ func (in *Table) unlock(t *attempts.Attempt, seal *wire.Seal) {
 	delete(in.byTimestamp, t.Age())
 	in.countVersion(seal, -1)
 	in.unlockLaneKeys(t, seal)
+	in.countChildren(seal, -1)
 	for u := range usesOf(t, seal) {
 		if u.locks != frontier.LogCall {
 			in.locks.Remove(frontier.Claim{Timestamp: t.Age(), Resource: u.resource, Mode: u.locks})
@@ -157,6 +163,9 @@ func (in *Table) unlock(t *attempts.Attempt, seal *wire.Seal) {
 		delete(e.ops, t)
 		if !record.Unconditional(a.Ops) {
 			e.bounded--
+		}
+		if slices.ContainsFunc(a.Ops, largeAdd) {
+			e.large--
 		}
 		if len(e.ops) == 0 {
 			delete(in.escrow, a.Base.Resource)
@@ -232,7 +241,7 @@ func (in *Table) readerOfEarlierBalance(a *wire.Access) *attempts.Attempt {
 // record can reach, and at the highest. The lowest counts no credit, since its intent may be refused:
 // on a balance of 10, with a credit of 10 pending, two debits of 10 must not be pending together.
 func (in *Table) covers(e *escrow, t *attempts.Attempt, newcomer *wire.Access) bool {
-	if e.bounded == 0 && record.Unconditional(newcomer.Ops) {
+	if e.bounded == 0 && record.Unconditional(newcomer.Ops) && !in.mayOverflow(e, newcomer) {
 		return true
 	}
 	lowest, highest, known := in.accounts.CommittedRange(t, newcomer)
@@ -257,6 +266,43 @@ func (in *Table) covers(e *escrow, t *attempts.Attempt, newcomer *wire.Access) b
 	return !slices.ContainsFunc(all, func(ops []*wire.Op) bool {
 		return !record.StillValid(nil, lowest, ops) || !record.StillValid(nil, highest, ops)
 	})
+}
+
+// No number of small adds that the log could hold takes an integer from farFromOverflow past its limit.
+const smallAdd, farFromOverflow = 1 << 32, 1 << 62
+
+func largeAdd(op *wire.Op) bool { return op.Delta > smallAdd || op.Delta < -smallAdd }
+
+// mayOverflow reports whether unbounded adds could together pass the limit of an integer. The intent that came
+// last would then commit, and its add would be refused. An account's service has taken its entries already.
+func (in *Table) mayOverflow(e *escrow, newcomer *wire.Access) bool {
+	if newcomer.Account || in.log.Level() < 3 {
+		return false
+	}
+	_, value, _ := in.resources.Committed(newcomer.Base.Resource)
+	return e.large > 0 || slices.ContainsFunc(newcomer.Ops, func(op *wire.Op) bool {
+		n, _ := record.Number(value, op.Field)
+		return largeAdd(op) || n > farFromOverflow || n < -farFromOverflow
+	})
+}
+
+// Submits returns the digest of the input with which an intent is about to submit an id, or 0.
+func (in *Table) Submits(workflow string) uint64 { return in.children[workflow].digest }
+
+// child is an id that intents submit if they are accepted.
+type child struct {
+	digest  uint64
+	intents int
+}
+
+func (in *Table) countChildren(seal *wire.Seal, change int) {
+	for _, submit := range seal.Submissions {
+		id := submit.Request.Workflow
+		in.children[id] = child{submit.Digest, in.children[id].intents + change}
+		if in.children[id].intents == 0 {
+			delete(in.children, id)
+		}
+	}
 }
 
 // flipped reports whether a seal will be found stale on a record, so that it need not wait for the intents there.
