@@ -3304,7 +3304,10 @@ type CommitRequest struct {
 	Submissions []*SubmitRequest `protobuf:"bytes,400,rep,name=submissions,proto3" json:"submissions,omitempty"`
 	// The run's model steps, if BeginResponse.details is set. They are only shown to operators. List the first 256, and
 	// put the string "(too large)" for an input or a result of over 16 KiB, or that would take them all past 256 KiB.
-	Steps         []*HistoryStep `protobuf:"bytes,700,rep,name=steps,proto3" json:"steps,omitempty"`
+	Steps []*HistoryStep `protobuf:"bytes,700,rep,name=steps,proto3" json:"steps,omitempty"`
+	// The run has work left for its worker after the commit, such as storing a conversation. If it is a submitted workflow's
+	// and needs approval, the yes then does not commit it alone: a worker runs it again first.
+	NeedsWorker   bool `protobuf:"varint,701,opt,name=needs_worker,json=needsWorker,proto3" json:"needs_worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3407,6 +3410,13 @@ func (x *CommitRequest) GetSteps() []*HistoryStep {
 		return x.Steps
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetNeedsWorker() bool {
+	if x != nil {
+		return x.NeedsWorker
+	}
+	return false
 }
 
 type CommitResponse struct {
@@ -8874,7 +8884,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_us\x18\x02 \x01(\rR\telapsedUs\x12\x1d\n" +
 	"\n" +
-	"service_us\x18\x03 \x01(\rR\tserviceUs\"\xf4\x02\n" +
+	"service_us\x18\x03 \x01(\rR\tserviceUs\"\x98\x03\n" +
 	"\rCommitRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1f\n" +
@@ -8886,7 +8896,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\adecline\x18< \x01(\tR\adecline\x12&\n" +
 	"\x0fslowest_step_ms\x18\a \x01(\rR\rslowestStepMs\x12;\n" +
 	"\vsubmissions\x18\x90\x03 \x03(\v2\x18.sluice.v1.SubmitRequestR\vsubmissions\x12-\n" +
-	"\x05steps\x18\xbc\x05 \x03(\v2\x16.sluice.v1.HistoryStepR\x05stepsB\b\n" +
+	"\x05steps\x18\xbc\x05 \x03(\v2\x16.sluice.v1.HistoryStepR\x05steps\x12\"\n" +
+	"\fneeds_worker\x18\xbd\x05 \x01(\bR\vneedsWorkerB\b\n" +
 	"\x06_calls\"i\n" +
 	"\x0eCommitResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12)\n" +

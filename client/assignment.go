@@ -37,38 +37,18 @@ func digestOf(parts ...string) []byte {
 // Submitted reports whether the workflow was submitted by name. Only then does it outlive its worker, and may pause.
 func (tx *Tx) Submitted() bool { return tx.attempt.workflow.assignment != nil }
 
-// recorded returns the key of this occurrence of a step or a question, and the result that an earlier worker left.
-// Both are nil unless the workflow was submitted.
-func (tx *Tx) recorded(identity ...string) (key, result []byte) {
-	t := tx.attempt
-	if !tx.Submitted() {
-		return nil, nil
-	}
-	digest := string(digestOf(identity...))
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if tx.occurrences == nil {
-		tx.occurrences = map[string]int{}
-	}
-	tx.occurrences[digest]++
-	key = digestOf(digest, strconv.Itoa(tx.occurrences[digest]))
-	return key, t.workflow.assignment.recorded[string(key)]
-}
-
-// record has a step's result sent to the cluster, if the workflow was submitted. It is called with t.mu held.
-func (t *attempt) record(key, result []byte) {
+// record has a step's result sent to the cluster, and reports whether it fits. It is called with t.mu held.
+func (t *attempt) record(key, result []byte) bool {
 	a := t.workflow.assignment
-	if a == nil {
-		return
-	}
 	if len(result) > maxRecordedBytes {
 		t.client.config.Logger.Warn("a step's result is too large to record", "workflow", a.Workflow, "bytes", len(result))
-		return
+		return false
 	}
 	a.mu.Lock()
 	a.unsaved[&api.RecordedStep{Key: key, ResultJson: string(result)}] = nil
 	a.mu.Unlock()
 	t.advanceLocked()
+	return true
 }
 
 func (a *assignment) hasUnsaved() bool { return a != nil && len(a.unsavedSteps()) > 0 }
@@ -120,14 +100,15 @@ func Pause[T any](ctx context.Context, tx *Tx, question any) (answer T, err erro
 	if err != nil {
 		return answer, fmt.Errorf("the question: %w", err)
 	}
-	key, recorded := tx.recorded("question", string(text))
 	t := tx.attempt
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if err := tx.usable(ctx); err != nil {
 		return answer, err
 	}
-	if recorded != nil {
+	key := tx.questionKey(string(text))
+	if recorded := t.workflow.assignment.recorded[string(key)]; recorded != nil {
+		tx.given.add(gift{source: [3]string{"question", string(text)}, value: string(recorded)}, true)
 		return answer, decode(recorded, &answer)
 	}
 	if t.cancel(errPaused); t.pausing() {
@@ -137,6 +118,16 @@ func Pause[T any](ctx context.Context, tx *Tx, question any) (answer T, err erro
 		a.question = &api.Question{Key: key, ValueJson: string(text)}
 	}
 	return answer, t.aborted()
+}
+
+// questionKey returns the key of the run's next occurrence of a question. It is called with the attempt's lock held.
+func (tx *Tx) questionKey(question string) []byte {
+	if tx.questions == nil {
+		tx.questions = map[string]int{}
+	}
+	tx.questions[question]++
+	tx.pauses++
+	return digestOf(string(digestOf("question", question)), strconv.Itoa(tx.questions[question]))
 }
 
 // release says how the workflow's attempt ended, if that was not by its commit.

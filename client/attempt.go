@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -46,7 +45,7 @@ type attempt struct {
 	commit       *commit // nil unless a commit is unanswered
 	outcome      *api.Outcome
 
-	steps       []step
+	steps       map[stepKey][]byte
 	slowestStep time.Duration
 }
 
@@ -58,8 +57,9 @@ const (
 	aborting
 )
 
-// A commit is resent until it is answered, even after the attempt's context has ended,
-// because only its answer says what happened. The exception is one that needs approval.
+// A commit is resent until it is answered, because only its answer says what happened. If the attempt's context ends
+// meanwhile, an abort follows it. The commit may be waiting for a person, which a worker cannot know, and a yes would
+// commit it hours later. The abort's answer says whether the commit came first.
 type commit struct {
 	result  string
 	decline string  // the reason, if the run is only to be validated
@@ -95,7 +95,7 @@ func (t *attempt) advanceLocked() {
 	if t.stream != l.stream && t.stream.alive() { // it stays with a gateway that still serves
 		l = &link{stream: t.stream, lease: l.lease}
 	}
-	doomed := t.phase == aborting || t.ctx.Err() != nil && (!t.mayCommit() || t.needsApproval())
+	doomed := t.phase == aborting || t.ctx.Err() != nil
 	switch {
 	case t.client.ctx.Err() != nil:
 		t.cancel(context.Cause(t.client.ctx))
@@ -121,12 +121,6 @@ func (t *attempt) advanceLocked() {
 }
 
 func (t *attempt) mayCommit() bool { return t.commit != nil && t.commit.decline == "" }
-
-// needsApproval reports whether the run may wait for a person. If its caller gives up, it is aborted:
-// otherwise a yes would commit it hours later. The abort's answer says whether the commit came first.
-func (t *attempt) needsApproval() bool {
-	return slices.ContainsFunc(t.tx.calls, func(c *call) bool { return t.client.tools[c.tool].GetNeedsApproval() })
-}
 
 func (t *attempt) hasRequest() bool {
 	return !closed(t.begun) || t.commit != nil || t.tx.unanswered > 0 || t.workflow.assignment.hasUnsaved()

@@ -111,6 +111,17 @@ func (e *PanicError) Error() string {
 // Retryable reports whether another attempt may succeed after err, and how long Sluice
 // asked the caller to wait first.
 func Retryable(err error) (after time.Duration, ok bool) {
-	e, _ := errors.AsType[*api.Error](err)
-	return time.Duration(e.GetRetryAfterMs()) * time.Millisecond, e.GetRetryable()
+	switch e := err.(type) {
+	case *api.Error:
+		return time.Duration(e.GetRetryAfterMs()) * time.Millisecond, e.GetRetryable()
+	case interface{ Unwrap() error }:
+		return Retryable(e.Unwrap())
+	case interface{ Unwrap() []error }: // the others may have failed in the wake of one that passes
+		for _, member := range e.Unwrap() {
+			if after, ok := Retryable(member); ok {
+				return after, true
+			}
+		}
+	}
+	return 0, false
 }

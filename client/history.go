@@ -22,12 +22,6 @@ type notedStep struct {
 	reused      bool
 }
 
-func (tx *Tx) callsSoFar() int {
-	tx.attempt.mu.Lock()
-	defer tx.attempt.mu.Unlock()
-	return len(tx.calls)
-}
-
 // noteStep also notes a step that ends before Begin has said whether details are wanted.
 func (tx *Tx) noteStep(s notedStep) {
 	t := tx.attempt

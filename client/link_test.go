@@ -81,8 +81,7 @@ func TestWorkflowsFailWhileEveryGatewayRefusesTheToken(t *testing.T) {
 
 			s.locked(func() { s.refusing = nil })
 			if request == commitOne {
-				s.expect(`begin{lease:1 incarnation:2}`).opens()
-				s.expect(commitOne).commits()
+				s.expect(`abort{}`).reply(`abort{state:COMMITTED}`)
 			} else {
 				s.expect(`abort{}`).aborts()
 			}
@@ -156,14 +155,14 @@ func TestAnUnansweredCommitIsSettledEvenAfterTheLeaseIsLost(t *testing.T) {
 		commit := s.expect(commitOne)
 		s.locked(func() { s.leases++ })
 		close(commit.stream.broken)
-		s.expect(`begin{lease:1 incarnation:1}`).reply(`begin{outcome{state:COMMITTED attempt:%d}}`, commit.attempt())
+		s.expect(`abort{}`).reply(`abort{state:COMMITTED attempt:%d}`, commit.attempt())
 		r.wantValue(1)
 	})
 }
 
 func TestAnUnansweredCommitIsNeverCalledAborted(t *testing.T) {
 	for name, giveUp := range map[string]func(*running){
-		"cancel": func(r *running) { r.cancel() },
+		"cancel": func(r *running) { r.cancel(); r.s.expect(`abort{}`) },
 		"close":  func(r *running) { r.s.client.Close() },
 	} {
 		t.Run(name, func(t *testing.T) {

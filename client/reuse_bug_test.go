@@ -12,7 +12,6 @@ import (
 	"sluice/api"
 	"sluice/client"
 	"sluice/client/clienttest"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/codec"
 )
 
@@ -88,15 +87,12 @@ func (r *reuseRig) serveAndAnswer(t *testing.T, fn func(context.Context, *client
 		}
 	}
 	if _, err := client.Await[any](t.Context(), r.Client, id); err != nil {
-		t.Skipf("it was refused, which is a right answer: %v", err)
+		t.Fatal(err)
 	}
 	return id, question
 }
 
 func TestReuseBugARepairRunsAStepWhoseClosureHasAStaleValue(t *testing.T) {
-	if knownbug.Open(t, "stale-step") {
-		return
-	}
 	r := startReuseRig(t, nil)
 	err := r.run(t, func(ctx context.Context, tx *client.Tx) error {
 		count, _, err := r.store.Get(ctx, tx, "crate")
@@ -110,15 +106,12 @@ func TestReuseBugARepairRunsAStepWhoseClosureHasAStaleValue(t *testing.T) {
 		r.meddle()
 		return r.store.Set(ctx, tx, "crate", left)
 	})
-	if left := r.contents(t)["crate"]; err == nil && left != 1 {
+	if left := r.contents(t)["crate"]; err != nil || left != 1 {
 		t.Errorf("6 and then 3 of 10 were sold, and %d are left", left)
 	}
 }
 
 func TestReuseBugAStepIsNotGivenTheResultOfOneInsideAnother(t *testing.T) {
-	if knownbug.Open(t, "nested-step") {
-		return
-	}
 	r := startReuseRig(t, nil)
 	err := r.run(t, func(ctx context.Context, tx *client.Tx) error {
 		newID := func(ctx context.Context) (string, error) {
@@ -141,15 +134,12 @@ func TestReuseBugAStepIsNotGivenTheResultOfOneInsideAnother(t *testing.T) {
 		}
 		return r.store.Set(ctx, tx, second, 2)
 	})
-	if kept := r.contents(t); err == nil && len(kept) != 3 {
+	if kept := r.contents(t); err != nil || len(kept) != 3 {
 		t.Errorf("two records were committed under two new ids, and the store has %v", kept)
 	}
 }
 
 func TestReuseBugAPauseInAStepIsNotGivenAnEarlierAnswer(t *testing.T) {
-	if knownbug.Open(t, "nested-step") {
-		return
-	}
 	r := startReuseRig(t, nil)
 	r.serveAndAnswer(t, func(ctx context.Context, tx *client.Tx, _ any) (any, error) {
 		for _, order := range []string{"a", "b"} {
@@ -181,9 +171,6 @@ func TestReuseBugAnAnswerThatDidNotCountIsRefused(t *testing.T) {
 }
 
 func TestReuseBugACancelledWriteOfARecordWithdrawsItsRequestForApproval(t *testing.T) {
-	if knownbug.Open(t, "approval-not-withdrawn") {
-		return
-	}
 	var payouts client.Records[int]
 	r := startReuseRig(t, func(app *client.App) {
 		payouts = client.NewRecords[int](app, client.Collection{Name: "payouts", Approval: time.Hour})
@@ -213,9 +200,6 @@ func TestReuseBugACancelledWriteOfARecordWithdrawsItsRequestForApproval(t *testi
 }
 
 func TestReuseBugTheReasonOfARefusalIsValidated(t *testing.T) {
-	if knownbug.Open(t, "stale-refusal-reason") {
-		return
-	}
 	type item struct {
 		Item string `json:"item"`
 	}
@@ -249,7 +233,7 @@ func TestReuseBugTheReasonOfARefusalIsValidated(t *testing.T) {
 		}
 		return refusal.Error(), r.store.Set(ctx, tx, "replied", 1)
 	})
-	if want := "check was refused: only 1 left"; err == nil && out.Value != want {
+	if want := "check was refused: only 1 left"; err != nil || out.Value != want {
 		t.Errorf("it committed after the take with %q, want %q", out.Value, want)
 	}
 }

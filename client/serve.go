@@ -57,6 +57,8 @@ type Server struct {
 // ErrStopping is the cause with which [Server.Stop] cancels the workflows that are running.
 var ErrStopping = errors.New("its worker is stopping")
 
+var errOutdated = api.Errorf(api.Error_UNAVAILABLE, "the cluster has refused its worker's functions")
+
 var errRepeat = errors.New("its id had committed already")
 
 // Serve offers workflows by name, and runs up to slots of them at once, or 100 if slots is 0.
@@ -92,6 +94,10 @@ func (s *Server) Stop() {
 
 func (s *Server) keepTaking(slots int) {
 	for s.ctx.Err() == nil {
+		if s.outdated() {
+			sleep(s.ctx, heartbeatInterval)
+			continue
+		}
 		assignments, err := s.take(s.ctx, slots)
 		if err != nil && s.ctx.Err() == nil {
 			s.client.config.Logger.Warn("could not ask for submitted workflows", "worker", s.client.config.Name, "error", err)
@@ -102,6 +108,12 @@ func (s *Server) keepTaking(slots int) {
 			s.running.Go(func() { s.run(a) })
 		}
 	}
+}
+
+// outdated reports whether the cluster no longer accepts this worker's functions. Its workflows would fail at their first call.
+func (s *Server) outdated() bool {
+	h := s.client.host.Load()
+	return h != nil && h.refused() != nil
 }
 
 func (s *Server) take(ctx context.Context, slots int) ([]*api.Assignment, error) {
@@ -126,6 +138,9 @@ func (s *Server) run(given *api.Assignment) {
 	}
 	failure := errGoexit
 	defer func() {
+		if failure != nil && s.outdated() {
+			failure = errOutdated
+		}
 		if failure != nil {
 			s.release(a, failure)
 		}
@@ -133,6 +148,10 @@ func (s *Server) run(given *api.Assignment) {
 	handler := s.handlers[given.Name]
 	if handler == nil { // it was granted to this lease's earlier Server
 		failure = ErrStopping
+		return
+	}
+	if s.outdated() {
+		failure = errOutdated
 		return
 	}
 	repeat, err := handler(s.ctx, s.client, Workflow{ID: given.Workflow, Input: json.RawMessage(given.InputJson), assignment: a})

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"sluice/api"
 )
@@ -22,13 +21,17 @@ type Tx struct {
 	inProgress atomic.Int32 // calls and steps that have not returned to the function
 
 	// Guarded by attempt.mu.
-	calls       []*call
-	unanswered  int
-	sealed      bool
-	submissions []*api.SubmitRequest
-	notedSteps  []notedStep
-	documents   map[string][]byte // by resource, the JSON of each record that the run has read
-	occurrences map[string]int    // in a submitted workflow: how often the run has come to each step or question
+	calls        []*call
+	unanswered   int
+	sealed       bool
+	submissions  []*api.SubmitRequest
+	notedSteps   []notedStep
+	questions    map[string]int // how often the run has come to each
+	pauses       int            // their sum
+	stepUses     map[stepIdentity]stepUses
+	runningSteps []*stepCall
+	given        given
+	documents    map[string][]byte // by resource, the JSON of each record that the run has read
 }
 
 type call struct {
@@ -57,8 +60,8 @@ func (tx *Tx) Branch() int { return tx.attempt.info.Branch }
 // with a sentence for a model to read. It is empty in the first run.
 func (tx *Tx) Changes() []*api.Change { return tx.changes }
 
-// Cancel aborts the attempt, from any goroutine. Once the function has returned, it stops only a commit that needs
-// approval. [Run] still waits for the outcome, which says whether the commit came first.
+// Cancel aborts the attempt, from any goroutine, also after the function has returned.
+// [Run] still waits for the outcome, which says whether the commit came first.
 func (tx *Tx) Cancel(cause error) { tx.attempt.cancel(cause) }
 
 // Answer is what a call was told.
@@ -150,6 +153,7 @@ func (tx *Tx) Call(ctx context.Context, tool string, arguments json.RawMessage) 
 		tx.attempt.cancel(api.Errorf(api.Error_INVALID, "%s has taken effect, but %s", tool, lost))
 		return Answer{}, tx.attempt.aborted()
 	}
+	tx.giveAnswer(c)
 	return c.result()
 }
 
@@ -252,99 +256,4 @@ func (c *call) result() (Answer, error) {
 	default:
 		return a, &CallError{Tool: c.tool, Cause: c.answer.Error}
 	}
-}
-
-type stepKey struct{ name, input, inputTypes string }
-
-// A step is one occurrence of a name and an input in a run.
-type step struct {
-	stepKey
-	run    uint32 // the last that came to it
-	result []byte // nil until it has succeeded
-}
-
-// Step runs something slow or costly, usually a model call,
-// and remembers its result for the rest of the attempt. In a repair, the n-th step with
-// the same name and input returns that result without calling fn. So input must
-// hold everything that fn depends on. Both input and result must marshal to JSON
-// without loss. An error is not remembered. Nor is a step during which the run starts
-// a call: fn may have made that call, and a repair must make it too.
-//
-// In a submitted workflow the result is also sent to the cluster, for the next worker if this one dies.
-func Step[T any](ctx context.Context, tx *Tx, name string, input any, fn func(context.Context) (T, error)) (T, error) {
-	var value T
-	tx.inProgress.Add(1)
-	defer tx.inProgress.Add(-1)
-	inputJSON, inputTypes, err := encodeIdentity(input)
-	if err != nil {
-		return value, fmt.Errorf("the input of step %s: %w", name, err)
-	}
-	index, result, err := tx.recall(ctx, stepKey{name, inputJSON, inputTypes})
-	if err != nil {
-		return value, err
-	}
-	key, recorded := tx.recorded("step", name, inputJSON, inputTypes)
-	if result == nil && recorded != nil && decode(recorded, new(T)) == nil { // newer code may want another type
-		result = recorded
-	}
-	noted := notedStep{name: name, input: inputJSON, reused: result != nil, afterCalls: tx.callsSoFar()}
-	if result == nil {
-		start, callsBefore := time.Now(), tx.callCount()
-		fresh, err := fn(ctx)
-		if err != nil {
-			return value, err
-		}
-		if result, err = encode(fresh); err != nil {
-			return value, fmt.Errorf("the result of step %s: %w", name, err)
-		}
-		noted.took = time.Since(start)
-		tx.remember(index, key, result, noted.took, callsBefore)
-	}
-	noted.result = result
-	tx.noteStep(noted)
-	// Every run decodes a copy of its own, so all of them see the same value.
-	if err := decode(result, &value); err != nil {
-		return value, fmt.Errorf("the result of step %s: %w", name, err)
-	}
-	return value, nil
-}
-
-// recall finds this occurrence of a step among the attempt's, and returns its result if that is known.
-func (tx *Tx) recall(ctx context.Context, key stepKey) (index int, result []byte, err error) {
-	t := tx.attempt
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if err := tx.usable(ctx); err != nil {
-		return 0, nil, err
-	}
-	if tx.run > 1 {
-		for i := range t.steps {
-			if s := &t.steps[i]; s.run != tx.run && s.stepKey == key {
-				s.run = tx.run
-				return i, s.result, nil
-			}
-		}
-	}
-	t.steps = append(withRoom(t.steps), step{stepKey: key, run: tx.run})
-	return len(t.steps) - 1, nil, nil
-}
-
-func (tx *Tx) callCount() int {
-	tx.attempt.mu.Lock()
-	defer tx.attempt.mu.Unlock()
-	return tx.effectsSoFar()
-}
-
-// effectsSoFar counts what a step's body may have done that a repair must do too.
-func (tx *Tx) effectsSoFar() int { return len(tx.calls) + len(tx.submissions) }
-
-func (tx *Tx) remember(index int, key, result []byte, took time.Duration, callsBefore int) {
-	t := tx.attempt
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if tx.effectsSoFar() == callsBefore {
-		t.steps[index].result = result
-		t.record(key, result)
-	}
-	t.slowestStep = max(t.slowestStep, took)
 }

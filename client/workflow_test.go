@@ -246,6 +246,7 @@ func TestABranchThatHearsOfItsOwnWinSecondHandStillWins(t *testing.T) {
 		if r.wantValue(1).Repeat {
 			s.Error("marked as a repeat")
 		}
+		s.expect(`abort{}`) // which follows any commit that nobody waits for, and changes nothing now
 	})
 }
 
@@ -264,6 +265,7 @@ func TestOneBranchInDoubtPutsTheWorkflowInDoubt(t *testing.T) {
 		s.expect(`abort{}`).aborts()
 		s.expect(commitOne)
 		r.cancel()
+		s.expect(`abort{}`)
 		if !is[*client.UnknownOutcomeError](r.wait()) {
 			s.Errorf("got %v", r.err)
 		}

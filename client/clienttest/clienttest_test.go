@@ -131,7 +131,7 @@ func sell(id string, think func()) func(context.Context, *client.Tx) (int, error
 		if _, err := client.Call[any](ctx, tx, "charge", client.Args{"account": "customer/9", "amount": 10, "memo": id}); err != nil {
 			return 0, err
 		}
-		if _, err := client.Step(ctx, tx, "think", nil, func(context.Context) (any, error) { think(); return nil, nil }); err != nil {
+		if _, err := client.PureStep(ctx, tx, "think", nil, func(context.Context) (any, error) { think(); return nil, nil }); err != nil {
 			return 0, err
 		}
 		_, err = client.Call[any](ctx, tx, "put", client.Args{"key": "stock/5", "value": stock - 1})

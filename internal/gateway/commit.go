@@ -147,6 +147,9 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 		if err := t.addReadDigests(ctx, seal); err != nil {
 			return err
 		}
+		if r.NeedsWorker {
+			t.returnAfterYes(seal)
+		}
 		if err := t.confirmBalances(ctx, seal); err != nil {
 			return err
 		}

@@ -169,6 +169,17 @@ func (t *Attempt) wasRefusedBefore(c *Call) bool {
 	return c.reversible != nil && slices.ContainsFunc(t.refusedBefore, func(name []byte) bool { return callName(name) == t.name(c) })
 }
 
+// returnAfterYes has the log send a seal back once it is approved, as it does one with reads to repeat. A submitted
+// workflow is then given a worker, which is there at the commit. Otherwise:
+//
+//	an agent pays, and is to store its history after the commit     the yes commits it with no worker
+//	the next message finds a history without the payment            the agent pays again
+func (t *Attempt) returnAfterYes(seal *wire.Seal) {
+	if seal.Ask != nil {
+		seal.RereadAfter = new(t.rereadAfter)
+	}
+}
+
 // reread forgets the opaque reads from before a yes, so that the review makes them again.
 func (t *Attempt) reread(ctx context.Context, stale *wire.Stale) error {
 	if stale.Yes == 0 {

@@ -23,7 +23,8 @@ func testSubmitted(t *testing.T, binary string, command []string) {
 		shop := newShop(t)
 		rig := startWith(t, binary, shop.config(time.Minute)+WireTool, cluster.Options{Homes: 1})
 		play(t, rig, shop, rig.RequireTokens(t, "agents"),
-			submitAndResult, badSubmissions, aFailureIsValidatedAndFinal, children, aStepThatSubmitsIsNotRemembered, slotsAndStopping, cancelling, aGrantOutlivesItsGateway)
+			submitAndResult, badSubmissions, aFailureIsValidatedAndFinal, children, aStepThatSubmitsIsNotRemembered, branchesThatChangePlacesAfterAPause,
+			slotsAndStopping, cancelling, aGrantOutlivesItsGateway)
 	})
 	t.Run("history", func(t *testing.T) {
 		shop := newShop(t)
@@ -358,7 +359,7 @@ func approvalAndARepairElsewhere(p *troupe) {
 	run := func(f fn, stock int, note string) {
 		f.call("charge", p.text("fee"))
 		equal(p.t, "the stock", f.call("get", p.key()), stock)
-		f.call("wire", p.text(f.step("note", nil, note).(string)))
+		f.call("wire", p.text(f.pureStep("note", note).(string)))
 		f.finish(stock)
 	}
 	first := p.worker(0)

@@ -237,6 +237,6 @@ func (s session) Call(ctx context.Context, tool string, arguments []byte) (Answe
 }
 
 func (s session) Model(ctx context.Context, name string, think func(context.Context) error) error {
-	_, err := client.Step(ctx, s.tx, name, nil, func(ctx context.Context) (bool, error) { return true, think(ctx) })
+	_, err := client.PureStep(ctx, s.tx, name, nil, func(ctx context.Context) (bool, error) { return true, think(ctx) })
 	return err
 }

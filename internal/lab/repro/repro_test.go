@@ -52,9 +52,6 @@ func TestRewindNotStopped(t *testing.T) {
 }
 
 func TestStaleStep(t *testing.T) {
-	if knownbug.Open(t, "stale-step") {
-		return
-	}
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_steps.py step_reads_a_global tx_step_reads_a_closure recorded_reads_a_global",
 		"$SCRIPTS/run.sh $SLUICE py_steps.py captured_choice_among_captured captured_class captured_library_function",
@@ -85,9 +82,6 @@ func TestUnfinishedFunctions(t *testing.T) {
 }
 
 func TestApprovalLosesHistory(t *testing.T) {
-	if knownbug.Open(t, "approval-loses-history") {
-		return
-	}
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_agents.py history_is_lost_after_an_approval after_commit_and_stream_after_an_approval",
 		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs after_commit_after_an_approval",
@@ -95,9 +89,6 @@ func TestApprovalLosesHistory(t *testing.T) {
 }
 
 func TestSkippedWrite(t *testing.T) {
-	if knownbug.Open(t, "skipped-write") {
-		return
-	}
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_steps.py step_changes_its_input",
 		"$SCRIPTS/run.sh $SLUICE py_agents.py tool_that_fills_a_library_object",
@@ -118,9 +109,6 @@ func TestLoneCallArguments(t *testing.T) {
 }
 
 func TestNestedStep(t *testing.T) {
-	if knownbug.Open(t, "nested-step") {
-		return
-	}
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_steps.py nested_step_shares_its_result pause_in_a_step_gets_the_last_answer",
 		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs nested_step_shares_its_result pause_in_a_step_gets_the_last_answer",
@@ -128,9 +116,6 @@ func TestNestedStep(t *testing.T) {
 }
 
 func TestStaleRefusalReason(t *testing.T) {
-	if knownbug.Open(t, "stale-refusal-reason") {
-		return
-	}
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_functions.py stale_reason_of_a_refusal",
 		"$SCRIPTS/run.sh $SLUICE py_functions.py stale_reason_over_mcp",
@@ -138,9 +123,6 @@ func TestStaleRefusalReason(t *testing.T) {
 }
 
 func TestApprovalNotWithdrawn(t *testing.T) {
-	if knownbug.Open(t, "approval-not-withdrawn") {
-		return
-	}
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_records.py cancelled_approval_of_a_record_commits",
 		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs cancelled_approval_of_a_record_commits",
@@ -148,9 +130,6 @@ func TestApprovalNotWithdrawn(t *testing.T) {
 }
 
 func TestStubRuns(t *testing.T) {
-	if knownbug.Open(t, "stub-runs") {
-		return
-	}
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py stub_without_source_runs")
 }
 
@@ -163,9 +142,6 @@ func TestCallJoinsAnother(t *testing.T) {
 }
 
 func TestUnfinishedAgent(t *testing.T) {
-	if knownbug.Open(t, "unfinished-agent") {
-		return
-	}
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs agent_error_is_caught agent_stream_is_unread unadapted_agent",
 		"$SCRIPTS/run.sh $SLUICE py_agents.py unadapted_agent_inside_an_adapted_one",
@@ -188,9 +164,6 @@ func TestUndoGetsAnotherDefault(t *testing.T) {
 }
 
 func TestErrorForACommit(t *testing.T) {
-	if knownbug.Open(t, "error-for-a-commit") {
-		return
-	}
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py error_for_a_committed_submission")
 }
 
@@ -199,16 +172,10 @@ func TestMcpSaysStartOver(t *testing.T) {
 }
 
 func TestRefusedWorkerTakesWork(t *testing.T) {
-	if knownbug.Open(t, "refused-worker-takes-work") {
-		return
-	}
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py refused_worker_fails_submissions")
 }
 
 func TestTaskGroupIsFinal(t *testing.T) {
-	if knownbug.Open(t, "task-group-is-final") {
-		return
-	}
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py task_group_fails_a_submission_for_good")
 }
 

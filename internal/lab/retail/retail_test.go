@@ -82,7 +82,7 @@ func (w traffic) draw(seed uint64) (all []conversation) {
 func (c conversation) play(ctx context.Context, tx *client.Tx, steps *atomic.Int64) error {
 	var seen []int
 	think := func(i int) error {
-		_, err := client.Step(ctx, tx, fmt.Sprint("turn ", i), seen, func(context.Context) (any, error) {
+		_, err := client.PureStep(ctx, tx, fmt.Sprint("turn ", i), seen, func(context.Context) (any, error) {
 			steps.Add(1)
 			time.Sleep(c.pauses[i])
 			return nil, nil

@@ -12,7 +12,6 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"sluice/client"
-	"sluice/internal/lab/knownbug"
 	"sluice/sdk/scenarios"
 )
 
@@ -88,9 +87,6 @@ func (s *stage) statusWithin(patience time.Duration, tool string, arguments obje
 }
 
 func TestAbortWithdrawsARequestForAnApprovalThatWasConfiguredLater(t *testing.T) {
-	if knownbug.Open(t, "approval-not-withdrawn") {
-		return
-	}
 	t.Parallel()
 	s := startAskingShop(t, strings.Replace(scenarios.WireTool, "approval = \"1h\"\n", "", 1))
 	s.call("abort", nil, statusAborted)

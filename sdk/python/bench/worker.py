@@ -94,7 +94,7 @@ class Branch:
         may_rethink = self.shape["rethink"]
         for index, step in enumerate(self.shape["steps"]):
             if self.plan["think"]:
-                await tx.step(str(index), None, partial(self.pause, index))
+                await tx.step(str(index), None, partial(self.pause, index), pure=True)
             made = await self.call(tx, index, step["verb"])
             self.steps.append(made)
             if may_rethink and index < len(seen) and any(made[f] != seen[index][f] for f in ("value", "refused")):

@@ -21,6 +21,7 @@ def report(order, text, kind="events"):
     urllib.request.urlopen(f"{url}/{kind}/{order}", text.encode()).close()
 
 
+@sluice.recorded
 def note(order: str) -> str:
     """Is the agent's own, and never gives the same result."""
     report(order, "note")

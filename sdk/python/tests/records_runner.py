@@ -126,9 +126,9 @@ async def workflow(tx, job, script):
             [thread.start() for thread in threads]
             [thread.join() for thread in threads]
         elif ASYNC:
-            await tx.step("think", answers, lambda: asyncio.to_thread(think))
+            await tx.step("think", answers, lambda: asyncio.to_thread(think), pure=True)
         else:
-            tx.step("think", answers, think)
+            tx.step("think", answers, think, pure=True)
     return answers
 
 

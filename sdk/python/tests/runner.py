@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import dataclasses
 import itertools
 import json
@@ -115,6 +116,10 @@ def think(tx, function, order):
     for call in order.get("calls") or ():
         with ThreadPoolExecutor(1) as pool:  # whose thread shares no context with the step
             pool.submit(tx.call, call["tool"], function.arguments(call), repeat=True).result()
+    if order.get("changes_input"):
+        order["input"]["changed"] = True
+    if "inner" in order:
+        return tx.step(order["inner"], None, lambda: order["value"], pure=True)
     return tx.submit(order["submits"], order["value"]) if "submits" in order else order.get("value")
 
 
@@ -124,9 +129,14 @@ def pause_or_submit(tx, order):
     return try_call(partial(tx.submit, order["name"], order.get("input"), delay=order.get("delay_ms", 0) / 1000))
 
 
+def step(tx, order, body):
+    call = partial(tx.step, order["name"], expand(order.get("input")), body, pure=order.get("pure", False))
+    return contextvars.copy_context().run(call) if order.get("branch") else call()  # as a task has its own context
+
+
 def perform(tx, function, order):
     if order["op"] == "step":
-        return [try_call(tx.step, order["name"], expand(order.get("input")), partial(think, tx, function, order))]
+        return [try_call(step, tx, order, partial(think, tx, function, order))]
     started = [
         try_call(partial(tx.start, repeat=True), call["tool"], function.arguments(call)) for call in order["calls"]
     ]
@@ -163,12 +173,16 @@ async def think_async(tx, function, order):
         await asyncio.sleep(3600)
     for call in order.get("calls") or ():
         await tx.call(call["tool"], function.arguments(call), repeat=True)
+    if order.get("changes_input"):
+        order["input"]["changed"] = True
+    if "inner" in order:
+        return await tx.step(order["inner"], None, lambda: asyncio.sleep(0, order["value"]), pure=True)
     return tx.submit(order["submits"], order["value"]) if "submits" in order else order.get("value")
 
 
 def perform_async(tx, function, order):
     if order["op"] == "step":
-        work = [tx.step(order["name"], expand(order.get("input")), partial(think_async, tx, function, order))]
+        work = [step(tx, order, partial(think_async, tx, function, order))]
     else:
         work = [tx.call(call["tool"], function.arguments(call), repeat=True) for call in order["calls"]]
     return asyncio.gather(*work, return_exceptions=True)

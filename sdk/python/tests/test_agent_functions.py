@@ -84,9 +84,9 @@ def test_a_tool_that_writes_within_a_transactional_function_writes_again_in_a_re
 
 
 def test_a_graph_of_ones_own_records_its_tools(app, order):
-    middleware, notes = SluiceMiddleware(app.client, ["get"]), itertools.count()  # a list would be a write
+    middleware, notes = SluiceMiddleware(app.client, ["get"]), itertools.count()
     model = chat_model([[("note", {}), ("get", order.key())], meanwhile(lambda: order.overwrite(20), "10"), "20"])
-    note = tool("note", description="Notes.")(lambda: next(notes))
+    note = tool("note", description="Notes.")(sluice.recorded(lambda: next(notes)))
     graph = StateGraph(MessagesState)
     graph.add_node("model", lambda state: {"messages": [model.invoke(state["messages"])]})
     graph.add_node("tools", ToolNode([note, *middleware.tools], wrap_tool_call=middleware.wrap_tool_call))

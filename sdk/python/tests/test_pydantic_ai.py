@@ -233,14 +233,14 @@ def test_a_tool_whose_variable_came_from_a_stale_read_is_run_again(run, make, or
     assert (run(function).value, prices) == ("5", [10, 20])
 
 
-@pytest.mark.parametrize("how", ["context", "unrecorded"])
+@pytest.mark.parametrize("how", ["context", "closure"])
 def test_a_tool_that_changes_the_workflows_variables_is_run_again(run, make, order, how):
     cart = []
 
     def with_context(context: RunContext[list]) -> None:
         context.deps.append("crate")
 
-    add = Tool(with_context if how == "context" else sluice.unrecorded(lambda: cart.append("crate")), name="add")
+    add = Tool(with_context if how == "context" else lambda: cart.append("crate"), name="add")
     agent = make([("add", {})], [("get", order.key())], meanwhile(lambda: order.overwrite(20), "10"), "20", tools=[add])
 
     async def function():

@@ -55,7 +55,7 @@ func (j job) run(ctx context.Context, c *client.Client, permit <-chan struct{}) 
 	result, err := client.Run(ctx, c, client.Workflow{ID: j.ID, MaxAttempts: 100}, func(ctx context.Context, tx *client.Tx) (answers [][]any, err error) {
 		for _, step := range j.Script {
 			if step.Call == nil {
-				_, err = client.Step(ctx, tx, "think", answers, func(context.Context) (struct{}, error) {
+				_, err = client.PureStep(ctx, tx, "think", answers, func(context.Context) (struct{}, error) {
 					emit(event{"event": "thinking", "job": j.Job})
 					return <-permit, nil
 				})

@@ -30,6 +30,9 @@ type order struct {
 	MaxAttempts           int  `json:"max_attempts"`
 	BeginFirst            bool `json:"begin_first"`
 	Calls                 []call
+	Pure, Branch          bool
+	Inner                 string
+	ChangesInput          bool `json:"changes_input"`
 	Background            bool
 	Slots                 int
 	DelayMs               int   `json:"delay_ms"`
@@ -200,9 +203,19 @@ type result struct {
 
 // perform runs a step, or makes calls at once.
 func (r *runner) perform(ctx context.Context, tx *client.Tx, o order, lastValue any) []result {
+	if o.Op == "step" && o.Branch {
+		o.Branch = false
+		results := make(chan []result)
+		go func() { results <- r.perform(ctx, tx, o, lastValue) }()
+		return <-results
+	}
 	if o.Op == "step" {
+		step := client.Step[any]
+		if o.Pure {
+			step = client.PureStep[any]
+		}
 		// The body's calls use the function's context, as those of a closure easily do.
-		value, err := client.Step(ctx, tx, o.Name, expand(o.Input), func(context.Context) (any, error) { return r.think(ctx, tx, o) })
+		value, err := step(ctx, tx, o.Name, expand(o.Input), func(context.Context) (any, error) { return r.think(ctx, tx, o) })
 		return []result{{value, err}}
 	}
 	if o.Op == "pause" {
@@ -231,6 +244,12 @@ func (r *runner) think(ctx context.Context, tx *client.Tx, o order) (any, error)
 		if _, err := c.make(ctx, tx, nil); err != nil {
 			return nil, err
 		}
+	}
+	if o.ChangesInput {
+		o.Input.(object)["changed"] = true
+	}
+	if o.Inner != "" {
+		return client.PureStep(ctx, tx, o.Inner, nil, func(context.Context) (any, error) { return o.Value, nil })
 	}
 	if o.Submits != "" {
 		return tx.Submit(ctx, client.Submission{Name: o.Submits, Input: o.Value})

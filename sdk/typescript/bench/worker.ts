@@ -123,7 +123,7 @@ class Branch {
   async #makeSteps(tx: Tx, seen: Step[]): Promise<string> {
     let mayRethink = this.workflow.shape.rethink;
     for (const [index, step] of this.workflow.shape.steps.entries()) {
-      if (this.plan.think) await tx.step(String(index), null, (signal) => this.#pause(index, signal));
+      if (this.plan.think) await tx.step(String(index), null, (signal) => this.#pause(index, signal), { pure: true });
       const made = await this.#call(tx, index, step.verb);
       this.#steps.push(made);
       if (mayRethink && seen[index] && (made.value !== seen[index].value || made.refused !== seen[index].refused)) {

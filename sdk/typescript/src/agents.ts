@@ -54,7 +54,10 @@ export function separateTasks<T>(fn: () => T): T {
 export class Agents {
   /** The model requests that have no whole response, by input, with the reason. A retry that succeeds clears one. */
   readonly unanswered = new Map<string, string>();
+  /** Counts the turns that are being prepared, and have not asked their model yet. */
+  turnsBegun = 0;
   readonly #turns: Turn[] = [];
+  #unusableAnswer?: string;
   readonly #uses = new Map<string, ToolUse>(); // by id, the latest, since some models reuse ids
 
   private constructor(readonly run: Run) {
@@ -80,6 +83,11 @@ export class Agents {
 
   changed(use: ToolUse): boolean {
     return use.calls.some((call) => this.run.mayHaveChanged(call));
+  }
+
+  /** An agent's final answer has turned out to be an error. */
+  noteUnusableAnswer(reason: string): void {
+    this.#unusableAnswer ??= reason;
   }
 
   /** Returns the call that has an id, if a model of this run asked for it. */
@@ -140,7 +148,8 @@ export class Agents {
   }
 
   #unfinished(): string | undefined {
-    const [reason] = [...this.unanswered.values(), ...this.#turns.flatMap((turn) => turn.open?.() ?? [])];
+    const early = this.turnsBegun > 0 ? "it had not asked its model yet, or its stream was not read" : undefined;
+    const [reason = this.#unusableAnswer ?? early] = [...this.unanswered.values(), ...this.#turns.flatMap((turn) => turn.open?.() ?? [])];
     return reason && `an agent did not finish: ${reason}`;
   }
 }

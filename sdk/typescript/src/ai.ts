@@ -10,22 +10,23 @@ import { isDeepStrictEqual } from "node:util";
 import { jsonSchema, type LanguageModel, type Tool, type ToolExecutionOptions, type ToolSet } from "ai";
 import { Agents, type ToolUse } from "./agents.js";
 import { abortTool, recordModel } from "./ai_model.js";
-import { digest } from "./assignment.js";
 import type { Client } from "./client.js";
 import { trackRuns } from "./current.js";
 import { AbortedError, BadKey, CallError, describe, Refused, RefusedError, SluiceError } from "./errors.js";
 import type { HostedFunction } from "./functions.js";
-import { copy, decode, encode } from "./json.js";
+import { decode, encode } from "./json.js";
 import { requireRun } from "./provisional.js";
 import { jsonSchemaOf } from "./schema.js";
+import type { StepOptions } from "./steps.js";
 import { Placeholder } from "./tx.js";
+import { adaptedTools, unwatched } from "./unadapted.js";
 
 export { separateTasks } from "./agents.js";
 
 trackRuns();
 
 const kind = Symbol("how a tool is run");
-type Marked = Tool & { [kind]?: "sluice" | "unrecorded" };
+type Marked = Tool & { [kind]?: "sluice" | "recorded" | "pure" };
 
 /** Makes tools of an app's functions. */
 export function tools(...functions: HostedFunction<any, any>[]): ToolSet {
@@ -50,9 +51,12 @@ export function catalogTools(client: Client, names = client.tools.map((tool) => 
   return Object.fromEntries(entries);
 }
 
-/** Has a tool run again in every run. Use it for a tool that changes a variable of the workflow. */
-export function unrecorded<T extends Tool>(tool: T): T {
-  return { [kind]: "unrecorded", ...tool };
+/**
+ * Makes each call of a tool a step. Use it for one that is slow or costly. A later run may skip the tool,
+ * so it must leave nothing behind but its result, which must be plain data.
+ */
+export function recordedTool<T extends Tool>(tool: T, { pure }: StepOptions = {}): T {
+  return { ...tool, [kind]: pure ? "pure" : "recorded" };
 }
 
 const watched = new AsyncLocalStorage<boolean>();
@@ -63,13 +67,21 @@ function sluiceTool(description: string, schema: object, call: (input: any) => P
     const error = new SluiceError("INVALID", "an agent with Sluice's tools needs its settings to pass through recorded(), or half of its work could commit");
     return requireRun("an agent with Sluice's tools").abort(error); // the SDK would only tell the model of an error
   };
+  adaptedTools.add(execute);
   return { [kind]: "sluice", description, inputSchema: jsonSchema(schema), execute };
+}
+
+interface Output {
+  parseCompleteOutput(...args: any[]): Promise<unknown>;
 }
 
 interface Settings {
   model: LanguageModel;
   tools?: ToolSet;
   prepareStep?: (options: any) => any;
+  experimental_prepareStep?: (options: any) => any;
+  output?: Output;
+  experimental_output?: Output;
 }
 
 /** How an agent may end. */
@@ -79,8 +91,8 @@ export interface RecordedOptions {
 }
 
 /**
- * Returns settings for generateText, streamText or a ToolLoopAgent, under which model requests and the agent's own
- * tools' calls are recorded steps, and the workflow commits only if the agent finishes. Call it inside the workflow.
+ * Returns settings for generateText, streamText or a ToolLoopAgent, under which model requests
+ * are recorded steps, and the workflow commits only if the agent finishes. Call it inside the workflow.
  */
 export function recorded<const S extends Settings>(settings: S, { finalTools = [] }: RecordedOptions = {}): S {
   const agents = Agents.of(requireRun("recorded"));
@@ -93,14 +105,29 @@ export function recorded<const S extends Settings>(settings: S, { finalTools = [
     return bound;
   };
   const prepareStep = async (options: unknown) => {
-    const prepared = await settings.prepareStep!(options);
+    agents.turnsBegun++;
+    const prepared = await (settings.prepareStep ?? settings.experimental_prepareStep)?.(options);
     return prepared?.model && !ours.has(prepared.model) ? { ...prepared, model: record(prepared.model) } : prepared;
   };
   const own = Object.entries(settings.tools ?? {}).map(([name, tool]) => [name, watch(agents, name, tool, final.has(name), inWorkflow)]);
   const tools = { ...Object.fromEntries(own), [abortTool]: abortWorkflow(agents) };
   // By default streamText prints every error. A pause or an abort is the workflow's to report.
   const onError = ({ error }: { error: unknown }) => void (error instanceof AbortedError || console.error(error));
-  return { onError, ...settings, model: record(settings.model), tools, prepareStep: settings.prepareStep && prepareStep };
+  const output = settings.output ?? settings.experimental_output;
+  return { onError, ...settings, model: record(settings.model), tools, prepareStep, ...(output && { output: watchOutput(agents, output) }) };
+}
+
+/** An answer that does not fit the output's schema ends the agent with an error, after its last response has been heard. */
+function watchOutput(agents: Agents, output: Output): Output {
+  const parseCompleteOutput = async (...args: unknown[]) => {
+    try {
+      return await output.parseCompleteOutput(...args);
+    } catch (error) {
+      agents.noteUnusableAnswer(describe(error));
+      throw error;
+    }
+  };
+  return Object.assign(Object.create(output), { parseCompleteOutput });
 }
 
 const ours = new WeakSet<object>();
@@ -143,6 +170,8 @@ function watch(agents: Agents, name: string, tool: Marked, final: boolean, inWor
     return inWorkflow(() => agents.execute(use, () => run(use, input, options))).catch((error) => refusalOf(agents, error));
   };
 
+  adaptedTools.add(execute);
+
   const toModelOutput: Tool["toModelOutput"] = async (call) => {
     const output = await present(tool, call);
     const use = agents.use(call.toolCallId);
@@ -152,27 +181,11 @@ function watch(agents: Agents, name: string, tool: Marked, final: boolean, inWor
   return { ...tool, needsApproval: undefined, execute, toModelOutput } as Tool;
 }
 
-/** Runs a tool that is not Sluice's as a step, unless it turns out to use Sluice, when it is workflow code. */
-async function runOwn(agents: Agents, use: ToolUse, tool: Marked, input: unknown, options: ToolExecutionOptions): Promise<unknown> {
-  const { run } = agents;
-  const call = async () => lastOf(await tool.execute!(input, options));
-  if (tool[kind] === "unrecorded" || options.experimental_context !== undefined) return call();
-
-  // One tool keeps the stock in a variable, and another works out a price from that. So the input has all that the run was told.
-  const told = run.told();
-  let fresh: { value: unknown; activity: string; plain: boolean } | undefined;
-  const body = async () => {
-    const activity = run.activity();
-    fresh = { value: await call(), activity, plain: true };
-    try {
-      return copy(fresh.value, "the result");
-    } catch {
-      fresh.plain = false;
-      return undefined;
-    }
-  };
-  const result = await run.stepIf(`tool ${use.tool}`, digest(use.id, use.argumentsJson, ...told), body, () => fresh!.plain && run.activity() === fresh!.activity);
-  return fresh ? fresh.value : result;
+/** Runs a tool that is not Sluice's. It is workflow code, unless its author has made it a step. */
+function runOwn(agents: Agents, use: ToolUse, tool: Marked, input: unknown, options: ToolExecutionOptions): Promise<unknown> {
+  const call = async () => lastOf(await unwatched(tool.execute!).call(tool, input, options));
+  if (!tool[kind]) return call();
+  return agents.run.step(`tool ${use.tool}`, [use.id, use.argumentsJson], call, { pure: tool[kind] === "pure" });
 }
 
 /** A tool may yield preliminary results. Only its last is kept. */

@@ -38,6 +38,7 @@ class Exchange {
     private readonly model: Model,
     private readonly request: Request,
   ) {
+    agents.turnsBegun = Math.max(agents.turnsBegun - 1, 0); // a retry has no turn of its own
     agents.check();
     this.#prompt = digest(toJson(request.prompt));
     const results = request.prompt.flatMap((message) => (message.role === "tool" ? message.content : [])).filter((part) => part.type === "tool-result");
@@ -100,7 +101,7 @@ class Exchange {
     const input = digest(this.model.provider, toJson(settings));
     this.agents.unanswered.set(this.#prompt, "a model request had not been answered");
     try {
-      return await this.agents.run.stepIf(`${kind} ${this.model.modelId}`, input, ask, () => true);
+      return await this.agents.run.callStep({ name: `${kind} ${this.model.modelId}`, input, fn: ask, pure: true, isModelRequest: true });
     } catch (error) {
       this.agents.unanswered.set(this.#prompt, `its last model request failed: ${describe(error)}`);
       throw error;

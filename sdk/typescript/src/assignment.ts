@@ -26,9 +26,8 @@ export class Assignment {
     this.recorded = new Map(given.steps.map((step) => [Buffer.from(step.key).toString("hex"), step.resultJson]));
   }
 
-  /** Notes a step's result to be sent, and reports whether it has. One that would come back as something else is left out. */
-  record(name: string, key: string, result: unknown): boolean {
-    const resultJson = result === undefined ? "" : survivesJson(result) ? encode(result, name) : undefined;
+  /** Notes a step's result to be sent, and reports whether it has. One that has no JSON is left out. */
+  record(name: string, key: string, resultJson: string | undefined): boolean {
     if (resultJson === undefined || Buffer.byteLength(resultJson) > maxRecordedBytes) {
       const why = resultJson === undefined ? "it is not plain JSON" : `it has over ${maxRecordedBytes} bytes`;
       if (!warned.has(name)) process.emitWarning(`sluice: the result of step ${name} is not recorded, so another worker would repeat it: ${why}`);
@@ -48,6 +47,11 @@ export class Assignment {
       stream.enqueue(request, () => this.unsaved.delete(request));
     }
   }
+}
+
+/** Returns a step's result as JSON, or undefined if that would come back as something else. */
+export function resultJsonOf(result: unknown): string | undefined {
+  return result === undefined ? "" : survivesJson(result) ? encode(result, "a step's result") : undefined;
 }
 
 /** Is for a value that `copy` has accepted. A member that is undefined counts as missing. */

@@ -4,6 +4,7 @@ import { AbortedError, causeOf, CommitRefusedError, describe, fromWire, SluiceEr
 import * as pb from "./gen/sluice_pb.js";
 import { describeSteps } from "./history.js";
 import { heartbeatMs } from "./link.js";
+import type { StepResult } from "./steps.js";
 import type { Body, Handler, Stream } from "./stream.js";
 import { type Call, Run } from "./tx.js";
 import type { Job, Attempt } from "./workflow.js";
@@ -19,8 +20,9 @@ const decidedCause = new Error("an attempt of it has been decided"); // shared, 
 const maxMs = 2 ** 31 - 1; // that both a timer and the wire can hold
 
 /**
- * A commit is never withdrawn. It is resent until it is answered, even after the
- * attempt's life has ended, because only its answer says what happened.
+ * A commit is resent until it is answered, because only its answer says what happened. If the attempt's life ends
+ * meanwhile, an abort follows it. The commit may be waiting for a person, which a worker cannot know, and a yes
+ * would commit it hours later. The abort's answer says whether the commit came first.
  */
 export interface Commit {
   resultJson: string;
@@ -40,7 +42,7 @@ export class OpenAttempt {
   readonly life: Context;
   readonly begun = new Latch(); // a Begin has been acknowledged
   readonly ended = new Latch(); // there is nothing more to send or to learn
-  readonly steps = new Map<string, unknown>();
+  readonly steps = new Map<string, StepResult>();
   slowestStepMs = 0;
   details?: boolean; // whether the cluster records them, once Begin has said
   run = new Run(this);
@@ -78,7 +80,7 @@ export class OpenAttempt {
     const stream = this.#stream && !this.#stream.life.over ? this.#stream : this.job.link.stream; // it stays with a gateway that still serves
     if (life.over) this.life.cancel(life.cause);
     if (this.#incarnations > 0 && this.#lease !== lease) this.life.cancel(new SluiceError("LEASE_LOST", "the worker's lease expired", true));
-    const doomed = this.#phase === "aborting" || (this.life.over && (!this.mayCommit() || this.#needsApproval()));
+    const doomed = this.#phase === "aborting" || this.life.over;
     const paused = !!this.job.assignment?.question; // so it is left open
     if (life.over || (doomed && (paused || this.#incarnations === 0))) return this.#end();
     if (!stream) return;
@@ -131,11 +133,6 @@ export class OpenAttempt {
 
   get #name(): { workflow: string; attempt: number } {
     return { workflow: this.job.id, attempt: this.info.id };
-  }
-
-  /** If the caller gives up on such a run, it is aborted: otherwise a yes would commit it hours later. */
-  #needsApproval(): boolean {
-    return this.run.calls.some((call) => this.job.tools.get(call.tool)?.needsApproval);
   }
 
   #hasRequest(): boolean {
@@ -232,6 +229,7 @@ export class OpenAttempt {
       resultJson: commit.resultJson,
       decline: commit.decline,
       submissions: this.run.submissions,
+      needsWorker: this.run.submitted && this.run.afterCommit.length + this.run.streams.size > 0,
       steps: this.details ? describeSteps(this.run.notedSteps) : [],
       slowestStepMs: milliseconds(this.slowestStepMs),
     };

@@ -1,14 +1,13 @@
 // Workflows that can be submitted by name, and the steps and pauses of the current one. docs/durable.md is the guide.
 import type { App } from "./app.js";
-import { digest } from "./assignment.js";
 import { currentTx } from "./current.js";
 import { SluiceError } from "./errors.js";
 import { currentInvocation } from "./host.js";
 import { decode, encode } from "./json.js";
 import { parse, type Schema } from "./schema.js";
 import type { Offer } from "./server.js";
+import type { StepOptions } from "./steps.js";
 import type { Status, SubmitOptions } from "./submissions.js";
-import type { Run } from "./tx.js";
 import { checkInput, encodeResult } from "./values.js";
 import type { Options } from "./workflow.js";
 
@@ -80,16 +79,14 @@ export function defineWorkflow<In, Out, R>(app: App, name: string, schema: Schem
 
 /**
  * Calls something slow or costly, usually a model, and records its result. A repair, or the next worker of a submitted
- * workflow, gets that result without the call if the input is the same. So the input must hold everything that fn
- * depends on: JavaScript cannot see what a function has captured. One that takes no parameter must be using such
- * values, so it is reused only while the run has been told the same. Outside a workflow this only calls fn.
+ * workflow, gets that result without the call if the input is the same, and so is all that the run has been given:
+ * see Tx.step. With pure, only the input is compared. Outside a workflow this only calls fn.
  */
-export function step<In, R>(name: string, input: In, fn: (input: In, signal: AbortSignal) => R | Promise<R>): Promise<R> {
+export function step<In, R>(name: string, input: In, fn: (input: In, signal: AbortSignal) => R | Promise<R>, options?: StepOptions): Promise<R> {
   if (typeof fn !== "function") throw new TypeError("a step is step(name, input, fn), where input holds all that fn depends on");
-  const run = currentTx() as Run | undefined;
-  if (!run) return (async () => fn(input, new AbortController().signal))();
-  const key = fn.length > 0 ? input : { input, told: digest(...run.told()) };
-  return run.step(name, key, (signal) => fn(input, signal));
+  const tx = currentTx();
+  if (!tx) return (async () => fn(input, new AbortController().signal))();
+  return tx.step(name, input, (signal) => fn(input, signal), options);
 }
 
 /** Is Tx.pause for the current workflow. */

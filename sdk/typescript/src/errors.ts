@@ -150,6 +150,9 @@ export function causeOf(error: unknown): SluiceError | undefined {
   for (const seen = new Set(); error instanceof Error && !seen.has(error); error = error.cause) {
     if (error instanceof SluiceError) return error;
     seen.add(error);
+    // As from Promise.any. Another attempt may succeed if that is so for any of its errors.
+    const passing = error instanceof AggregateError && error.errors.map(causeOf).find((cause) => cause?.retryable);
+    if (passing) return passing;
   }
   return undefined;
 }

@@ -124,12 +124,12 @@ export class Host {
   #accept(stream: Stream, welcome: pb.Welcome): void {
     [stream.welcome, stream.shortcuts] = [welcome, new Shortcuts(welcome)];
     for (const tool of welcome.tools) this.tools.set(tool.name, tool);
-    [this.refusal, this.#first] = [undefined, false];
+    [this.refusal, this.#first, this.link.outdated] = [undefined, false, false];
     this.#answered.set();
   }
 
   async #refuse(refusal: SluiceError): Promise<void> {
-    this.refusal = refusal;
+    [this.refusal, this.link.outdated] = [refusal, true];
     if (!this.#first) this.logger.warn(`sluice: this worker no longer offers its functions: ${refusal.message}`);
     this.#answered.set();
     const registration = this.#registration;

@@ -22,6 +22,7 @@ export type { Config } from "./link.js";
 export { afterCommit, provisional, Retraction } from "./provisional.js";
 export type { Schema } from "./schema.js";
 export type { ServeOptions, Server } from "./server.js";
+export type { StepOptions } from "./steps.js";
 export type { TlsOptions } from "./stream.js";
 export type { Schedule, Status, SubmitOptions } from "./submissions.js";
 export { type Answer, type CallOptions, type Change, Placeholder, type Tx } from "./tx.js";

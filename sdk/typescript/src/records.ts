@@ -7,6 +7,7 @@ import { currentInvocation } from "./host.js";
 import { decode, encode } from "./json.js";
 import { jsonSchemaOf, parse, type Schema } from "./schema.js";
 import type { Run } from "./tx.js";
+import { requireAdapter } from "./unadapted.js";
 import { currentUnit, type Kind, runAsUnit, type Unit } from "./unit.js";
 import { finished, refuseGenerator } from "./values.js";
 
@@ -161,7 +162,7 @@ function contentsOf(value: unknown): string | undefined {
 // It is not async, so that the run can tell whether the very promise that it tracks is awaited.
 function transact<T>(app: App, name: string, body: () => T | Promise<T>): Promise<T> {
   const run = currentTx() as Run | undefined;
-  if (run) return runAsUnit(run, name, body);
+  if (run) return runAsUnit(run, name, () => (requireAdapter(run, name), body()));
   const outer = currentInvocation.getStore()?.name;
   if (outer === undefined) return Promise.reject(app.outsideAWorkflow(`${name} was called`, "call it in app.run"));
   // A tool's function is no part of its workflow's run, so nothing would validate these reads or drop these writes.

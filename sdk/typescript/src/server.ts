@@ -87,7 +87,10 @@ export class Server {
   async #keepTaking(): Promise<void> {
     this.#taking?.cancel(null);
     const taking = (this.#taking = this.#link.life.child());
-    while (!taking.over && !this.#stopping) await this.#take(this.#slots, taking.signal).catch(() => taking.sleep(heartbeatMs));
+    while (!taking.over && !this.#stopping) {
+      if (this.#link.outdated) await taking.sleep(heartbeatMs);
+      else await this.#take(this.#slots, taking.signal).catch(() => taking.sleep(heartbeatMs));
+    }
   }
 
   async #take(slots: number, signal: AbortSignal): Promise<void> {
@@ -111,12 +114,13 @@ export class Server {
     this.#held.set(assignment, { ended, stop });
     try {
       if (!offer || this.#stopping) throw new ClosedError(); // it may have been granted to this lease's earlier server
+      if (this.#link.outdated) throw outdated();
       const fn = (tx: Tx) => offer.fn(tx, inputJson ? decode(inputJson) : undefined, id);
       const job = { ...offer, id, fn, inputJson, assignment, link: this.#link, tools: this.#tools, signal: stop.signal, maxAttempts: 1 };
       if ((await runJob(job)).repeat) throw new SluiceError("SUSPENDED", "its id had committed already");
     } catch (error) {
       if (error instanceof CommittedError) process.emitWarning(`sluice: ${error.message}`);
-      else if (!stop.signal.aborted) await this.#release(assignment, error);
+      else if (!stop.signal.aborted) await this.#release(assignment, this.#link.outdated ? outdated() : error);
     }
     this.#held.delete(assignment);
     ended.set();
@@ -134,6 +138,11 @@ export class Server {
     const released = question ? send(PAUSE, "").catch((error) => send(FAIL, `it could not pause: ${describe(error)}`)) : send(kindOf(failure), reason);
     await released.catch(() => {}); // the client has closed, so the lease's end frees the workflow
   }
+}
+
+/** A failure that says nothing about the workflow. */
+function outdated(): SluiceError {
+  return new SluiceError("UNAVAILABLE", "the cluster has refused its worker's functions", true);
 }
 
 function kindOf(failure: unknown): pb.Release_Kind {

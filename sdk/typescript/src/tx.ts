@@ -1,15 +1,17 @@
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { digest } from "./assignment.js";
 import { Latch } from "./context.js";
-import { recordActivity, startedCalls } from "./current.js";
+import { startedCalls } from "./current.js";
 import { AbortedError, CallError, describe, fromWire, RefusedError, SluiceError } from "./errors.js";
 import * as pb from "./gen/sluice_pb.js";
 import type { NotedStep } from "./history.js";
-import { copy, decode, encode, sameValue } from "./json.js";
+import { decode, encode, sameValue } from "./json.js";
+import { increment, type StepCall, type StepOptions, Steps } from "./steps.js";
 import type { Stream } from "./stream.js";
 import { type Schedule, submitRequest } from "./submissions.js";
 import { type Signature, Transcript } from "./transcript.js";
 import type { OpenAttempt } from "./attempt.js";
+import { requireAdapter } from "./unadapted.js";
 import { trackUnhandled } from "./unhandled.js";
 import { Work } from "./work.js";
 import type { Attempt } from "./workflow.js";
@@ -94,16 +96,17 @@ export interface Tx {
   tryCall(tool: string, args?: object, options?: CallOptions): Promise<Answer>;
 
   /**
-   * Runs something slow or costly, usually a model call, and
-   * remembers its result for the rest of the attempt. In a repair, the n-th step with the
-   * same name and input returns that result without calling fn. So input must hold
-   * everything that fn depends on. The input must be JSON, and the result plain data or
-   * Dates. An error is not remembered. Nor is a step during which the run starts a call:
-   * fn may have made that call, and a repair must make it too.
+   * Runs something slow or costly, usually a model call, and remembers its result for the rest of the attempt.
+   * In a repair, the n-th step with the same name and input returns that result without calling fn, if all that the
+   * run has been given is unchanged too: its answers, and its other steps' results. Whatever else fn depends on, such
+   * as the time, must be in input. The input must be JSON, and the result plain data or Dates.
+   *
+   * An error is not remembered. Nor is a step that changes its input, contains another, or during which the run starts
+   * a call or pauses, since a repair must do that too. Unless it is pure, no answer may arrive during it.
    *
    * In a submitted workflow a result that is plain JSON is also sent to the cluster, for the next worker.
    */
-  step<T>(name: string, input: unknown, fn: (signal: AbortSignal) => T | Promise<T>): Promise<T>;
+  step<T>(name: string, input: unknown, fn: (signal: AbortSignal) => T | Promise<T>, options?: StepOptions): Promise<T>;
 
   /** Whether the workflow was submitted by name. Only then does it outlive its worker, and may pause. */
   readonly submitted: boolean;
@@ -135,13 +138,15 @@ export class Run implements Tx {
   readonly onWithdrawal: (() => void)[] = [];
   readonly afterCommit: (() => unknown)[] = [];
   readonly documents = new Map<string, unknown>(); // by resource, the JSON of each record that its functions have seen
-  readonly #stepCounts = new Map<string, number>();
+  readonly #questionCounts = new Map<string, number>();
+  readonly #steps: Steps;
   readonly #owner: OpenAttempt;
   readonly #transcript?: Transcript;
   readonly #work = new Set<Work<unknown>>(); // the calls and steps that the function has not finished awaiting
   readonly #unhandled = new Set<Promise<unknown>>(); // rejected with a call's error
   /** Once it is set, the run ends with this error, whatever its function does. */
   declined?: { error: unknown };
+  #pauses = 0;
   #sealed = false;
   #usedAfterSeal = false;
 
@@ -152,6 +157,7 @@ export class Run implements Tx {
     transcript?: Transcript,
   ) {
     this.#owner = owner;
+    this.#steps = new Steps(this, owner);
     this.#transcript = transcript;
   }
 
@@ -187,36 +193,17 @@ export class Run implements Tx {
     return new Work(`a call of ${tool}`, this.#tryCall(tool, args, options), this.#work);
   }
 
-  step<T>(name: string, input: unknown, fn: (signal: AbortSignal) => T | Promise<T>): Promise<T> {
-    const activity = recordActivity.getStore();
-    const state = () => `${this.#effects()} ${activity?.()}`;
-    let before: string;
-    const body = (signal: AbortSignal) => {
-      before = state();
-      return fn(signal);
-    };
-    return this.stepIf(name, input, body, () => state() === before);
+  step<T>(name: string, input: unknown, fn: (signal: AbortSignal) => T | Promise<T>, options?: StepOptions): Promise<T> {
+    return this.callStep({ name, input, fn, pure: options?.pure });
   }
 
-  /** Is step, for a caller that knows best whether the result may be reused. */
-  stepIf<T>(name: string, input: unknown, fn: (signal: AbortSignal) => T | Promise<T>, keep: () => boolean): Promise<T> {
-    return new Work(`step ${name}`, this.#step(name, input, fn, keep), this.#work);
+  callStep<T>(step: StepCall<T>): Promise<T> {
+    return new Work(`step ${step.name}`, this.#steps.call(step), this.#work);
   }
 
   /** Counts what its commit depends on. A step during which this grows must be run again in a repair. */
-  #effects(): number {
-    return this.calls.length + this.submissions.length + this.afterCommit.length;
-  }
-
-  /** Describes all that the run has been told, from which any of its variables may have been worked out. */
-  told(): string[] {
-    return this.calls.map(({ tool, answer }) => `${tool} ${answer?.kind} ${answer?.valueJson}`);
-  }
-
-  /** Changes whenever the run does something that a later run would have to do too. */
-  activity(): string {
-    const steps = [...this.#stepCounts.values()].reduce((sum, count) => sum + count, 0);
-    return `${steps} ${this.#effects()} ${recordActivity.getStore()?.()}`;
+  effects(): number {
+    return this.calls.length + this.submissions.length + this.afterCommit.length + this.#pauses;
   }
 
   /** Ends the attempt at once. */
@@ -248,6 +235,7 @@ export class Run implements Tx {
   submit(name: string, input?: unknown, schedule?: Schedule): string {
     const request = submitRequest("", name, input, schedule);
     this.check();
+    requireAdapter(this, name);
     request.workflow = `${name}/${digest(this.#owner.job.id, request.inputJson, String(this.submissions.length))}`;
     this.submissions.push(request);
     startedCalls.getStore()?.push({ tool: "(a submission)", argumentsJson: "", index: -1, answered: new Latch() });
@@ -259,19 +247,16 @@ export class Run implements Tx {
     if (!assignment) throw new SluiceError("INVALID", "only a workflow that was submitted by name can pause");
     const valueJson = encode(question, "the question");
     this.check();
-    const key = digest(this.#occurrence(`?${valueJson}`));
+    this.#pauses++;
+    const key = digest(`${increment(this.#questionCounts, valueJson)}?${valueJson}`);
     const answer = assignment.recorded.get(key);
-    if (answer !== undefined) return decode(answer || "null");
+    if (answer !== undefined) {
+      this.#steps.give(`?${valueJson}`, [answer]);
+      return decode(answer || "null");
+    }
     assignment.question = { key: Buffer.from(key, "hex"), valueJson };
     this.#owner.life.cancel(new SluiceError("SUSPENDED", "it is paused until its question is answered"));
     throw this.#owner.aborted();
-  }
-
-  /** Names this occurrence of a step or a question in the run. */
-  #occurrence(identity: string): string {
-    const occurrence = (this.#stepCounts.get(identity) ?? 0) + 1;
-    this.#stepCounts.set(identity, occurrence);
-    return `${occurrence}${identity}`;
   }
 
   /** Keeps the run from committing until some work has ended and has been awaited. */
@@ -294,6 +279,7 @@ export class Run implements Tx {
     const call: Call = { tool, argumentsJson, index: this.calls.length, answered: new Latch() };
     const abandon = () => this.#owner.life.cancel(new Error(`a call of ${tool} was abandoned`, { cause: signal?.reason }));
     this.check();
+    requireAdapter(this, tool);
     if (signal?.aborted) abandon();
     if (!repeat) this.#refuseRepeat(call);
     this.check();
@@ -314,6 +300,7 @@ export class Run implements Tx {
   }
 
   #present(call: Call, answer: pb.Answer, fromTranscript: boolean): Answer {
+    this.#steps.give(`${call.tool} ${call.argumentsJson}`, [String(answer.kind), answer.valueJson, answer.error?.message ?? "", String(answer.status)]);
     if (!answer.lost) return present(call, answer, fromTranscript);
     this.#owner.life.cancel(new SluiceError("INVALID", `${call.tool} has taken effect, but ${answer.lost}`));
     throw this.#owner.aborted();
@@ -330,51 +317,24 @@ export class Run implements Tx {
     this.#owner.life.cancel(new SluiceError("INVALID", `${tool} was called twice with the same arguments, and both calls would take effect. ${advice}`));
   }
 
-  async #step<T>(name: string, input: unknown, fn: (signal: AbortSignal) => T | Promise<T>, keep: () => boolean): Promise<T> {
-    this.check();
-    const [inputJson, afterCalls] = [encode(input, `the input of step ${name}`), this.calls.length];
-    const identity = JSON.stringify(name) + inputJson;
-    const [key, occurrence] = [this.#occurrence(identity), this.#stepCounts.get(identity)!];
-    const noted = <R>(result: R, tookMs?: number) => {
-      if (this.#owner.details !== false) this.notedSteps.push({ name, inputJson, result, tookMs, afterCalls });
-      return result;
-    };
-    const [steps, { assignment }, path] = [this.#owner.steps, this.#owner.job, `the result of step ${name}`];
-    if (steps.has(key)) return copy(noted(steps.get(key) as T), path); // so that no run sees what another did to it
-    const recorded = assignment?.recorded.get(digest(key));
-    if (recorded !== undefined) return noted(recorded === "" ? (undefined as T) : decode(recorded));
-
-    await null; // so that the calls of the same Promise.all start before the step, and not during it
-    const start = performance.now();
-    let result: T;
-    try {
-      result = noted(copy(await fn(this.signal), path), performance.now() - start);
-    } catch (error) {
-      // A step that fails and is retried is then found at the first try in the next run.
-      if (this.#stepCounts.get(identity) === occurrence) this.#stepCounts.set(identity, occurrence - 1);
-      throw error;
-    }
-    this.#owner.slowestStepMs = Math.max(this.#owner.slowestStepMs, performance.now() - start);
-    if (keep()) {
-      steps.set(key, result);
-      if (assignment?.record(name, digest(key), result)) this.#owner.advance();
-    }
-    return copy(result, path);
-  }
-
   /** Refuses further calls, and aborts the attempt if the function has left work behind, of which only a part would commit. */
   async seal(): Promise<void> {
     this.#sealed = true;
     const [unfinished] = this.#work;
-    const objection = this.objections.map((ask) => ask()).find(Boolean);
-    if (objection) this.#owner.life.cancel(new SluiceError("INVALID", objection));
+    this.#hearObjections();
     // Code that was not awaited may have just been answered, and be about to make its next call.
     await nextTurn();
+    this.#hearObjections(); // an agent that was started last may only now have begun
     const left = unfinished?.name ?? (this.#usedAfterSeal ? "code that went on to use tx" : undefined);
     if (left) this.#owner.life.cancel(new SluiceError("INVALID", `the function returned before it had awaited ${left}: await every call and step, or throw`));
     if (this.#unhandled.size > 0) {
       this.#owner.life.cancel(new SluiceError("INVALID", "a call was refused or failed, and nothing handled its error: await every promise that makes a call"));
     }
+  }
+
+  #hearObjections(): void {
+    const objection = this.objections.map((ask) => ask()).find(Boolean);
+    if (objection) this.#owner.life.cancel(new SluiceError("INVALID", objection));
   }
 
   /** Ends a run whose function has thrown, and waits for its calls. */
@@ -404,8 +364,12 @@ export class Run implements Tx {
   check(): void {
     this.#usedAfterSeal = this.#sealed;
     if (this.#sealed) throw new SluiceError("SEALED", `run ${this.run} of workflow "${this.#owner.job.id}" is over: its function has returned`);
-    if (this.#owner.life.over) throw this.#owner.aborted();
+    this.checkAlive();
     if (this.declined) throw this.declined.error;
+  }
+
+  checkAlive(): void {
+    if (this.#owner.life.over) throw this.#owner.aborted();
   }
 }
 

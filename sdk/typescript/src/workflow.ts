@@ -30,7 +30,7 @@ export interface Options {
   branches?: number;
   /** How often each branch may be tried while it fails for a retryable reason, 5 by default. A repair is not an attempt. */
   maxAttempts?: number;
-  /** Aborts the workflow, unless its commit is on its way. */
+  /** Aborts the workflow, unless a commit that is on its way comes first. */
   signal?: AbortSignal;
   /** Your span, as OpenTelemetry's `propagation.inject` writes it. The gateway's spans become its children. */
   traceparent?: string;

@@ -3,7 +3,7 @@ import { randomUUID } from "node:crypto";
 import { createOpenAI } from "@ai-sdk/openai";
 import { generateText, stepCountIs, streamText, tool } from "ai";
 import { z } from "zod";
-import { catalogTools, recorded, tools } from "../src/ai.js";
+import { catalogTools, recorded, recordedTool, tools } from "../src/ai.js";
 import { afterCommit, App, provisional, Refused, Retraction } from "../src/index.js";
 
 const [gateways, url] = process.argv.slice(2);
@@ -15,7 +15,7 @@ const model = createOpenAI({ baseURL: `${url}/v1`, apiKey: "unused" }).chat("gpt
 let reports: Promise<unknown> = Promise.resolve(); // which keeps them in order
 const report = (order: string, body: string, kind = "events") => (reports = reports.then(() => fetch(`${url}/${kind}/${order}`, { method: "POST", body })));
 
-const note = tool({ inputSchema: Order, execute: ({ order }) => report(order, "note").then(() => randomUUID()) });
+const note = recordedTool(tool({ inputSchema: Order, execute: ({ order }) => report(order, "note").then(() => randomUUID()) }));
 const ship = tool({ inputSchema: Order, needsApproval: true, execute: ({ order }) => report(order, "ship").then(() => "shipped") });
 const notify = app.irreversible("notify", Order, async ({ order }) => void (await report(order, "notify")), { dedupe: "key", resources: [], mayRefuse: true });
 const take = app.transactional("take", Order.extend({ qty: z.number() }), async ({ order, qty }) => {

@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { APICallError, generateText, hasToolCall, type ModelMessage, stepCountIs, streamText, tool, ToolLoopAgent } from "ai";
 import { convertArrayToReadableStream, MockLanguageModelV3 } from "ai/test";
 import { z } from "zod";
-import { catalogTools, recorded, separateTasks, tools, unrecorded } from "../src/ai.js";
+import { catalogTools, recorded, recordedTool, separateTasks, tools } from "../src/ai.js";
 import { currentTx } from "../src/current.js";
 import { afterCommit, App, CommittedError } from "../src/index.js";
 
@@ -168,13 +168,13 @@ test("a repair reaches a nested agent, which must finish too", async () => {
   await failing.undoes(/did not finish/, delegate(scripted(failing.charge(), outage), scripted([["ask", {}]], "Shipped.")));
 });
 
-test("a tool is run again if it is unrecorded, or if a read before it has changed", async () => {
+test("a tool is run again unless it is recorded, and if a read before it has changed", async () => {
   const [order, ran] = [new Order(), [] as string[]];
   const note = (name: string) => own(() => void ran.push(name));
-  const tools = { before: note("before"), marked: unrecorded(note("marked")), after: note("after") };
-  const model = scripted([["before", {}], ["marked", {}], ["get", { key: order.id }], ["after", {}]], order.staling("10"), "20");
+  const tools = { before: recordedTool(note("before")), plain: note("plain"), after: recordedTool(note("after")), pure: recordedTool(note("pure"), { pure: true }) };
+  const model = scripted([["before", {}], ["plain", {}], ["get", { key: order.id }], ["after", {}], ["pure", {}]], order.staling("10"), "20");
   await app.run(() => generate(recorded(settings(model, { tools }))));
-  assert.deepEqual(ran, ["before", "marked", "after", "marked", "after"]);
+  assert.deepEqual(ran, ["before", "plain", "after", "pure", "plain", "after"]);
 });
 
 test("a tool that writes within a transactional function writes again in a repair", async () => {
@@ -235,4 +235,12 @@ test("a stream does not print its workflow's abort", async (t) => {
   const model = scripted([["abort_workflow", { reason: "sold out" }]], "Sorry.");
   await assert.rejects(app.run(async () => streamText(recorded(settings(model))).consumeStream()), /sold out/);
   assert.equal(printed.mock.callCount(), 0);
+});
+
+test("an agent that is not recorded changes nothing through a tool of its own, which a recorded one can still use", async () => {
+  const order = new Order();
+  const tools = { pay: own(() => currentTx()!.call("charge", { order: order.id })) };
+  await assert.rejects(app.run(() => generate({ model: scripted([["pay", {}]]), prompt: "Pay.", tools })), /recorded\(\)/);
+  await app.run(() => generate(recorded(settings(scripted([["pay", {}]], "Paid."), { tools }))));
+  await order.settlesAs("charge()");
 });

@@ -2,8 +2,9 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { test } from "node:test";
+import { setImmediate as nextTurn } from "node:timers/promises";
 import { z } from "zod";
-import { App, type AppConfig, FailedError, type Handle, pause, type Status, step } from "../src/index.js";
+import { App, type AppConfig, FailedError, type Handle, pause, SluiceError, type Status, step } from "../src/index.js";
 
 const maxWaitMs = 120_000;
 const unique = () => `w${randomUUID().replaceAll("-", "")}`;
@@ -82,4 +83,32 @@ test("a submission says whether it stands alone", async (t) => {
   await assert.rejects(child.submit(), /use start in place of submit/);
   await assert.rejects(app.run(() => child.start()), /use submit inside a workflow/);
   assert.equal(await (await child.submit(undefined, { id: unique() })).result(), 7);
+});
+
+test("a passing error among several starts another attempt", async (t) => {
+  const app = makeApp();
+  t.after(() => app.stop());
+  let runs = 0;
+  const askBoth = () => Promise.any([Promise.reject(new RangeError()), Promise.reject(new SluiceError("UNAVAILABLE", "the model is down", true))]);
+  const ask = app.workflow(unique(), z.void(), async () => (++runs === 1 ? askBoth() : runs));
+  assert.equal(await (await ask.start()).result(), 2);
+});
+
+test("branches that call one step do not swap its results", async (t) => {
+  const app = makeApp();
+  t.after(() => app.stop());
+  let runs = 0;
+  const branch = async (name: string, turns: number) => {
+    while (turns-- > 0) await nextTurn();
+    return step("think", null, () => name);
+  };
+  const both = app.workflow(unique(), z.void(), async () => {
+    const first = ++runs === 1;
+    const results = await Promise.all([branch("a", first ? 1 : 5), branch("b", first ? 5 : 1)]);
+    pause("go on?");
+    return results;
+  });
+  const handle = await both.start();
+  await app.answer(await paused(handle), true);
+  assert.deepEqual(await handle.result(), ["a", "b"]);
 });

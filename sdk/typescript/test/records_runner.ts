@@ -59,7 +59,7 @@ async function workflow(tx: Tx, job: number, script: any[]): Promise<unknown[]> 
     if (step.call) answers.push(await transact(step.call));
     else if (step.try) answers.push(await attempt(step.try));
     else if (step.together) await Promise.all(step.together.map(transact));
-    else await tx.step("think", answers, think);
+    else await tx.step("think", answers, think, { pure: true });
   }
   return answers;
 }

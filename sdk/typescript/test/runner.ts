@@ -17,6 +17,10 @@ interface Order {
   max_attempts?: number;
   begin_first?: boolean;
   background?: boolean;
+  pure?: boolean;
+  branch?: boolean;
+  changes_input?: boolean;
+  inner?: string;
   slots?: number;
   submits?: string;
   delay_ms?: number;
@@ -96,7 +100,8 @@ async function obey(tx: Tx, fn: number, input: unknown): Promise<unknown> {
 async function perform(tx: Tx, order: Order): Promise<unknown> {
   if (order.op === "pause") return tx.pause(order.value);
   if (order.op === "child") return tx.submit(order.name, order.input, { delayMs: order.delay_ms });
-  return tx.step(order.name, expand(order.input), () => think(tx, order));
+  if (order.branch) await null; // after which this is no longer its caller's branch
+  return tx.step(order.name, expand(order.input), () => think(tx, order), { pure: order.pure });
 }
 
 async function think(tx: Tx, order: Order): Promise<unknown> {
@@ -105,6 +110,8 @@ async function think(tx: Tx, order: Order): Promise<unknown> {
     await once(tx.signal, "abort");
   }
   for (const c of order.calls ?? []) await call(tx, c);
+  if (order.changes_input) Object.assign(order.input as object, { changed: true });
+  if (order.inner) return tx.step(order.inner, null, () => order.value, { pure: true });
   return order.submits ? tx.submit(order.submits, order.value) : order.value;
 }
 

@@ -2,14 +2,14 @@
 
 A workflow's function may run more than once. If something that it read has changed by the time it
 commits, it runs again with the fresh values, and no effect is repeated. So it should touch the world
-only through its `Tx`, and put each model call in a `Tx.step`. It need not be deterministic.
+only through its `Tx`, and put each model call in a `Tx.step`. A step's input must hold
+whatever it uses that does not come through Sluice, such as the time or a random id.
 
 Any exception from a workflow means that its attempts did not commit and never will, except an
 `UnknownOutcomeError`, a `CommittedError` or an interruption of the caller. Running the same id again is always safe.
 """
 
 from ._agent import separate_tasks
-from ._agent_steps import recorded, unrecorded
 from ._app import App
 from ._client import AsyncClient, Client
 from ._durable import Handle, Workflow
@@ -31,7 +31,7 @@ from ._functions import idempotency_key
 from ._provisional import Retraction, after_commit, provisional
 from ._records import Records
 from ._server import Server
-from ._steps import pause, step
+from ._steps import pause, pure, recorded, step
 from ._submissions import Status
 from ._tasks import bind, to_thread
 from ._tx import AsyncCall, AsyncTx, Call, Tx
@@ -78,9 +78,9 @@ __all__ = [
     "idempotency_key",
     "pause",
     "provisional",
+    "pure",
     "recorded",
     "separate_tasks",
     "step",
     "to_thread",
-    "unrecorded",
 ]

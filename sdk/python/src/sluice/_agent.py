@@ -12,22 +12,20 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Hashable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple, NoReturn, TypeVar, cast
+from typing import Any, NoReturn, TypeVar, cast
 
-from ._agent_steps import Step, activity, describe
-from ._assignment import StepCodec
-from ._captured import watch_writes
+from ._agent_steps import describe
 from ._client import BaseClient
 from ._errors import AbortedError, BadKey, CallError, Code, Refused, RefusedError, SluiceError
 from ._event import Event
+from ._given import tool_call_id
 from ._json import encode, same_value
 from ._provisional import require_tx
 from ._run import Entry
 from ._signature import plain
-from ._steps import answers
 from ._style import Blocking, Style, finish
 from ._tx import AsyncTx, BaseCall, BaseTx, Tx, started_calls
 from ._types import Options, Placeholder, Result, Tool
@@ -62,13 +60,6 @@ def is_own_ending(ending: object, has_calls: bool) -> bool:
     """
     reason = str(ending).lower()
     return not ending or reason in _ANSWER_ENDINGS or (has_calls and reason in _CALL_ENDINGS)
-
-
-class OwnTool(NamedTuple):
-    """A tool that is a plain function, and is given nothing but the model's arguments. Its calls can be recorded."""
-
-    function: Callable[..., Any]
-    codec: StepCodec
 
 
 class Unwinding(BaseException):
@@ -200,6 +191,7 @@ class AgentRun:
         with tx._state.link.lock:
             tx._run.agents = tx._run.agents or Agents(tx)
         self.tx, self.all = tx, cast(Agents, tx._run.agents)
+        self.outer = running()  # the agent within which it runs
         self.unseen_refusal: str | None = None  # of a call since the last model response
         self.asked_to_abort = False  # by a model, even if the framework never ran that call
         self._requests: dict[tuple[str, str], list[ToolRequest]] = {}  # by call id and tool; some models reuse ids
@@ -268,6 +260,10 @@ class AgentRun:
             self.refuse("a workflow can run only one agent on a thread or a session: pass the messages on instead")
         self.all.histories.add(history)
 
+    def makes(self, framework: str, call: Any) -> bool:
+        """Reports whether one of `framework_calls` is this agent's, and not that of an agent in one of its tools."""
+        raise NotImplementedError
+
     def note_call(self, entry: Entry) -> None:
         """Is told of each call that is made within the loop, where it is made."""
 
@@ -310,22 +306,23 @@ class AgentRun:
             self._uses[id] = use
         calls = started_calls.set(use.entries)
         path = _enclosing.set((*_enclosing.get(), (self.all.turns.get(id), id)))
+        call_id = tool_call_id.set(id)
         try:
             yield use
         except BaseException as failure:
             use.failure = failure
             raise
         finally:
+            tool_call_id.reset(call_id)
             _enclosing.reset(path)
             started_calls.reset(calls)
 
     def succeeded(self, id: str) -> bool:
         return id in self._uses and self._uses[id].result is not None
 
-    async def run_tool(self, style: Style, id: str, tool: str, arguments: Any, body: Body, own: OwnTool | None) -> Any:
+    async def run_tool(self, style: Style, id: str, tool: str, arguments: Any, body: Body) -> Any:
         """Runs any tool that a model has asked for. Raises `NothingChanged` for a refusal.
 
-        With `own` the call is a recorded step, unless the tool turns out to use Sluice or to write a variable.
         A turn's calls run one at a time, in the model's order. In another order a repair would give them other answers.
         """
         slot = self._slots.get(id) or Slot(None)
@@ -338,20 +335,16 @@ class AgentRun:
                 if earlier.reached.is_set:
                     await style.wait(earlier.done)
                 earlier = earlier.previous
-            return await self._run_tool(id, tool, arguments, body, own)
+            return await self._run_tool(id, tool, arguments, body)
         finally:
             slot.done.set()
 
-    async def _run_tool(self, id: str, tool: str, arguments: Any, body: Body, own: OwnTool | None) -> Any:
+    async def _run_tool(self, id: str, tool: str, arguments: Any, body: Body) -> Any:
         self.check()
-        spelled = describe(arguments)
-        input = repr([id, spelled, answers(self.tx)]) if own else ""
-        step = Step(self.tx, f"tool {tool}", input, own.codec, arguments) if own else None
-        wrote = watch_writes(own.function) if own and step and not step.found else None
-        before, made = activity(self.tx), len(self.all.changes[tool])
+        spelled, made = describe(arguments), len(self.all.changes[tool])
         try:
             with self.unwinding(), self.watching(id, tool) as use:
-                value = step.result if step and step.found else await body()
+                value = await body()
                 use.result = (describe_answer(value) if isinstance(value, Placeholder) else value,)
         except (Refused, RefusedError, CallError, BadKey) as error:
             if isinstance(error, CallError) and error.retryable:
@@ -362,9 +355,6 @@ class AgentRun:
         finally:
             for request in self._requests.get((id, tool), []):  # of a function that the cluster also lists
                 request.started.set()
-        if step and wrote and activity(self.tx) == before and not wrote():
-            with suppress(TypeError):  # the result cannot be copied, so the tool runs again
-                step.store(use.result[0])
         turn = self.all.turns.get(id)
         if turn and self.all.changed(use.entries) and not any(c.turn is turn for c in self.all.changes[tool][made:]):
             with self.all.lock:
@@ -485,6 +475,14 @@ def separate_tasks() -> Iterator[None]:
 
 def running() -> AgentRun | None:
     return _current.get()
+
+
+def is_adapted(framework: str, call: object) -> bool:
+    """Reports whether one of `framework_calls` is made by an agent whose end will be seen."""
+    run = running()
+    while run and not run.makes(framework, call):
+        run = run.outer
+    return run is not None
 
 
 def current(kind: type[A]) -> A:

@@ -63,17 +63,18 @@ class Assignment:
         self.unsaved: dict[bytes, tuple[pb.RecordedStep, Stream | None]] = {}  # with where each was last sent
         self.question: pb.Question | None = None  # set once it pauses
 
-    def recall(self, step: StepKey, codec: StepCodec) -> tuple[Any] | None:
-        """Returns the result that an earlier worker recorded, if there is one and it still fits the step's type."""
+    def recall(self, step: StepKey, codec: StepCodec) -> tuple[Any, str] | None:
+        """Returns the result that an earlier worker recorded, and its JSON, if it still fits the step's type."""
         try:
-            return (codec.load(self.recorded[_key(step)]),) if self.recorded else None
+            return (codec.load(text := self.recorded[_key(step)]), text) if self.recorded else None
         except (KeyError, TypeError, ValueError):
             return None
 
-    def prepare(self, step: StepKey, result: Any, codec: StepCodec) -> pb.RecordedStep | None:
-        """Returns what to record of a step. A result that would come back as something else is not recorded."""
+    def prepare(self, step: StepKey, text: str | Exception) -> pb.RecordedStep | None:
+        """Returns what to record of a step, given its result's JSON, or the reason why it has none."""
         try:
-            text = codec.dump(result)
+            if isinstance(text, Exception):
+                raise text
             if len(text.encode()) > MAX_RECORDED_BYTES:
                 raise ValueError(f"it has over {MAX_RECORDED_BYTES} bytes")
         except (TypeError, ValueError) as error:

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from typing import Any, Literal
 
 from . import sluice_pb2 as pb
-from ._assignment import Assignment
+from ._assignment import Assignment, StepKey
 from ._errors import AbortedError, Code, CommitRefusedError, SluiceError, from_wire
 from ._event import Event
 from ._history import describe_steps
@@ -33,8 +33,8 @@ OPENED_BEFORE_AHEAD = 16
 class Commit:
     """It is resent until it is answered, because only its answer says what happened.
 
-    One that needs approval is aborted instead if its caller gives up, or a yes would commit it hours later.
-    The abort's answer says whether the commit came first.
+    If the attempt is given up meanwhile, an abort follows it. The commit may be waiting for a person, which a worker
+    cannot know, and a yes would commit it hours later. The abort's answer says whether the commit came first.
     """
 
     result_json: str
@@ -53,7 +53,7 @@ class AttemptState:
         self.cause: BaseException | None = None
         self.acknowledged = False
         self.on_acknowledged: Callable[[], None] | None = None  # set if the function has not waited for that
-        self.steps: dict[tuple[str, str, int], Any] = {}
+        self.steps: dict[StepKey, tuple[Any, str]] = {}  # each result, and the text that stands for it
         self.slowest_step = 0.0
         self.details = link.details  # whether the cluster records them. Until Begin says, it is a guess
         self.assignment: Assignment | None = None  # set for a submitted workflow
@@ -141,8 +141,7 @@ class AttemptState:
         if self._incarnations and self._lease != self.link.lease:
             self._doom(SluiceError("the worker's lease expired", Code.LEASE_LOST, retryable=True))
         stream = self._way()
-        withdrawable = not self.may_commit() or self.run.needs_approval
-        doomed = self._phase == "aborting" or (self.cause is not None and withdrawable)
+        doomed = self._phase == "aborting" or self.cause is not None
         paused = self.assignment is not None and self.assignment.question is not None  # so it is left open
         if doomed and (paused or not self._incarnations):
             self._end(None)
@@ -262,6 +261,7 @@ class AttemptState:
                 result_json=self.commit.result_json,
                 decline=self.commit.decline,
                 submissions=self.run.submissions,
+                needs_worker=bool(self.assignment and (self.run.after_commit or self.run.streams)),
                 steps=describe_steps(self.run.noted_steps) if self.details else (),
                 slowest_step_ms=_milliseconds(self.slowest_step),
             )

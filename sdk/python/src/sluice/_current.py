@@ -12,6 +12,11 @@ from ._tx import AsyncTx, BaseTx
 
 X = TypeVar("X", bound=BaseTx)
 
+# Each framework, by how to adapt it.
+PYDANTIC_AI = "give the agent capabilities=[Recorded()]"
+LANGGRAPH = "run it with SluiceMiddleware.invoke"
+OPENAI_AGENTS = "run it with SluiceRunner.run, or in a tool with the run_config of that tool's context"
+
 _current: ContextVar[BaseTx | None] = ContextVar("sluice.tx", default=None)
 
 
@@ -45,13 +50,13 @@ def framework_calls() -> dict[str, object]:
     """Returns what stands for the tool call or node that each agent framework is running here, by how to adapt it."""
     calls: dict[str, object] = {}
     if variable := getattr(sys.modules.get("pydantic_ai._run_context"), "_TOOL_FUNCTION_RUN_CONTEXT", None):
-        calls["give the agent capabilities=[Recorded()]"] = variable.get()
+        calls[PYDANTIC_AI] = variable.get()
     if variable := getattr(sys.modules.get("langchain_core.runnables.config"), "var_child_runnable_config", None):
         config = variable.get() or {}
         if "langgraph_node" in (config.get("metadata") or ()):
-            calls["run it with SluiceMiddleware.invoke"] = config
+            calls[LANGGRAPH] = config
     if current_span := getattr(sys.modules.get("agents.tracing"), "get_current_span", None):
         span = current_span()
         if span and span.span_data.type in ("agent", "turn", "function"):
-            calls["run it with SluiceRunner.run"] = span
+            calls[OPENAI_AGENTS] = span
     return {advice: call for advice, call in calls.items() if call is not None}

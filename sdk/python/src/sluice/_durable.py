@@ -1,6 +1,7 @@
 """The decorator that makes a workflow of a function, which can then be submitted by name."""
 
 import contextlib
+import dis
 import functools
 import inspect
 from collections.abc import Callable, Coroutine, Sequence
@@ -8,20 +9,19 @@ from dataclasses import dataclass, field, replace
 from typing import Any, Generic, NoReturn, ParamSpec, Self, TypeVar, overload
 
 from ._base_app import BaseApp
-from ._captured import has_no_body
 from ._client import Client
 from ._current import current_tx
-from ._errors import Code, SluiceError
+from ._errors import Code, CommittedError, SluiceError
 from ._host import Host, current_invocation
 from ._joining import must_be_awaited, outside_a_workflow
-from ._json import encode
+from ._json import decode, encode
 from ._server import Offer, Server
 from ._signature import DoesNotFit, Signature, plain
 from ._style import Awaiting, Blocking, Style, finish
 from ._submissions import Delay, Moment, Status, Submissions
 from ._tasks import note_change
 from ._tx import BaseTx
-from ._types import Options
+from ._types import Options, Result
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -56,14 +56,15 @@ class Workflows(BaseApp):
         """Makes a function a workflow that can be submitted, and offers to run it. Its arguments are its input.
 
         `timeout` limits each attempt, in seconds, and `scope` is as for `Client.run`.
-        A function whose body is only `...` stands for another program's workflow, and is never run here.
+        A function that does nothing, such as one whose body is `...`, stands for another program's workflow, and is
+        never run here.
         """
         if function is None:
             return functools.partial(self.workflow, name=name, timeout=timeout, scope=scope)
         if inspect.isgeneratorfunction(function) or inspect.isasyncgenfunction(function):
             raise TypeError(f"{function.__name__} is a generator, but a workflow has one result")
         workflow: Workflow[..., Any] = Workflow(self, name or function.__name__, function, Signature(function))
-        if has_no_body(function):  # running it would commit, and spend the id, with nothing done
+        if _does_nothing(function):  # running it would commit, and spend the id, with nothing done
             return workflow
         offer = workflow._offer(Options(timeout=timeout, scope=scope))
         with self._lock:
@@ -120,6 +121,18 @@ class Workflows(BaseApp):
                 server.stop(grace)
         finally:
             super().stop(grace)
+
+
+def _does_nothing(function: Callable[..., Any]) -> bool:
+    """Reports whether a function only returns None. Its source cannot tell, since a program may have none at hand."""
+    code = getattr(inspect.unwrap(function), "__code__", None)
+    if code is None:
+        return False
+    framing = {"RESUME", "NOP", "RETURN_GENERATOR", "POP_TOP", "RETURN_VALUE", "CALL_INTRINSIC_1", "RERAISE"}
+    return all(
+        each.opname in framing or (each.opname in ("LOAD_CONST", "RETURN_CONST") and each.argval is None)
+        for each in dis.get_instructions(code)
+    )
 
 
 @dataclass(frozen=True)
@@ -228,6 +241,7 @@ class Handle(Generic[T]):
         """Waits for the workflow to end, and returns its value or raises a `FailedError`.
 
         After `timeout` seconds it raises a `TimeoutError`, and the workflow carries on.
+        A committed value that does not fit the function's return hint is a `CommittedError`.
         """
         return finish(self._result(Blocking(), timeout))
 
@@ -247,6 +261,10 @@ class Handle(Generic[T]):
         if self._parent is not None and self._parent is current_tx():
             message = f"{self._workflow.name} starts only after this workflow has committed, which cannot wait for it"
             raise SluiceError(message, Code.INVALID)
-        text = await Submissions(self._workflow._app.client._link, style).result(self.id, timeout)
-        value: T = self._workflow._signature.result.load(text or "null")
+        outcome = await Submissions(self._workflow._app.client._link, style).commit(self.id, timeout)
+        try:
+            value: T = self._workflow._signature.result.load(outcome.result_json or "null")
+        except Exception as error:  # any other error would say that it has not committed
+            result = Result(decode(outcome.result_json), outcome.epoch, outcome.attempt, True, 0, 0, 0)
+            raise CommittedError(self.id, result, error) from error
         return value

@@ -157,6 +157,10 @@ def from_wire(error: pb.Error) -> SluiceError:
 def retry_after(error: BaseException | None) -> float | None:
     """Returns how long to wait before another attempt, or None if none should be made."""
     while error is not None and not isinstance(error, SluiceError):
+        if isinstance(error, BaseExceptionGroup):  # as from a TaskGroup, whose other tasks may have failed in its wake
+            waits = [wait for wait in map(retry_after, error.exceptions) if wait is not None]
+            if waits:
+                return max(waits)
         error = error.__cause__
     return error.retry_after if error is not None and error.retryable else None
 

@@ -155,6 +155,7 @@ class Host:
             self.refusal = from_wire(response.error)
             if not self._first:
                 log.error("this worker no longer offers its functions: %s", self.refusal)
+        self._link.outdated = self.refusal is not None and not self._first
         self._answered = True
         self._changed.notify_all()
 

@@ -6,7 +6,7 @@ import sys
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar, cast
 
-from ._agent import running
+from ._agent import is_adapted
 from ._current import current_tx, framework_calls
 from ._errors import Code, SluiceError
 from ._host import log
@@ -44,7 +44,7 @@ def must_be_awaited(name: str, function: F) -> F:
 def require_adapter(tx: BaseTx, name: str) -> None:
     """Aborts at a call by an agent that has no adapter, since nothing would tell whether that agent finishes."""
     for advice, call in framework_calls().items():
-        if call is not tx._run.enclosing_calls.get(advice) and running() is None:
+        if call is not tx._run.enclosing_calls.get(advice) and not is_adapted(advice, call):
             message = f"an agent called {name} without Sluice's adapter, so half of its work could commit: {advice}"
             tx.abort(SluiceError(message, Code.INVALID))
 

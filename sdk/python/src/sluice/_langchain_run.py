@@ -34,6 +34,7 @@ from langgraph.types import Command
 from ._agent import ABORT_TOOL, AgentRun, Turn, is_own_ending, running
 from ._agent_steps import Step
 from ._assignment import StepCodec
+from ._current import LANGGRAPH
 from ._langchain_arguments import repeats_a_name
 from ._run import Entry
 from ._tx import BaseTx
@@ -70,6 +71,9 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         self._refusals: dict[str, str] = {}  # by call id, until a model is shown them
         self._lost_work: str | None = None
         self._objection: str | None = None  # any other reason why the run must not go on
+
+    def makes(self, framework: str, call: Any) -> bool:
+        return framework == LANGGRAPH  # a graph within this one inherits its callbacks
 
     def on_chain_start(self, serialized: Any, inputs: Any, *, run_id: UUID, **details: Any) -> None:
         self._parents[run_id] = details.get("parent_run_id")

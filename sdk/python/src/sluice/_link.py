@@ -59,6 +59,7 @@ class Link:
         self.begins_unawaited = False  # the last of those was answered before its function needed that
         self.attempts: set[Follower] = set()
         self.closed: SluiceError | None = None
+        self.outdated = False  # the cluster no longer accepts this worker's functions
         self.refusal: SluiceError | None = None  # set while every gateway refuses the token
         self.serving = False  # a lease has one Take at a time
         self.last_error = "no gateway has answered yet"

@@ -12,12 +12,12 @@ import agents
 from agents.run import CallModelData, ModelInputData
 from openai.types import responses
 
-from ._agent import AgentRun, NothingChanged, OwnTool, is_own_ending, running
+from ._agent import AgentRun, NothingChanged, is_own_ending, running
 from ._agent_steps import Step, describe
-from ._assignment import PLAIN, StepCodec
+from ._assignment import StepCodec
+from ._current import OPENAI_AGENTS
 from ._errors import Code, SluiceError
 from ._json import same_value
-from ._steps import _codec_for
 from ._style import Awaiting
 from ._tx import BaseTx
 
@@ -51,6 +51,10 @@ class RunnerRun(AgentRun):
     def __init__(self, tx: BaseTx):
         super().__init__(tx)
         self._open_turns: list[set[str]] = []
+        self.tool_spans: list[object] = []  # of the calls that its recorded models have asked for
+
+    def makes(self, framework: str, call: Any) -> bool:
+        return framework == OPENAI_AGENTS and (call.span_data.type != "function" or call in self.tool_spans)
 
     def _ask(self, model: agents.Model, request: dict[str, Any], codec: StepCodec) -> Step:
         self.check()
@@ -186,16 +190,16 @@ def _watch(tool: agents.FunctionTool) -> None:
     if getattr(invoke, "watched", False):
         return
 
-    own = _own_tool(invoke)
-
     @functools.wraps(invoke)
     async def watched(context: Any, arguments: str) -> Any:
         run, id = running(), getattr(context, "tool_call_id", "")
         if not isinstance(run, RunnerRun):
             return await invoke(context, arguments)
+        if id in run.all.turns:
+            run.tool_spans.append(agents.get_current_span())
         try:
             name, given = getattr(context, "tool_name", tool.name), _parsed(arguments)
-            return await run.run_tool(Awaiting(), id, name, given, lambda: invoke(context, arguments), own)
+            return await run.run_tool(Awaiting(), id, name, given, lambda: invoke(context, arguments))
         except NothingChanged as refusal:
             return str(refusal)
 
@@ -207,17 +211,6 @@ def _parsed(arguments: str) -> Any:
     with suppress(ValueError):
         return json.loads(arguments)
     return arguments
-
-
-def _own_tool(invoke: Any) -> OwnTool | None:
-    """Returns None unless the tool is known to be a function that does not take the context."""
-    variables = inspect.getclosurevars(invoke).nonlocals if inspect.isfunction(invoke) else {}
-    schema, function = variables.get("schema"), variables.get("the_func")
-    if function is None or getattr(schema, "takes_context", True):
-        return None
-    with suppress(TypeError):
-        return OwnTool(function, _codec_for(getattr(schema, "return_annotation", Any)))
-    return OwnTool(function, PLAIN)
 
 
 def _key(model: agents.Model, request: dict[str, Any]) -> str:

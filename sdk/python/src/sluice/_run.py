@@ -9,6 +9,7 @@ from typing import Any
 from . import sluice_pb2 as pb
 from ._errors import SluiceError
 from ._event import Event
+from ._given import Given, Mark
 from ._history import NotedStep
 from ._json import same_value
 from ._link import log
@@ -57,10 +58,12 @@ class Run:
         self.repair = repair or pb.Repair()
         self.calls: list[Entry] = []
         self.sealed = False
-        self.needs_approval = False
         self.declined: Exception | None = None  # what `Tx.abort` raised
         self.abandoned: SluiceError | None = None  # set once a wait for an answer is cancelled: it must not commit
         self.step_counts: Counter[tuple[str, str]] = Counter()
+        self.step_marks: dict[tuple[str, str], Mark] = {}  # the latest call of each name and input
+        self.reused_steps: set[tuple[str, str]] = set()
+        self.given = Given()
         self.running_steps: list[str] = []  # by name
         self.noted_steps: list[NotedStep] = []  # for the history
         self.question_counts: Counter[str] = Counter()
@@ -75,7 +78,6 @@ class Run:
         self.starting_task: asyncio.Task[Any] | None = None
         self.documents: dict[str, Any] = {}  # by resource, the JSON of each record that its functions have seen
         self.agents: Any = None  # what its agents have done, if it has any: see _agent.py
-        self.unrecordable = 0  # counts its calls of `unrecorded` functions
         self.streams: dict[Any, Callable[[Any], None]] = {}  # see _provisional.py for these four
         self.on_withdrawal: list[Callable[[], None]] = []
         self.after_commit: list[Callable[[Any], Awaitable[None]]] = []
@@ -96,7 +98,7 @@ class Run:
 
     def effects(self) -> int:
         """Counts what its commit depends on. A step during which this grows must be run again in a repair."""
-        return len(self.calls) + len(self.submissions) + len(self.after_commit)
+        return len(self.calls) + len(self.submissions) + len(self.after_commit) + self.question_counts.total()
 
     def withdraw(self) -> None:
         """Tells those who have been shown its output that it is not known to commit."""
@@ -134,7 +136,6 @@ class Run:
     def add(self, tool: str, arguments_json: str, declared: pb.Tool | None) -> Entry:
         entry = Entry(MadeCall(len(self.calls), tool, arguments_json))
         self.calls.append(entry)
-        self.needs_approval |= declared is not None and declared.needs_approval
         if self.number > 1 and (answer := self._recall(entry, declared)):
             entry.from_transcript = True
             entry.settle(answer)

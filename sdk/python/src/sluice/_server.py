@@ -22,6 +22,7 @@ from ._types import Options, Result
 DEFAULT_SLOTS = 100
 HAND_BACK_SECONDS = 2
 MAX_REASON_BYTES = 2000
+_OUTDATED = "the cluster has refused its worker's functions"  # which says nothing about the workflow
 
 Runner = Callable[..., Job[Result[Any]]]
 """`BaseClient._run`."""
@@ -109,7 +110,8 @@ class Server:
         """Keeps one Take waiting, on the present stream and under the present lease."""
         self._changed.notify_all()
         stream, lease = self._link.stream, self._link.lease
-        if stream is None or not lease or self._taking == (stream, lease) or (self._stopping and self._announced):
+        wants_none = self._stopping or self._link.outdated
+        if stream is None or not lease or self._taking == (stream, lease) or (wants_none and self._announced):
             return
         self._taking, self._takes = (stream, lease), self._takes + 1
         take = pb.Take(lease=lease, names=self._offers, slots=self._slots if self._announced else 0, after=self._heard)
@@ -143,6 +145,8 @@ class Server:
         try:
             if offer is None or self._stopping:
                 raise ClosedError("its worker is stopping")
+            if self._link.outdated:
+                raise ClosedError(_OUTDATED)
             if offer.is_async:
                 asyncio.run_coroutine_threadsafe(self._work(assignment, offer, Awaiting(), AsyncTx), self._event_loop())
             else:
@@ -183,7 +187,7 @@ class Server:
         self._changed.notify_all()
         if self._held.pop(assignment.given.grant, None) is None or failure is None:
             return
-        release = _release_for(assignment, failure)
+        release = _release_for(assignment, ClosedError(_OUTDATED) if self._link.outdated else failure)
         if release.kind == pb.Release.FAIL:
             log.error("workflow %r has failed", release.workflow, exc_info=failure)
         for step, _ in assignment.unsaved.values():

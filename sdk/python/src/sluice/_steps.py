@@ -2,50 +2,96 @@
 
 import functools
 import inspect
+import secrets
+import sys
 import typing
+import weakref
 from collections.abc import Callable
 from typing import Any, ParamSpec, TypeVar, cast
 
-from ._assignment import PLAIN, StepCodec, digest, is_plain
-from ._captured import Captured
+from ._assignment import PLAIN, StepCodec, is_plain
 from ._current import current_tx
 from ._errors import Code, SluiceError
 from ._json import encode
 from ._signature import Codec, plain
 from ._style import finish
-from ._tx import AsyncTx, BaseTx
+from ._tx import AsyncTx
 
 P = ParamSpec("P")
 T = TypeVar("T")
+F = TypeVar("F", bound=Callable[..., Any])
+
+_pure: "weakref.WeakSet[Callable[..., Any]]" = weakref.WeakSet()
+_tokens: dict[int, str] = {}  # by the id of a living object
 
 
 def step(function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> T:
     """Calls something slow or costly, usually a model, and records its result. Await it if `function` is async.
 
     A repair, or the next worker of a submitted workflow, gets that result without the call if the arguments are the
-    same. So they must hold everything that the function depends on, apart from its `self` and the
-    variables that it has captured, which are compared too. Global variables are not.
+    same, and so is all that the run has been given: see `Tx.step`. A closure or a bound method may hold anything, so
+    it must also be the very same object, which no other process has. `pure` lifts both conditions.
     Its return hint says how the result is restored. Outside a workflow this only calls the function.
     """
-    name = getattr(function, "__qualname__", "<lambda>")
-    if name.endswith("<lambda>"):  # which would look the same whatever values it had captured
+    if getattr(function, "__qualname__", "<lambda>").endswith("<lambda>"):
         raise TypeError("a step must be a named function, and be given what it depends on as arguments")
+    return cast(T, _call_as_step(function, args, kwargs))
+
+
+def recorded(function: F) -> F:
+    """Makes each call of a function a `step`. Its arguments must be JSON.
+
+    Use it for an agent's own tool that is slow or costly, or for a graph's node. A later run may skip the function,
+    so it must leave nothing behind but its result.
+    """
+    return _forward(function, lambda *args, **kwargs: _call_as_step(function, args, kwargs))
+
+
+def pure(function: F) -> F:
+    """Promises that a function depends on nothing but its arguments, so that as a `step` only they are compared."""
+    marked = _forward(function, function)
+    _pure.add(marked)
+    return marked
+
+
+def _forward(function: F, call: Callable[..., Any]) -> F:
+    """Returns a function that looks like `function`, and does `call`."""
+
+    async def awaiting(*args: Any, **kwargs: Any) -> Any:
+        return await call(*args, **kwargs)
+
+    def blocking(*args: Any, **kwargs: Any) -> Any:
+        return call(*args, **kwargs)
+
+    return cast(F, functools.wraps(function)(awaiting if _is_async(function) else blocking))
+
+
+def _is_async(function: Callable[..., Any]) -> bool:
+    return inspect.iscoroutinefunction(function) or inspect.iscoroutinefunction(inspect.unwrap(function))
+
+
+def _call_as_step(function: Callable[..., Any], args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
     tx = current_tx()
     if tx is None:
         return function(*args, **kwargs)
-    name, input, codec = (
-        f"{function.__module__}.{name}",
-        [*_input(args, kwargs), *_context(tx, function)],
-        _codec(function),
-    )
-    if inspect.iscoroutinefunction(inspect.unwrap(function)):
-        run = tx._step_later if isinstance(tx, AsyncTx) else tx._step
-        return cast(T, run(name, input, functools.partial(function, *args, **kwargs), codec))  # type: ignore[arg-type]
+    name, codec = f"{function.__module__}.{function.__qualname__}", _codec(function)
+    is_pure = inspect.isfunction(function) and function in _pure
+    named = is_pure and not name.endswith("<lambda>")
+    owner = [] if named or _is_global(function) else [_token(getattr(function, "__self__", function))]
 
-    async def blocking() -> T:
+    def spell_input() -> Any:
+        return [*_input(args, kwargs), *owner]
+
+    if _is_async(function):
+        body = functools.partial(function, *args, **kwargs)
+        if isinstance(tx, AsyncTx):
+            return tx._step_later(name, spell_input, body, codec, is_pure)
+        return tx._step(name, spell_input, body, codec, is_pure)()
+
+    async def blocking() -> Any:
         return function(*args, **kwargs)
 
-    return finish(tx._step(name, input, blocking, codec))
+    return finish(tx._step(name, spell_input, blocking, codec, is_pure)())
 
 
 def pause(question: Any) -> Any:
@@ -67,27 +113,25 @@ def _input(args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
     return [list(map(spell, args)), {name: spell(argument) for name, argument in kwargs.items()}]
 
 
-def _context(tx: BaseTx, function: Callable[..., Any]) -> list[str]:
-    """Stands for the data that a step has besides its arguments.
-
-    What cannot be compared, such as a model's client, may have been given a value that the run has read. So the step
-    is then reused only while the run has been told the same, which holds for each step before the first stale read.
-    """
-    is_global = inspect.isfunction(function) and "<locals>" not in function.__qualname__
-    if is_global or inspect.ismodule(getattr(function, "__self__", None)):  # the second is such as `time.time`
-        return []
-    captured = Captured(function)
-    return [digest(repr(captured.data), "" if captured.is_whole else answers(tx)).hex()]
+def _is_global(function: Callable[..., Any]) -> bool:
+    """Reports whether a function is what its name means in every process, perhaps beneath decorators."""
+    if inspect.isbuiltin(function) and isinstance(function.__self__, type):  # such as `datetime.now`
+        return True
+    found: Any = sys.modules.get(function.__module__)
+    for part in function.__qualname__.split("."):
+        found = getattr(found, part, None)
+    return callable(found) and bool(inspect.unwrap(found, stop=lambda layer: layer == function) == function)
 
 
-def answers(tx: BaseTx) -> str:
-    """Describes all that the run has been told.
-
-    One tool reads the stock and keeps it in a variable, and another works out a price from that variable. The second
-    has the same arguments after the stock has changed, but must not have the same result.
-    """
-    told = [entry for entry in list(tx._run.calls) if entry.read and entry.answer]
-    return repr([(entry.made.tool, entry.answer.kind, entry.answer.value_json) for entry in told if entry.answer])
+def _token(owner: object) -> str:
+    """Returns a text that stands for this very object, for as long as it lives."""
+    if id(owner) in _tokens:
+        return _tokens[id(owner)]
+    try:
+        weakref.finalize(owner, _tokens.pop, id(owner), None).atexit = False
+    except TypeError:  # its end cannot be seen, and another object may get its id
+        return secrets.token_hex(8)
+    return _tokens.setdefault(id(owner), secrets.token_hex(8))
 
 
 def _codec(function: Callable[..., Any]) -> StepCodec:

@@ -71,6 +71,9 @@ class Submissions:
 
     async def result(self, id: str, timeout: float | None) -> str:
         """Returns the result as JSON."""
+        return (await self.commit(id, timeout)).result_json
+
+    async def commit(self, id: str, timeout: float | None) -> pb.Outcome:
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         while True:
             wait = max(min(deadline - time.monotonic(), WATCH_SECONDS), 0)
@@ -81,7 +84,7 @@ class Submissions:
                     raise
                 submission = pb.Submission()
             if submission.state == pb.Submission.COMMITTED:
-                return submission.outcome.result_json
+                return submission.outcome
             if submission.state == pb.Submission.FAILED:
                 raise FailedError(id, from_wire(submission.outcome.error))
             if time.monotonic() >= deadline:

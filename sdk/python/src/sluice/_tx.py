@@ -1,19 +1,17 @@
 """What a workflow's function is given."""
 
 import asyncio
-import copy
-import time
 from collections.abc import Awaitable, Callable, Mapping
 from contextvars import ContextVar
 from typing import Any, NoReturn, TypeVar, cast
 
 from . import sluice_pb2 as pb
-from ._assignment import PLAIN, StepCodec, StepKey, digest
+from ._assignment import PLAIN, StepCodec, digest
 from ._attempt import AttemptState
 from ._errors import AbortedError, CallError, Code, RefusedError, SluiceError, from_wire
-from ._history import NotedStep, shown
 from ._json import decode, encode
 from ._run import Entry, MadeCall
+from ._step_record import StepRecord, differs
 from ._style import Awaiting, Blocking, Job, Style, finish
 from ._submissions import Delay, Moment, submit_request
 from ._types import Attempt, Change, Placeholder, ServiceWait
@@ -22,8 +20,6 @@ T = TypeVar("T")
 Arguments = Mapping[str, Any] | None
 
 started_calls: ContextVar[list[Entry] | None] = ContextVar("sluice.started_calls", default=None)
-# Inside a transactional function, this returns something that changes whenever the function uses its records.
-record_activity: ContextVar[Callable[[], object]] = ContextVar("sluice.record_activity", default=lambda: None)
 """If it is set, each call that this code starts is added to it."""
 
 
@@ -65,6 +61,10 @@ class BaseCall:
             with self._state.link.lock:
                 self._state.cancel(SluiceError(f"{tool} has taken effect, but {answer.lost}", Code.INVALID))
             raise self._state.aborted()
+        if not self._entry.read:
+            told = str(answer.kind), answer.value_json, answer.error.message, str(answer.status)
+            with self._state.link.lock:
+                self._run.given.add(f"{tool} {self._entry.made.arguments_json}", *told)
         if answer.kind == pb.Answer.OK:
             value = decode(answer.value_json)
             self._entry.read = True  # not before: the call took effect even if its answer cannot be decoded
@@ -179,6 +179,7 @@ class BaseTx:
             self._run.question_counts[text] += 1
             key = digest("question", text, str(self._run.question_counts[text]))
             if key in assignment.recorded:
+                self._run.given.add(f"question {text}", assignment.recorded[key])
                 return decode(assignment.recorded[key])
             assignment.question = pb.Question(key=key, value_json=text)
             self._state.cancel(SluiceError("it is paused until its question is answered", Code.SUSPENDED))
@@ -212,59 +213,28 @@ class BaseTx:
             )
             self.abort(SluiceError(message, Code.INVALID))
 
-    async def _step(self, name: str, input: Any, body: Callable[[], Awaitable[T]], codec: StepCodec = PLAIN) -> T:
-        run, input_json = self._run, encode(input, class_names=True)
-        self._state.link.check_process()
-        with self._state.link.lock:
-            key, effects_before = self._next_step(name, input_json), run.effects()
-            run.running_steps.append(name)
-        note = self._start_note(name, input)
-        try:
-            if recorded := self._recall(key, codec):
-                note(recorded[0], None)
-                return cast(T, recorded[0])
-            start, activity = time.monotonic(), record_activity.get()
-            activity_before = activity()
-            value = await body()
-            self._thought_for(time.monotonic() - start)
-            note(value, time.monotonic() - start)
-            if run.effects() == effects_before and activity() == activity_before:
-                self._remember(key, value, codec)
-            return value
-        finally:
+    def _step(
+        self, name: str, spell_input: Callable[[], Any], body: Callable[[], Awaitable[T]], codec: StepCodec, pure: bool
+    ) -> Callable[[], Job[T]]:
+        """Fixes a step's key, and returns what runs it. `spell_input` is asked again, to see if `body` changed it."""
+        run, input = self._run, spell_input()
+        input_json = encode(input, class_names=True)
+        self.check()
+        record = StepRecord(self._state, run, name, input_json, codec, pure, input)
+
+        async def finish_step() -> T:
             with self._state.link.lock:
-                run.running_steps.remove(name)
+                self._check_open()
+                run.running_steps.append(name)
+            try:
+                if record.found:
+                    return cast(T, record.reuse())
+                return cast(T, await record.run(body, lambda: differs(spell_input, input_json)))
+            finally:
+                with self._state.link.lock:
+                    run.running_steps.remove(name)
 
-    def _next_step(self, name: str, input_json: str) -> StepKey:
-        with self._state.link.lock:
-            self._check_open()
-            self._run.step_counts[name, input_json] += 1
-            return name, input_json, self._run.step_counts[name, input_json]
-
-    def _recall(self, key: StepKey, codec: StepCodec) -> tuple[Any] | None:
-        if key in self._state.steps:
-            return (copy.deepcopy(self._state.steps[key]),)  # so that no run sees what another did to it
-        return self._state.assignment.recall(key, codec) if self._state.assignment else None
-
-    def _remember(self, key: StepKey, value: Any, codec: StepCodec) -> None:
-        assignment, kept = self._state.assignment, copy.deepcopy(value)
-        self._state.steps[key] = kept
-        if assignment and (saved := assignment.prepare(key, kept, codec)):
-            with self._state.link.lock:
-                assignment.unsaved[saved.key] = saved, None
-                self._state.advance()
-
-    def _start_note(self, name: str, input: Any) -> Callable[[Any, float | None], None]:
-        """Returns what notes a step for the history, given its result and its seconds, or None if it was reused."""
-        if self._state.acknowledged and not self._state.details:
-            return lambda result, seconds: None
-        run, calls = self._run, len(self._run.calls)
-        text = shown(input) if self._state.details else ""  # now, since an agent goes on adding to its messages
-
-        def note(result: Any, seconds: float | None) -> None:
-            run.noted_steps.append(NotedStep(name, text, shown(result) if self._state.details else "", seconds, calls))
-
-        return note
+        return finish_step
 
     def _thought_for(self, seconds: float) -> None:
         """Sizes the budget of a repair's claims."""
@@ -292,12 +262,16 @@ class Tx(BaseTx):
         """
         return Call(self._state, self._start(tool, arguments, repeat))
 
-    def step(self, name: str, input: Any, body: Callable[[], T]) -> T:
+    def step(self, name: str, input: Any, body: Callable[[], T], *, pure: bool = False) -> T:
         """Runs something slow or costly, usually a model call, and remembers its result.
 
-        In a repair, the n-th step with the same name and input returns a copy of that result without calling
-        `body`. So `input` must hold, as JSON, everything that `body` depends on. An exception is not remembered.
-        Nor is a step during which the run starts a call: `body` may have made that call, and a repair must make it too.
+        In a repair, the n-th step with the same name and input returns a copy of that result without calling `body`,
+        if all that the run has been given is unchanged too: its answers, and its other steps' results. Whatever else
+        `body` depends on, such as the time, must be in `input`, as JSON. With `pure` you promise that `input` holds
+        everything, and nothing else is compared.
+
+        An exception is not remembered. Nor is a step that changes its input, contains another, or during which the run
+        starts a call or pauses, since a repair must do that too. Unless it is pure, no answer may arrive during it.
 
         In a submitted workflow a result that is plain JSON is also sent to the cluster, for the next worker.
         """
@@ -305,7 +279,7 @@ class Tx(BaseTx):
         async def blocking() -> T:
             return body()
 
-        return finish(self._step(name, input, blocking))
+        return finish(self._step(name, lambda: input, blocking, PLAIN, pure)())
 
 
 class AsyncTx(BaseTx):
@@ -329,11 +303,19 @@ class AsyncTx(BaseTx):
         self._note_task()
         return AsyncCall(self._state, self._start(tool, arguments, repeat))
 
-    def step(self, name: str, input: Any, body: Callable[[], Awaitable[T]]) -> Job[T]:
+    def step(self, name: str, input: Any, body: Callable[[], Awaitable[T]], *, pure: bool = False) -> Job[T]:
         """Like `Tx.step`. Returning without having awaited it aborts the attempt."""
-        return self._step_later(name, input, body, PLAIN)
+        return self._step_later(name, lambda: input, body, PLAIN, pure)
 
-    def _step_later(self, name: str, input: Any, body: Callable[[], Awaitable[T]], codec: StepCodec) -> Job[T]:
+    def _step_later(
+        self, name: str, spell_input: Callable[[], Any], body: Callable[[], Awaitable[T]], codec: StepCodec, pure: bool
+    ) -> Job[T]:
+        finish_step: Callable[[], Job[T]] | Exception
+        try:
+            finish_step = self._step(name, spell_input, body, codec, pure)
+        except Exception as error:  # which is raised where the step is awaited
+            finish_step = error
+
         async def awaited() -> T:
             self._run.unstarted_steps.remove(name)
             self._note_task()
@@ -341,7 +323,9 @@ class AsyncTx(BaseTx):
             # `_ready` is asyncio's list of what else can run, and other loops have none.
             if getattr(asyncio.get_running_loop(), "_ready", True):
                 await asyncio.sleep(0)
-            return await self._step(name, input, body, codec)
+            if isinstance(finish_step, Exception):
+                raise finish_step
+            return await finish_step()
 
         self._run.unstarted_steps.append(name)
         return awaited()

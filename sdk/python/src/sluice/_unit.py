@@ -17,9 +17,10 @@ from ._event import Event
 from ._json import decode, encode
 from ._run import Entry, Run
 from ._signature import HOW_TO_KEEP, Codec, DoesNotFit, plain
+from ._step_record import record_activity
 from ._style import Awaiting, Style
 from ._tasks import note_change, note_task
-from ._tx import BaseCall, BaseTx, record_activity, started_calls
+from ._tx import BaseCall, BaseTx, started_calls
 from ._values import difference, keep_unknown
 
 T = TypeVar("T")

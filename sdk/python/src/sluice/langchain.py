@@ -6,7 +6,6 @@ state = sluice.invoke(agent, {"messages": "Ship order 17."}, id="order/17")
 """
 
 import copy
-import json
 import re
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import nullcontext
@@ -16,17 +15,15 @@ from langchain.agents.middleware import AgentMiddleware, ModelRequest, hook_conf
 from langchain_core.messages import AIMessage, BaseMessage, ToolMessage, convert_to_messages
 from langchain_core.runnables import RunnableConfig, ensure_config
 from langchain_core.runnables.config import merge_configs
-from langchain_core.tools import BaseTool, StructuredTool
-from langchain_core.tools.base import _get_runnable_config_param
+from langchain_core.tools import BaseTool
 from langgraph.checkpoint.base import BaseCheckpointSaver
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.errors import ParentCommand
-from langgraph.prebuilt.tool_node import ToolCallRequest, _get_all_injected_args
+from langgraph.prebuilt.tool_node import ToolCallRequest
 from langgraph.pregel import Pregel
 from langgraph.types import Command, Interrupt
 
-from ._agent import NothingChanged, OwnTool, choose_tools, current, describe_answer, describe_denial, transact
-from ._assignment import PLAIN, StepCodec
+from ._agent import NothingChanged, choose_tools, current, describe_answer, describe_denial, transact
 from ._client import BaseClient
 from ._errors import CallError, Code, RefusedError, SluiceError
 from ._json import encode
@@ -46,16 +43,6 @@ State = dict[str, Any]
 Graph = Pregel[Any, Any, Any, Any]
 
 _PLACEHOLDER = re.compile(r"\{\{sluice:[\w:]+\}\}")
-
-
-def _dump_result(result: Any) -> str:
-    if not isinstance(result, ToolMessage):
-        raise TypeError("it is not a message")
-    PLAIN.dump(result.artifact)  # which raises if JSON would change it
-    return json.dumps(result.model_dump())
-
-
-_RESULT = StepCodec(_dump_result, lambda text: ToolMessage(**json.loads(text)))
 
 
 def _current() -> GraphRun:
@@ -190,7 +177,7 @@ class SluiceMiddleware(AgentMiddleware[Any, Any, Any]):
 
 
 async def _run_tool(style: Style, request: ToolCallRequest, handler: Callable[[ToolCallRequest], Any]) -> Any:
-    run, call, tool = _current(), request.tool_call, request.tool
+    run, call = _current(), request.tool_call
     id = call["id"] or ""
 
     async def body() -> Any:
@@ -200,7 +187,7 @@ async def _run_tool(style: Style, request: ToolCallRequest, handler: Callable[[T
             return handoff
 
     try:
-        result = await run.run_tool(style, id, call["name"], call["args"], body, _own_tool(tool))
+        result = await run.run_tool(style, id, call["name"], call["args"], body)
     except NothingChanged as refusal:
         run.note_refusal(id, refusal.__cause__)
         return ToolMessage(str(refusal), tool_call_id=id, name=call["name"], status="error")
@@ -210,15 +197,6 @@ async def _run_tool(style: Style, request: ToolCallRequest, handler: Callable[[T
         result = result.model_copy(update={"content": describe_answer(Placeholder(result.text))})
         run.note_result(result)
     return result
-
-
-def _own_tool(tool: BaseTool | None) -> OwnTool | None:
-    """Returns None unless a tool is a function that is given nothing but the model's arguments."""
-    function = (tool.func or tool.coroutine) if isinstance(tool, StructuredTool) else None
-    if tool is None or function is None:
-        return None
-    injected = _get_all_injected_args(tool).all_injected_keys or _get_runnable_config_param(function)
-    return None if injected else OwnTool(function, _RESULT)
 
 
 class _Invocation:

@@ -26,13 +26,13 @@ from pydantic_ai.tools import ToolDefinition
 from pydantic_ai.toolsets import AbstractToolset, FunctionToolset, ToolsetTool, WrapperToolset
 
 from . import _types
-from ._agent import ABORT_TOOL, AgentRun, NothingChanged, OwnTool, choose_tools, current, is_own_ending
+from ._agent import ABORT_TOOL, AgentRun, NothingChanged, choose_tools, current, is_own_ending
 from ._agent_steps import Step, describe
 from ._assignment import StepCodec
 from ._client import BaseClient
+from ._current import PYDANTIC_AI
 from ._json import decode
 from ._provisional import require_tx
-from ._steps import _codec
 from ._style import Awaiting
 
 __all__ = ["Recorded", "catalog_tools"]
@@ -63,7 +63,7 @@ def _catalog_tool(tool: _types.Tool) -> Tool[Any]:
 
 @dataclasses.dataclass
 class Recorded(AbstractCapability[Any]):
-    """Records an agent's model requests and its own tools' calls, and lets its workflow commit only if it finishes."""
+    """Records an agent's model requests, and lets its workflow commit only if it finishes."""
 
     def get_ordering(self) -> CapabilityOrdering:
         return CapabilityOrdering(position="innermost")  # so that it sees what the model and the tools really did
@@ -83,6 +83,7 @@ class Recorded(AbstractCapability[Any]):
 
     async def wrap_run(self, ctx: RunContext[Any], *, handler: Any) -> AgentRunResult[Any]:
         run = _Run(require_tx("an agent that is Recorded can run"))
+        run.id = ctx.run_id
         with run.entered():
             result: AgentRunResult[Any] = await handler()
             if objection := run.why_unfinished(result):
@@ -114,6 +115,10 @@ class Recorded(AbstractCapability[Any]):
 class _Run(AgentRun):
     response: ModelResponse | None = None  # to the latest request, unless that failed
     output_tools: frozenset[str] = frozenset()
+    id: str | None = None
+
+    def makes(self, framework: str, call: Any) -> bool:
+        return framework == PYDANTIC_AI and call.run_id == self.id
 
     def ask(
         self, model: Model, messages: list[ModelMessage], settings: ModelSettings | None, asked: ModelRequestParameters
@@ -211,17 +216,9 @@ class _Toolset(WrapperToolset[Any]):
             return await self.wrapped.call_tool(name, tool_args, ctx, tool)
 
         try:
-            return await run.run_tool(Awaiting(), id, name, tool_args, body, _own_tool(tool))
+            return await run.run_tool(Awaiting(), id, name, tool_args, body)
         except NothingChanged as refusal:
             return str(refusal)  # `ToolFailed` would quote its JSON inside other JSON
-
-
-def _own_tool(tool: Any) -> OwnTool | None:
-    """Returns None unless the tool is known to be a function that does not take the context."""
-    while hasattr(tool, "source_tool"):  # in a combination of toolsets
-        tool = tool.source_tool
-    schema = getattr(getattr(tool, "call_func", None), "__self__", None)
-    return OwnTool(schema.function, _codec(schema.function)) if schema and not schema.takes_ctx else None
 
 
 def _refuse_repeated_names(run: _Run, id: str) -> None:

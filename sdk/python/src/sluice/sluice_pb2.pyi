@@ -437,7 +437,7 @@ class ServiceWait(_message.Message):
     def __init__(self, answered: bool = ..., elapsed_us: _Optional[int] = ..., service_us: _Optional[int] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ("workflow", "attempt", "result_json", "run", "calls", "made", "decline", "slowest_step_ms", "submissions", "steps")
+    __slots__ = ("workflow", "attempt", "result_json", "run", "calls", "made", "decline", "slowest_step_ms", "submissions", "steps", "needs_worker")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
@@ -448,6 +448,7 @@ class CommitRequest(_message.Message):
     SLOWEST_STEP_MS_FIELD_NUMBER: _ClassVar[int]
     SUBMISSIONS_FIELD_NUMBER: _ClassVar[int]
     STEPS_FIELD_NUMBER: _ClassVar[int]
+    NEEDS_WORKER_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     attempt: int
     result_json: str
@@ -458,7 +459,8 @@ class CommitRequest(_message.Message):
     slowest_step_ms: int
     submissions: _containers.RepeatedCompositeFieldContainer[SubmitRequest]
     steps: _containers.RepeatedCompositeFieldContainer[HistoryStep]
-    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., result_json: _Optional[str] = ..., run: _Optional[int] = ..., calls: _Optional[int] = ..., made: _Optional[_Iterable[_Union[MadeCall, _Mapping]]] = ..., decline: _Optional[str] = ..., slowest_step_ms: _Optional[int] = ..., submissions: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., steps: _Optional[_Iterable[_Union[HistoryStep, _Mapping]]] = ...) -> None: ...
+    needs_worker: bool
+    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., result_json: _Optional[str] = ..., run: _Optional[int] = ..., calls: _Optional[int] = ..., made: _Optional[_Iterable[_Union[MadeCall, _Mapping]]] = ..., decline: _Optional[str] = ..., slowest_step_ms: _Optional[int] = ..., submissions: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., steps: _Optional[_Iterable[_Union[HistoryStep, _Mapping]]] = ..., needs_worker: bool = ...) -> None: ...
 
 class CommitResponse(_message.Message):
     __slots__ = ("outcome", "repair")

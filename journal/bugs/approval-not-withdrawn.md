@@ -1,0 +1,24 @@
+# A cancelled workflow still committed at a later yes
+
+## How it showed
+
+A workflow wrote a record whose collection needs approval. Its caller cancelled it, the request stayed open, and a yes committed it. MCP's `abort` hung if the approval had been configured after it connected.
+
+## Cause
+
+The SDKs sent an abort after a commit only if their own copy of the catalog said that a tool needs approval. That copy lacks the records' tools, and may be old.
+
+## Fix
+
+In all three SDKs, and so in the MCP server, an attempt that is given up always sends an abort, whose answer says whether the commit came first. The check of the catalog is gone.
+
+## Tests
+
+`repro.TestApprovalNotWithdrawn`, `client.TestReuseBugACancelledWriteOfARecordWithdrawsItsRequestForApproval` and `mcpserver.TestAbortWithdrawsARequestForAnApprovalThatWasConfiguredLater`.
+
+Five scripted tests in `client` pinned that no abort follows a commit. They now expect the abort, and what the caller is told is unchanged: `TestWorkflowsFailWhileEveryGatewayRefusesTheToken`,
+`TestAnUnansweredCommitIsSettledEvenAfterTheLeaseIsLost`, `TestAnUnansweredCommitIsNeverCalledAborted`, `TestABranchThatHearsOfItsOwnWinSecondHandStillWins` and `TestOneBranchInDoubtPutsTheWorkflowInDoubt`.
+
+## Cost
+
+A commit that is still waiting when its caller gives up, or when its attempt times out, is now aborted where it used to go on.

@@ -1,0 +1,21 @@
+# A step or a pause inside a step got another's result
+
+## How it showed
+
+A step called `step(new_id)`, and the workflow called it again later. After a repair both had the same id. With a pause in a step, a person's no was replaced by the earlier yes.
+
+## Cause
+
+Occurrences are counted for the whole run, and a step that was reused did not advance the counts of what it contained.
+
+## Fix
+
+A step is not recorded if another began inside it, or if the run paused during it. Python and TypeScript find the enclosing step by a context variable. Go uses the step's context, or the stack if the closure used the workflow's.
+
+## Tests
+
+`repro.TestNestedStep`, `client.TestReuseBugAStepIsNotGivenTheResultOfOneInsideAnother`, `TestReuseBugAPauseInAStepIsNotGivenAnEarlierAnswer`, and the scenario `a-step-inside-a-step`.
+
+## Cost
+
+The outer step's own code runs in every run. Its inner steps are still reused.

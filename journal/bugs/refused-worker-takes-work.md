@@ -1,0 +1,21 @@
+# A worker whose functions were refused failed other workers' submissions
+
+## How it showed
+
+An old worker stalled while a function's contract changed. It woke, was refused, and went on taking workflows. Half of 20 submissions failed for good beside a healthy worker.
+
+## Cause
+
+The refusal was raised in each workflow as a final error, and nothing stopped the worker from asking for more.
+
+## Fix
+
+In all three SDKs a worker asks for no workflows while its functions are refused. It hands back, to be tried again, any that it is given or that fails meanwhile.
+
+## Tests
+
+`repro.TestRefusedWorkerTakesWork`.
+
+## Cost
+
+While every worker that offers a name is refused, its submissions wait.

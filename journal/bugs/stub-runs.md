@@ -1,0 +1,21 @@
+# A stub with no source file ran, and committed nothing
+
+## How it showed
+
+A program that was run by `python -` declared `def sell(): ...` to submit another program's workflow. It took the submission itself, and committed `None` under its id.
+
+## Cause
+
+The SDK recognised a stub by parsing its source, and took a function without one for real.
+
+## Fix
+
+A function whose compiled code only returns `None` is never offered, with or without a source.
+
+## Tests
+
+`repro.TestStubRuns`. TypeScript and Go have no stubs.
+
+## Cost
+
+A workflow whose body is `pass` or `return None` is a stub too, since it compiles to the same code.

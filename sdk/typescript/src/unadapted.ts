@@ -1,0 +1,48 @@
+// Finds the agents of the Vercel AI SDK that use Sluice without its adapter. Nothing would tell whether they finish.
+// The SDK tells its global integrations of each agent that starts, so this needs no import of it.
+import { AsyncLocalStorage } from "node:async_hooks";
+import { currentTx } from "./current.js";
+import { SluiceError } from "./errors.js";
+import type { Run, Tx } from "./tx.js";
+
+type Execute = (...args: unknown[]) => any;
+
+/** The tools' functions that are the adapter's. */
+export const adaptedTools = new WeakSet<object>();
+
+const originals = new WeakMap<object, Execute>(); // by their wrappers
+const inToolOf = new AsyncLocalStorage<Tx | undefined>();
+
+const globals = globalThis as { AI_SDK_TELEMETRY_INTEGRATIONS?: object[] };
+(globals.AI_SDK_TELEMETRY_INTEGRATIONS ??= []).push({
+  onStart({ tools }: { tools?: Record<string, { execute?: Execute }> }) {
+    if (currentTx()) Object.values(tools ?? {}).forEach(watch);
+  },
+});
+
+/** Has a tool's code run in a context that says so. Outside a workflow nothing changes. */
+function watch(tool: { execute?: Execute }): void {
+  const { execute } = tool;
+  if (!execute || adaptedTools.has(execute) || originals.has(execute)) return;
+  const watched: Execute = function (this: unknown, ...args) {
+    const tx = currentTx();
+    if (!tx) return execute.apply(this, args);
+    const result = inToolOf.run(tx, () => execute.apply(this, args));
+    if (!result?.[Symbol.asyncIterator]) return result;
+    const parts = result[Symbol.asyncIterator](); // whose code runs in the context of whoever reads it
+    return { [Symbol.asyncIterator]: () => ({ next: () => inToolOf.run(tx, () => parts.next()), return: parts.return?.bind(parts) }) };
+  };
+  originals.set(watched, execute);
+  Reflect.set(tool, "execute", watched);
+}
+
+/** Returns a tool's own function, for the adapter to call. An agent without the adapter may have used the tool too. */
+export function unwatched<F extends object>(execute: F): F {
+  return (originals.get(execute) as F | undefined) ?? execute;
+}
+
+/** Aborts at a call by an agent that has no adapter. */
+export function requireAdapter(run: Run, name: string): void {
+  if (inToolOf.getStore() !== run) return;
+  run.abort(new SluiceError("INVALID", `an agent called ${name} without Sluice's adapter, so half of its work could commit: pass its settings through recorded()`));
+}
