@@ -12,11 +12,13 @@ A restore changes every effect, and a checkpoint was always saved as one batch. 
 
 A checkpoint of over 1 GiB is saved in stages, and is still all or nothing (`internal/replica/store/stage.go`). That is in the store, so it covers all four. Marking effects lazily was not enough: a restore parks each effect whose turn has come, and a resend changes them all again.
 
+A home also returned all that it parked as one unit, which the orderer kept in one row until it was whole. From level 3 it returns 8 MiB at a time.
+
 Such a step still holds the whole backlog in memory.
 
 ## Tests
 
-`TestALargeCheckpointIsNotSavedAsOneBatch` and `TestALargeCheckpointIsSavedAllOrNothing` in `internal/replica/store`. The original, `TestABackupWithABacklogOfOver4GiBIsRestored`, needs too much memory for CI, and runs with `-tags large`.
+`TestALargeCheckpointIsNotSavedAsOneBatch` and `TestALargeCheckpointIsSavedAllOrNothing` in `internal/replica/store`. `TestABacklogThatARestoreParksIsReturnedInParts` in `internal/txn/home`. The original, `TestABackupWithABacklogOfOver4GiBIsRestored`, needs too much memory for CI, and runs with `-tags large`.
 
 ## Cost
 

@@ -30,6 +30,8 @@ func TestClockStep(t *testing.T) {
 		"python3 $SCRIPTS/clock_step.py . early",
 		"python3 $SCRIPTS/clock_step.py . parks",
 		"python3 $SCRIPTS/clock_step.py . history",
+		"python3 $SCRIPTS/clock_step.py . early --back",
+		"python3 $SCRIPTS/clock_step.py . parks --back",
 	)
 }
 

@@ -103,6 +103,9 @@ func (c *Channel) Flush(leadership, position uint64) {
 	c.open = c.open[:0]
 }
 
+// Unflushed counts the bytes that have been sent since the last Flush. The peer keeps them in one row until it has them all.
+func (c *Channel) Unflushed() int { return len(c.open) }
+
 // Pull returns the chunks after one, or the oldest that are kept. The result is valid until the channel is next used.
 func (c *Channel) Pull(after uint64) *wire.Chunks {
 	pulled := &wire.Chunks{Received: c.row.Received, Acknowledged: c.row.Acknowledged, Trouble: c.row.Trouble}

@@ -315,4 +315,12 @@ func (m owner) Finished(e *wire.Effect, result *wire.Result) {
 	m.orderer.Send(&m.item)
 }
 
-func (m owner) Parked(e *wire.Effect) { m.orderer.Send(&wire.Item{Kind: wire.Item_PARKED, Effect: e}) }
+// maxReturnedAtOnce bounds the parked effects that the orderer applies together. A restore parks a whole backlog in one entry.
+const maxReturnedAtOnce = 8 << 20
+
+func (m owner) Parked(e *wire.Effect) {
+	m.orderer.Send(&wire.Item{Kind: wire.Item_PARKED, Effect: e})
+	if m.Level() >= 3 && m.orderer.Unflushed() >= maxReturnedAtOnce {
+		m.orderer.Flush(m.state.Leadership, 0)
+	}
+}
