@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It was found by reading. A workflow stops waiting for a charge without cancelling it, as with `Promise.race`, `asyncio.wait`, a future's time-out or `select`, and charges another card. If the first is answered before the workflow returns, both commit.
+**Open.** It was found by reading. A workflow stops waiting for a charge without cancelling it, as with `Promise.race`, `asyncio.wait`, a future's time-out or `select`, and charges another card. If the first is answered before the workflow returns, both commit.
 
 ## Cause
 
@@ -19,7 +19,7 @@ Every documented way to limit a call's time cancels the call, and so aborts the 
 
 ## Tests
 
-None shows the general case, since no right answer exists for it.
+`TestLostRace` in internal/lab/repro, which is expected to fail.
 
 ## Cost
 

@@ -143,6 +143,20 @@ func TestCallJoinsAnother(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs call_joins_another_workflow")
 }
 
+func TestUnboundJob(t *testing.T) {
+	if knownbug.Open(t, "unbound-job") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unbound_job_joins_another_workflow")
+}
+
+func TestLostRace(t *testing.T) {
+	if knownbug.Open(t, "lost-race") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs call_that_lost_a_race_commits")
+}
+
 func TestUnfinishedAgent(t *testing.T) {
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs agent_error_is_caught agent_stream_is_unread unadapted_agent",
