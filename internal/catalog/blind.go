@@ -22,6 +22,7 @@ import (
 //
 // So an add is blind only if the schemas of the puts that could reach its records declare an integer there, and no other
 // add makes that place an object. Those puts, and all large adds, are then kept within record.MaxBlindInteger.
+// No schema covers what the records held before Sluice, so the add must also have the user's word for that: always_integer.
 
 // plainField matches the fields that name members of objects, and use none of gjson's other syntax.
 var plainField = regexp.MustCompile(`^([A-Za-z_][\w-]*(\.[A-Za-z_][\w-]*)*)?$`)
@@ -38,7 +39,7 @@ func (c *Catalog) findBlindAdds() {
 		if slices.ContainsFunc(rivals, func(other *Tool) bool { return !other.keepsInteger(field) }) {
 			continue
 		}
-		add.op.blind = true
+		add.op.blind = add.op.alwaysInteger
 		for _, other := range rivals {
 			if other.op.kind == wire.Op_PUT || other.op.kind == wire.Op_ADD && other.op.field == field {
 				other.op.guarded = append(other.op.guarded, field)

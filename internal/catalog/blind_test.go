@@ -12,7 +12,7 @@ const integerValue = `schema = { type = "object", properties = { k = {}, v = { t
 // withAdd parses some tools beside an unbounded add to a field, on a service that never refuses.
 func withAdd(t *testing.T, field, tools string) *Catalog {
 	text := strings.Replace(base, "[records.rows]", "never_refuses = true\n[records.rows]", 1) + "[tools]\n" +
-		`add = { records = "rows", key = "n/{k}", op = "add", amount = "v", field = "` + field + `", ` +
+		`add = { records = "rows", key = "n/{k}", op = "add", amount = "v", always_integer = true, field = "` + field + `", ` +
 		`schema = { type = "object", properties = { k = {}, v = {} } } }` + "\n" + tools
 	c, err := Parse("blind.toml", []byte(text))
 	if err != nil {

@@ -127,6 +127,7 @@ type Records struct {
 	// SoleWriter is the user's word that only Sluice makes entries on these accounts, and that the service takes no fees.
 	SoleWriter  bool
 	undoRefusal refusal // of an account's entries
+	exactBounds bool    // the user's word that the service has no bound but the tools' min and max
 	Terms       uint64  // as in Tool
 	// QueueReads says whether an exact read waits for older workflows that have read the record. If nil, gateways learn it.
 	QueueReads *bool

@@ -184,7 +184,7 @@ func (c *Catalog) parseRecords(name string, t *table) *Records {
 			t.failf("queue_reads", "cannot be set for accounts, because nobody overwrites a balance")
 		}
 		records.ValuePath, records.SoleWriter = t.text("balance_path", "balance"), t.flag("sole_writer")
-		records.undoRefusal = parseRefusal(t, "never_refuses_undo")
+		records.undoRefusal, records.exactBounds = parseRefusal(t, "never_refuses_undo"), t.flag("exact_bounds")
 		if records.Service.Dedupe != DedupeKey || !records.Service.RemembersRefusals {
 			t.failf("account", `needs a service with dedupe = "key" and remembers_refusals = true`)
 		}

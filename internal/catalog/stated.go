@@ -41,6 +41,9 @@ func parseRefusal(t *table, neverKey string) refusal {
 	return unstated
 }
 
+// HasNoHiddenBounds is the user's word that no bound but the declared ones can make the service of these accounts refuse an undo.
+func (r *Records) HasNoHiddenBounds() bool { return r.exactBounds || r.undoRefusal == neverRefuses }
+
 // CheckStated returns one error that names all that the file leaves unstated, each line starting with name.
 // It passes over retired tools, which nobody can call, and over the functions that workers have declared.
 func (c *Catalog) CheckStated(name string) error {
@@ -174,7 +177,7 @@ func (c *Catalog) findNewKeys(file *table) {
 			note(t, "dedupe")
 		}
 	})
-	file.each("records", func(_ string, t *table) { note(t, "may_refuse", "never_refuses_undo") })
+	file.each("records", func(_ string, t *table) { note(t, "may_refuse", "never_refuses_undo", "exact_bounds") })
 	file.each("tools", func(name string, t *table) {
 		if c.Tools[name].Service.Driver == DriverWorker {
 			note(t, "decides") // its other statements reach an old gateway as fields that it passes over

@@ -36,6 +36,7 @@ func (c *Catalog) digestTerms(file *table) {
 		delete(terms, "queue_reads")        // and this how long a read does
 		delete(terms, "never_refuses_undo") // and these whether an entry does
 		delete(terms, "may_refuse")
+		delete(terms, "exact_bounds")
 		records := c.Records[name]
 		if records.Documents {
 			terms = nil

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -17,7 +18,7 @@ func (r *rig) committed(workflow, tool string, key any, n int) string {
 }
 
 func TestATopUpFromOutsideIsSeenByAChargeAndByARead(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.move("ann", 10)
 		r.want("the first charge", r.committed("a", "charge", "ann", 100), "REFUSED")
 		r.move("ann", 1000)
@@ -28,7 +29,7 @@ func TestATopUpFromOutsideIsSeenByAChargeAndByARead(t *testing.T) {
 }
 
 func TestAPayoutFromOutsideIsSeenByACheckAndByACharge(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.move("ann", 110)
 		r.committed("a", "charge", "ann", 10)
 		r.move("ann", -50)
@@ -40,7 +41,7 @@ func TestAPayoutFromOutsideIsSeenByACheckAndByACharge(t *testing.T) {
 }
 
 func TestAFeeCannotBePaidWithAPendingCredit(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.fee = 10
 		r.move("ann", 110)
 		r.committed("a", "credit", "ann", 0)
@@ -53,7 +54,7 @@ func TestAFeeCannotBePaidWithAPendingCredit(t *testing.T) {
 }
 
 func TestEntriesThatShareAVersionAreNotMisread(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.frozenVersions = true
 		r.move("ann", 100)
 		r.slow["charge ann 10"], r.slow["charge ann 30"] = make(chan struct{}), make(chan struct{})
@@ -76,7 +77,7 @@ func TestADeclineThatAPendingDebitCausedIsNotBelieved(t *testing.T) {
 	} {
 		for _, rivalAborts := range []bool{true, false} {
 			t.Run(name, func(t *testing.T) {
-				onRig(t, "", func(r *rig) {
+				onExactRig(t, "", func(r *rig) {
 					habit(r.company)
 					a, b := r.begin("a"), r.begin("b")
 					a.call("charge", "ann", 80)
@@ -97,7 +98,7 @@ func TestADeclineThatAPendingDebitCausedIsNotBelieved(t *testing.T) {
 }
 
 func TestABelievedDeclineStaysTrueUntilItsWorkflowEnds(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.bareRefusals = true
 		a := r.begin("a")
 		r.want("the charge", a.call("charge", "ann", 50), "REFUSED")
@@ -110,7 +111,7 @@ func TestABelievedDeclineStaysTrueUntilItsWorkflowEnds(t *testing.T) {
 }
 
 func TestADeclineThatADroppedDebitCausedIsNotKept(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.dailyLimit = 100
 		r.move("ann", 1000)
 		a := r.begin("a")
@@ -122,7 +123,7 @@ func TestADeclineThatADroppedDebitCausedIsNotKept(t *testing.T) {
 }
 
 func TestACreditThatAPendingDebitSpentIsTakenBackAfterTheRefund(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.noOverdrafts = true
 		r.move("payer", 100)
 		a, b := r.begin("a"), r.begin("b")
@@ -138,7 +139,7 @@ func TestACreditThatAPendingDebitSpentIsTakenBackAfterTheRefund(t *testing.T) {
 
 // Each credit's undo needs the refund that stands behind the other credit's undo.
 func TestTwoTransfersInOppositeDirectionsAreUndoneThoughBothAccountsAreEmpty(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.noOverdrafts = true
 		r.move("x", 10)
 		r.move("y", 10)
@@ -156,7 +157,7 @@ func TestTwoTransfersInOppositeDirectionsAreUndoneThoughBothAccountsAreEmpty(t *
 }
 
 func TestACreditThatWasSpentOutsideIsParked(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.noOverdrafts = true
 		a := r.begin("a")
 		a.call("credit", "ann", 100)
@@ -168,7 +169,7 @@ func TestACreditThatWasSpentOutsideIsParked(t *testing.T) {
 }
 
 func TestAChargeFailsRatherThanWaitForAParkedRefund(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.refuseRefunds = true
 		r.move("ann", 100)
 		a := r.begin("a")
@@ -181,7 +182,7 @@ func TestAChargeFailsRatherThanWaitForAParkedRefund(t *testing.T) {
 }
 
 func TestGivingAnUndoUpDoesNotLockTheAccountUnderAWaitingApproval(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.refuseRefunds = true
 		r.move("ann", 100)
 		waiter, other := r.begin("waiter"), r.begin("other")
@@ -199,7 +200,7 @@ func TestGivingAnUndoUpDoesNotLockTheAccountUnderAWaitingApproval(t *testing.T) 
 }
 
 func TestTheLedgerIsAskedAgainAfterAYes(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.move("ann", 100)
 		a := r.begin("a")
 		a.call("covers", "ann", 100)
@@ -213,7 +214,7 @@ func TestTheLedgerIsAskedAgainAfterAYes(t *testing.T) {
 
 func TestASlowApprovalEndsInACommit(t *testing.T) {
 	for _, restart := range []bool{false, true} {
-		onRig(t, "", func(r *rig) {
+		onExactRig(t, "", func(r *rig) {
 			a := r.begin("a")
 			a.call("profile", "ann", 0)
 			a.call("ship", a.call("open_order", "ann", 0), 1)
@@ -232,7 +233,7 @@ func TestASlowApprovalEndsInACommit(t *testing.T) {
 }
 
 func TestAWaiterThatYieldedIsNotChargedAgainBeforeItsYes(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.move("ann", 100)
 		a := r.begin("a")
 		run := func() pending[string] {
@@ -253,7 +254,7 @@ func TestAWaiterThatYieldedIsNotChargedAgainBeforeItsYes(t *testing.T) {
 }
 
 func TestANegativeCreditIsRefusedAtTheCall(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.want("a credit", r.begin("a").call("credit", "ann", -5), "FAILED INVALID")
 		r.want("a charge", r.begin("b").call("charge", "ann", -5), "FAILED INVALID")
 	})
@@ -274,7 +275,7 @@ func TestReversibleCallsTakeTurnsUnlessTheirUndosAndAnswersCommuteToo(t *testing
 		"": true, "undo_commutes = true": true, "answer_commutes = true": true,
 		"undo_commutes = true\nanswer_commutes = true": false,
 	} {
-		onRig(t, pinTool+declared, func(r *rig) {
+		onExactRig(t, pinTool+declared, func(r *rig) {
 			r.begin("a").call("pin", "board", 1)
 			r.want("the second call waits", r.begin("b").startCall("pin", "board", 1).waits(), waits)
 		})
@@ -282,7 +283,7 @@ func TestReversibleCallsTakeTurnsUnlessTheirUndosAndAnswersCommuteToo(t *testing
 }
 
 func TestARefusalBesideACommutingCallIsNotBelieved(t *testing.T) {
-	onRig(t, pinTool+"undo_commutes = true\nanswer_commutes = true", func(r *rig) {
+	onExactRig(t, pinTool+"undo_commutes = true\nanswer_commutes = true", func(r *rig) {
 		r.committed("first", "pin", "board", 1)
 		a := r.begin("a")
 		a.call("pin", "board", 1)
@@ -295,7 +296,7 @@ func TestARefusalBesideACommutingCallIsNotBelieved(t *testing.T) {
 
 func TestADebitIsNotRefusedBecauseOfAnEarlierOneThatSpentAPendingCredit(t *testing.T) {
 	for _, bare := range []bool{false, true} {
-		onRig(t, "", func(r *rig) {
+		onExactRig(t, "", func(r *rig) {
 			r.bareRefusals = bare
 			r.move("ann", 4)
 			a, b := r.begin("a"), r.begin("b")
@@ -309,7 +310,7 @@ func TestADebitIsNotRefusedBecauseOfAnEarlierOneThatSpentAPendingCredit(t *testi
 }
 
 func TestARunThatIsRefusedForFundsAndThenByALimitCommits(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.dailyLimit = 2
 		r.move("ann", 5)
 		a := r.begin("a")
@@ -320,7 +321,7 @@ func TestARunThatIsRefusedForFundsAndThenByALimitCommits(t *testing.T) {
 }
 
 func TestARefusalThatComesAfterItsAttemptHasAbortedIsNotPassedOn(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.bareRefusals = true
 		first, second := make(chan struct{}), make(chan struct{})
 		r.slow["charge ann 5"] = first
@@ -333,4 +334,9 @@ func TestARefusalThatComesAfterItsAttemptHasAbortedIsNotPassedOn(t *testing.T) {
 		close(second)
 		r.want("the charge", charge.result(), "ABORTED REQUESTED")
 	})
+}
+
+// onExactRig is onRig for a user who vouches for the bounds of the accounts, so that entries of opposite signs need not take turns.
+func onExactRig(t *testing.T, tools string, story func(*rig)) {
+	onRigWith(t, strings.Replace(companyConfig, "account = true,", "account = true, exact_bounds = true,", 1)+tools, story)
 }

@@ -11,7 +11,7 @@ func onBlindRig(t *testing.T, story func(r *rig, release func())) {
 	config := strings.NewReplacer(
 		"[records]", "never_refuses = true\n[records]",
 		`op = "put", value = "n"`, `op = "put", value = "n", schema.properties = { key = {}, n.type = "integer" }`,
-	).Replace(companyConfig) + `add = { records = "item", key = "{key}", op = "add", amount = "n" }
+	).Replace(companyConfig) + `add = { records = "item", key = "{key}", op = "add", amount = "n", always_integer = true }
 take = { records = "item", key = "{key}", op = "add", amount = "n", negate = true, min = 0 }`
 	onRigWith(t, config, func(r *rig) {
 		slow := make(chan struct{})
@@ -93,5 +93,21 @@ func TestABlindAddIsRefusedOnceItsRunHasLoadedAnUnfitValue(t *testing.T) {
 		r.want("the read", a.call("get", 1, 0), `"many"`)
 		r.want("the commit", a.commit(), "REPAIR")
 		r.want("the add in the repair", a.call("add", 1, 1), "REFUSED")
+	})
+}
+
+// The store takes every write, but nobody has said what its records held before. The add must fail at the call, and not after the commit.
+func TestAnAddReadsItsRecordUnlessThatIsDeclaredToBeAnInteger(t *testing.T) {
+	config := strings.NewReplacer(
+		"[records]", "never_refuses = true\n[records]",
+		`op = "put", value = "n"`, `op = "put", value = "n", schema.properties = { key = {}, n.type = "integer" }`,
+	).Replace(companyConfig) + `add = { records = "item", key = "{key}", op = "add", amount = "n" }`
+	onRigWith(t, config, func(r *rig) {
+		r.items["1"] = []byte(`"many"`)
+		a := r.begin("a")
+		r.want("the add", a.call("add", 1, 5), "REFUSED")
+		a.commit()
+		r.pass(time.Second)
+		r.want("parked", len(r.parked()), 0)
 	})
 }

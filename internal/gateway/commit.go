@@ -8,6 +8,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/catalog"
+	"sluice/internal/catalog/placeholder"
 	"sluice/internal/transport/wire"
 )
 
@@ -312,6 +313,7 @@ func (t *Attempt) footprint() (seal *wire.Seal, opaqueReads []callName) {
 			seal.Refusals = append(seal.Refusals, t.pendingCall(c).Effect)
 		}
 	}
+	t.putWritesFirst(seal.Held)
 	t.addSearches(seal)
 	return seal, opaqueReads
 }
@@ -356,6 +358,35 @@ func (t *Attempt) held(c *Call) *wire.Held {
 	held.Referenced = len(held.ReferencedPaths) > 0
 	held.Chained = c.Tool.Tier == catalog.Irreversible || held.Referenced || len(c.References) > 0 || t.entangled(c)
 	return held
+}
+
+// putWritesFirst moves each chained bufferable call ahead of the irreversible ones that it need not follow, if the run
+// has one that may be refused. Chained effects go out in the seal's order, and an irreversible one can wait only for those before it (I27):
+//
+//	A mails "your notes are saved", and makes two notes on one seat     the notes overlap, so they are chained
+//	the service refuses the first note                                  the mail would have gone already
+func (t *Attempt) putWritesFirst(all []*wire.Held) {
+	if !slices.ContainsFunc(all, func(held *wire.Held) bool { return held.Chained && held.Refusable }) {
+		return
+	}
+	for i, held := range all {
+		if held.Irreversible || !held.Chained {
+			continue
+		}
+		place := i
+		for j := i - 1; j >= 0 && !t.calls[held.Index].mustFollow(t.calls[all[j].Index]); j-- {
+			if all[j].Irreversible {
+				place = j
+			}
+		}
+		copy(all[place+1:], all[place:i])
+		all[place] = held
+	}
+}
+
+// mustFollow reports whether a held call must reach its service after an earlier one has reached its own.
+func (c *Call) mustFollow(earlier *Call) bool {
+	return c.ordersWith(earlier) || slices.ContainsFunc(c.References, func(p placeholder.Placeholder) bool { return int(p.Call) == earlier.index })
 }
 
 // entangled reports whether another held call of the run overlaps c, or has its ordering key. No ordering key orders an

@@ -120,7 +120,7 @@ func TestADeclineDoesNotSeeAnotherProgramsLaterWriteWithoutItsEarlierEntry(t *te
 
 // An SDK does not decline for a retryable error. It would use up its attempts on the same pending credit.
 func TestAFailureAfterADebitThatSpentAPendingCreditEndsInARepair(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.move("ann", 4)
 		a, b := r.begin("a"), r.begin("b")
 		a.call("credit", "ann", 1)

@@ -296,6 +296,7 @@ func (t *Attempt) newPendingCall(c *Call) *wire.PendingCall {
 	p.Payload = encode(&wire.Payload{Tool: call.Tool.Name, Arguments: call.Arguments})
 	if call.Op != nil {
 		p.Account, p.Delta, p.Floor, p.Ceiling = true, call.Op.Delta, call.Op.Min, call.Op.Max
+		p.SharesWithOpposites = call.Tool.Records.HasNoHiddenBounds()
 	} else {
 		p.Tool, p.Commutes = call.Tool.Name, call.Tool.CommutesWith
 		p.FreshForMs = call.Tool.Lifetime.Milliseconds() / 2 // the other half is for delivering what it holds

@@ -2,16 +2,11 @@ package gateway
 
 import (
 	"testing"
-
-	"sluice/internal/lab/knownbug"
 )
 
 // The ledger has a ceiling of 100, and the tool credit declares none. One workflow's charge is pending,
 // another's credit takes the room that it has made, and the first then aborts.
 func TestKnownLimitACreditCommitsOnAPendingDebitUnderAFalseMax(t *testing.T) {
-	if knownbug.Open(t, "false-max") {
-		return
-	}
 	onRig(t, "", func(r *rig) {
 		r.ceiling = 100
 		r.move("ann", 100)
@@ -30,4 +25,24 @@ func TestKnownLimitACreditCommitsOnAPendingDebitUnderAFalseMax(t *testing.T) {
 		}
 		r.want("refunds that the ledger has refused", len(r.parked()), 0)
 	})
+}
+
+// The other way round: a debit must not be made on a pending credit, since the ledger may have a floor above the declared one.
+func TestADebitWaitsForAPendingCreditUnlessTheBoundsAreVouchedFor(t *testing.T) {
+	for _, test := range []struct {
+		on    func(*testing.T, string, func(*rig))
+		waits bool
+	}{{onRig, true}, {onExactRig, false}} {
+		test.on(t, "", func(r *rig) {
+			r.move("ann", 20)
+			a, b := r.begin("a"), r.begin("b")
+			a.call("credit", "ann", 50)
+			debit := b.startCall("charge", "ann", 15)
+			r.want("the debit waits", debit.waits(), test.waits)
+			a.abort()
+			debit.result()
+			r.want("its commit", b.commit(), "COMMITTED")
+			r.want("the balance", r.balances["ann"], 5)
+		})
+	}
 }

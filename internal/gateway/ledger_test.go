@@ -39,7 +39,7 @@ func (a *agent) debitHalf(tool string) (outcome string) {
 }
 
 func TestADeclaredFeeDoesNotMakeItsOwnWorkflowStale(t *testing.T) {
-	onRig(t, feeTools, func(r *rig) {
+	onExactRig(t, feeTools, func(r *rig) {
 		r.fee = 2
 		r.move("ann", 1000)
 		r.want("the outcome", r.begin("a").debitHalf("withdraw"), "COMMITTED")
@@ -50,7 +50,7 @@ func TestADeclaredFeeDoesNotMakeItsOwnWorkflowStale(t *testing.T) {
 
 func TestAPendingEntrysFeeIsNotReadAsCommitted(t *testing.T) {
 	for returned, after := range map[bool]int{true: 100, false: 98} {
-		onRig(t, feeTools, func(r *rig) {
+		onExactRig(t, feeTools, func(r *rig) {
 			r.fee, r.returnsFees = 2, returned
 			r.move("ann", 100)
 			a := r.begin("a")
@@ -63,13 +63,13 @@ func TestAPendingEntrysFeeIsNotReadAsCommitted(t *testing.T) {
 }
 
 func TestACreditThatIsSmallerThanItsFeeIsRefusedAtTheCall(t *testing.T) {
-	onRig(t, feeTools, func(r *rig) {
+	onExactRig(t, feeTools, func(r *rig) {
 		r.want("the credit", r.begin("a").call("deposit", "ann", 1), "FAILED INVALID")
 	})
 }
 
 func TestRepairsDoNotSpendAnAccountOnAnUndeclaredFee(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.fee = 2
 		r.move("ann", 1000)
 		r.want("the outcome", r.begin("a").debitHalf("charge"), "ABORTED SERVICE_FAILED")
@@ -78,7 +78,7 @@ func TestRepairsDoNotSpendAnAccountOnAnUndeclaredFee(t *testing.T) {
 }
 
 func TestAnAnswerWithALowerVersionDoesNotConfirmARememberedBalance(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.versions["ann"] = 500
 		r.move("ann", 100)
 		r.committed("a", "charge", "ann", 10)
@@ -91,7 +91,7 @@ func TestAnAnswerWithALowerVersionDoesNotConfirmARememberedBalance(t *testing.T)
 }
 
 func TestABalanceFromACopyThatLagsIsNotBelieved(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.move("ann", 100)
 		r.committed("a", "charge", "ann", 10)
 		r.balances["ann"], r.versions["ann"] = 100, 1
@@ -103,7 +103,7 @@ func TestABalanceFromACopyThatLagsIsNotBelieved(t *testing.T) {
 }
 
 func TestASpentCreditIsTakenBackThoughTheRefusalHasNoBalance(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.noOverdrafts, r.bareRefusals = true, true
 		r.move("ann", 50)
 		a, b, c := r.begin("a"), r.begin("b"), r.begin("c")
@@ -119,7 +119,7 @@ func TestASpentCreditIsTakenBackThoughTheRefusalHasNoBalance(t *testing.T) {
 }
 
 func TestAnUndoThatRefundsCannotHelpIsParkedThoughTheRefusalHasNoBalance(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.noOverdrafts, r.bareRefusals = true, true
 		a := r.begin("a")
 		a.call("credit", "ann", 100)
@@ -131,7 +131,7 @@ func TestAnUndoThatRefundsCannotHelpIsParkedThoughTheRefusalHasNoBalance(t *test
 }
 
 func TestARefusalThatChangesTheEffectsEachTimeDoesNotKeepAPersonAsked(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.bareRefusals = true
 		a := r.begin("a")
 		run := func(requestID int) pending[string] {
@@ -150,7 +150,7 @@ func TestARefusalThatChangesTheEffectsEachTimeDoesNotKeepAPersonAsked(t *testing
 
 func TestARefusedCallIsMadeAgainAfterAYes(t *testing.T) {
 	for limit, answer := range map[int64]string{5: "REFUSED", 50: "null"} {
-		onRig(t, "", func(r *rig) {
+		onExactRig(t, "", func(r *rig) {
 			r.dailyLimit = 5
 			r.move("ann", 100)
 			a := r.begin("a")

@@ -41,7 +41,7 @@ func TestACreditWithAFeeIsWarnedOf(t *testing.T) {
 }
 
 func TestACreditDoesNotCommitOnTheRoomThatAPendingDebitMade(t *testing.T) {
-	onRig(t, fillTool, func(r *rig) {
+	onExactRig(t, fillTool, func(r *rig) {
 		r.ceiling = 100
 		r.move("ann", 100)
 		a, b := r.begin("a"), r.begin("b")
@@ -57,7 +57,7 @@ func TestACreditDoesNotCommitOnTheRoomThatAPendingDebitMade(t *testing.T) {
 }
 
 func TestACreditIsValidatedAgainstItsCeiling(t *testing.T) {
-	onRig(t, fillTool, func(r *rig) {
+	onExactRig(t, fillTool, func(r *rig) {
 		a, b := r.begin("a"), r.begin("b")
 		a.call("fill", "ann", 60)
 		r.want("the second credit", b.call("fill", "ann", 60), "null")
@@ -71,7 +71,7 @@ func TestACreditIsValidatedAgainstItsCeiling(t *testing.T) {
 
 // The ledger's refusal has other words than the gateway's, so the adopted run would have other effects than were approved.
 func TestAnAdoptedRunIsRefusedAsTheRepairBeforeItWas(t *testing.T) {
-	onRig(t, fillTool, func(r *rig) {
+	onExactRig(t, fillTool, func(r *rig) {
 		r.ceiling = 100
 		a, b := r.begin("a"), r.begin("b")
 		a.call("fill", "ann", 60)
@@ -89,7 +89,7 @@ func TestAnAdoptedRunIsRefusedAsTheRepairBeforeItWas(t *testing.T) {
 // If b's entry were made at once, the ledger would refuse the undos of a's entries.
 func TestAnAbortIsWhollyUndoneBetweenAFloorAndACeiling(t *testing.T) {
 	for tool, want := range map[string]int{"charge": 25, "fill": 75} {
-		onRig(t, fillTool, func(r *rig) {
+		onExactRig(t, fillTool, func(r *rig) {
 			r.ceiling, r.noOverdrafts = 100, true
 			r.move("ann", 50)
 			a, b := r.begin("a"), r.begin("b")
@@ -108,7 +108,7 @@ func TestAnAbortIsWhollyUndoneBetweenAFloorAndACeiling(t *testing.T) {
 }
 
 func TestACreditThatWasSpentOutsideDoesNotWaitForARefundThatCannotFit(t *testing.T) {
-	onRig(t, fillTool, func(r *rig) {
+	onExactRig(t, fillTool, func(r *rig) {
 		r.ceiling, r.noOverdrafts = 100, true
 		r.move("ann", 50)
 		a := r.begin("a")
@@ -125,7 +125,7 @@ func TestACreditThatWasSpentOutsideDoesNotWaitForARefundThatCannotFit(t *testing
 }
 
 func TestTheLeastPossibleBalanceDoesNotProveThatACreditFits(t *testing.T) {
-	onRig(t, fillTool, func(r *rig) {
+	onExactRig(t, fillTool, func(r *rig) {
 		r.move("ann", 80)
 		r.slow["credit ann 70"] = make(chan struct{})
 		r.begin("a").startCall("credit", "ann", 70)
@@ -141,7 +141,7 @@ func TestTheLeastPossibleBalanceDoesNotProveThatACreditFits(t *testing.T) {
 
 func TestAPendingCreditInARefundsPlaceDoesNotCommitUnderAFalseMax(t *testing.T) {
 	for _, bare := range []bool{false, true} {
-		onRig(t, fillTool, func(r *rig) {
+		onExactRig(t, fillTool, func(r *rig) {
 			r.ceiling, r.bareRefusals = 100, bare
 			r.move("ann", 100)
 			a, b := r.begin("a"), r.begin("b")
@@ -158,7 +158,7 @@ func TestAPendingCreditInARefundsPlaceDoesNotCommitUnderAFalseMax(t *testing.T) 
 }
 
 func TestACreditThatWasSpentOutsideIsTakenBackAfterATopUpAndARetry(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.noOverdrafts = true
 		a := r.begin("a")
 		a.call("credit", "ann", 50)
@@ -173,7 +173,7 @@ func TestACreditThatWasSpentOutsideIsTakenBackAfterATopUpAndARetry(t *testing.T)
 }
 
 func TestAnUndoThatRoomDoesNotHelpIsLeftToAnOperator(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.refuseRefunds = true
 		r.move("ann", 1000)
 		a := r.begin("a")
@@ -207,7 +207,7 @@ max = inf
 request = { path = "/" }
 undo = { path = "/" }
 `
-	onRig(t, tools, func(r *rig) {
+	onExactRig(t, tools, func(r *rig) {
 		r.committed("a", "own_credit", "ann", 10)
 		r.committed("b", "own_credit", "bob", 10)
 		r.move("ann", 5)
@@ -230,7 +230,7 @@ func (r *rig) resolve(action api.ResolveRequest_Action) {
 }
 
 func TestAnUndoThatAnOperatorMakesByHandIsNotSentAgain(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.noOverdrafts = true
 		a := r.begin("a")
 		a.call("credit", "ann", 50)
@@ -246,7 +246,7 @@ func TestAnUndoThatAnOperatorMakesByHandIsNotSentAgain(t *testing.T) {
 }
 
 func TestBoundsAreNotBelievedOnceTheLedgerHasContradictedThem(t *testing.T) {
-	onRig(t, "", func(r *rig) {
+	onExactRig(t, "", func(r *rig) {
 		r.ceiling = 100 // though credit declares none
 		r.move("ann", 100)
 		a := r.begin("a")

@@ -77,91 +77,76 @@ func (c *cluster) allOrNothing(calls, want []string, afterCommit func()) {
 	}
 }
 
-// The mail is the only call here that can be refused, so to send it first would have been enough.
+// The mail is the only call here that can be refused, so it is enough to send it first.
 func TestKnownLimitAnIrreversibleCallThatIsRefusedLeavesTheChargeStanding(t *testing.T) {
-	if knownbug.Open(t, "refusal-after-commit") {
-		return
-	}
 	t.Parallel()
-	c := startUnlessRefused(t)
-	if c == nil {
-		return
-	}
+	c := prepare(t)
+	c.cannotFound("decides = true", mailMayRefuse, mailRequest)
+	c.configure(mailMayRefuse, mailRequest+"decides = true\n")
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	c.shop.fail("/mail", http.StatusUnprocessableEntity)
-	c.allOrNothing([]string{"charge", "{'key':'ann','n':5}", "mail", "{'key':'ticket'}"}, []string{"ann-5", "mail ticket"}, nil)
+	c.refusedWhole("order", "mail", "{'key':'ticket'}")
+	c.shop.fail("/mail", 0)
+	c.chargeAnd("next", "mail", "{'key':'ticket'}").has("outcome.state", "COMMITTED")
+	c.delivered("ann-5", "ann+5", "ann-5", "mail ticket")
 }
 
 func TestKnownLimitAWriteThatIsRefusedLeavesTheChargeStanding(t *testing.T) {
-	if knownbug.Open(t, "refusal-after-commit") {
-		return
-	}
 	t.Parallel()
-	c := startUnlessRefused(t)
-	if c == nil {
-		return
-	}
-	c.shop.fail("/writes", http.StatusUnprocessableEntity)
-	c.allOrNothing([]string{"charge", "{'key':'ann','n':5}", "take", "{'key':'a','n':1}"}, []string{"ann-5", "a=9"}, nil)
+	c, store := startWithDecidingStore(t)
+	store.refuses.Store(true)
+	c.refusedWhole("order", "take", "{'key':'a','n':1}")
+	store.refuses.Store(false)
+	c.chargeAnd("next", "take", "{'key':'a','n':1}").has("outcome.state", "COMMITTED")
+	c.delivered("ann-5", "ann+5", "ann-5", "a=9")
 }
 
-// A second workflow reads the write while it is on its way, and is charged by what it read. The store then refuses the write.
+// A second workflow reads a record while a write to it is on its way, and is charged by what it read. The store then refuses the write.
 func TestKnownLimitAWorkflowCommitsOnAValueThatItsStoreNeverTakes(t *testing.T) {
-	if knownbug.Open(t, "refusal-after-commit") {
-		return
-	}
 	t.Parallel()
-	c := startUnlessRefused(t)
-	if c == nil {
-		return
-	}
-	arrived, release := c.shop.stall("/writes")
+	c, store := startWithDecidingStore(t)
+	store.refuses.Store(true)
+	arrived, release := c.shop.stall("/decisions")
 	defer release()
-	writer := c.begin("writer")
-	if !writer.call("put", "{'key':'a','n':77}").Get("answer").Exists() {
-		return
-	}
-	go func() {
-		<-arrived
-		time.Sleep(2 * time.Second) // the store's latency
-		c.shop.fail("/writes", http.StatusUnprocessableEntity)
-		release()
-	}()
-	writer.commit()
+	writer, written := c.begin("writer"), make(chan response, 1)
+	writer.call("put", "{'key':'a','n':77}").has("answer.kind", "OK")
+	go func() { written <- writer.commit() }()
+	<-arrived
 	reader := c.begin("reader")
 	price := reader.call("get", "{'key':'a'}").Get("answer.value").String()
 	reader.call("charge", "{'key':'ann','n':"+price+"}")
-	if state := reader.commit().Get("outcome.state").Str; state != "COMMITTED" || price != "77" {
-		return
-	}
-	stored := func() bool { effects, _ := c.shop.seen(); return slices.Contains(effects, "a=77") }
-	if !eventually(8*time.Second, stored) {
-		effects, _ := c.shop.seen()
-		t.Fatalf("a workflow committed on a=77, which the store never had. The shop saw %q", effects)
-	}
+	release()
+	reader.commit().has("outcome.state", "COMMITTED")
+	(<-written).has("outcome.state", "ABORTED")
+	c.delivered("ann-10")
 }
 
-// A hosted function can have neither a hold nor decides, so its author has no way to avoid this.
 func TestKnownLimitAFunctionThatRefusesLeavesTheChargeStanding(t *testing.T) {
-	if knownbug.Open(t, "refusal-after-commit") {
-		return
-	}
 	t.Parallel()
-	c := startUnlessRefused(t)
-	if c == nil {
-		return
+	c := start(t)
+	var sent atomic.Int32
+	host := func(tool client.Tool) error {
+		app := new(client.App)
+		client.Irreversible(app, tool, func(_ context.Context, p parcel) (any, error) {
+			if p.Key == "7" {
+				return nil, client.Refuse("no truck is free", nil)
+			}
+			return sent.Add(1), nil
+		})
+		worker, err := app.Start(t.Context(), client.Config{Gateways: c.gateways[:1]})
+		if err == nil {
+			t.Cleanup(worker.Close)
+		}
+		return err
 	}
-	app := new(client.App)
-	client.Irreversible(app, client.Tool{Name: "truck", Keyed: true, Resources: []string{}, MayRefuse: true}, func(context.Context, parcel) (any, error) {
-		return nil, client.Refuse("no truck is free", nil)
-	})
-	worker, err := app.Start(t.Context(), client.Config{Gateways: c.gateways[:1]})
-	if err != nil {
-		t.Logf("the function is refused: %v", err)
-		return
+	wantError(t, host(client.Tool{Name: "truck", Keyed: true}), "must say how it can be refused: decides")
+	must(t, host(client.Tool{Name: "truck", Keyed: true, RemembersRefusals: true, Decides: true, Resources: []string{}}))
+	c.refusedWhole("order", "truck", "{'key':'7'}")
+	c.chargeAnd("next", "truck", "{'key':'8'}").has("outcome.state", "COMMITTED")
+	c.delivered("ann-5", "ann+5", "ann-5")
+	if sent.Load() != 1 {
+		t.Errorf("%d trucks were sent", sent.Load())
 	}
-	defer worker.Close()
-	c.await("the gateway has the tool", func() bool { return strings.Contains(c.curl("ListTools", "{}").Raw, `"truck"`) })
-	c.allOrNothing([]string{"charge", "{'key':'ann','n':5}", "truck", "{'key':'7'}"}, []string{"ann-5", "a truck"}, nil)
 }
 
 const briefHold = "lifetime = '6s'"

@@ -5,15 +5,10 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"sluice/internal/lab/knownbug"
 )
 
 // The tool note is bufferable, and its service may refuse it. The mail must wait for the run's notes, however many it makes.
 func TestMailWaitsForRefusedBufferedCallsThatComeLaterInItsRun(t *testing.T) {
-	if knownbug.Open(t, "mail-before-refused-writes") {
-		return
-	}
 	for name, notes := range map[string][]string{"one note": {"1"}, "two seats": {"1", "2"}, "two notes on one seat": {"1", "1"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -31,5 +26,21 @@ func TestMailWaitsForRefusedBufferedCallsThatComeLaterInItsRun(t *testing.T) {
 				t.Fatalf("the service refused the workflow's write, and its mail has gone out: %q", effects)
 			}
 		})
+	}
+}
+
+// A note that quotes the booking must follow that. It need not follow the mail, which must therefore wait for it.
+func TestAWriteGoesAheadOfEveryIrreversibleCallThatItNeedNotFollow(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	w := c.begin("w")
+	booking := w.call("book", "{'key':'7'}").Get("answer.value").Str
+	w.call("mail", "{'key':'noted'}")
+	w.call("note", "{'key':'1','booking':'"+booking+"'}").has("answer.kind", "HELD")
+	w.call("note", "{'key':'1'}")
+	w.commit().has("outcome.state", "COMMITTED")
+	want := []string{"sit 7", "book 7", "note 1", "note 1", "mail noted"}
+	if got := c.delivered(want...); !slices.Equal(got, want) {
+		t.Errorf("the shop saw %q", got)
 	}
 }

@@ -319,7 +319,7 @@ func entryOp(delta int64) *wire.Op {
 }
 
 func (f *flow) entry(account string, delta int64, again bool) {
-	pendingCall := &wire.PendingCall{Account: true, Delta: delta, Floor: entryOp(delta).Min, Resources: []string{account}}
+	pendingCall := &wire.PendingCall{Account: true, Delta: delta, Floor: entryOp(delta).Min, SharesWithOpposites: true, Resources: []string{account}}
 	f.logCall(&wire.LogCall{PendingCall: pendingCall, Informed: again}, fmt.Sprintf("entry %s %+d", account, delta), func() {
 		op := entryOp(delta)
 		f.use(account, op, true)

@@ -110,7 +110,7 @@ func (f *fakeWorkflow) ship(order string) {
 			op.Delta, op.Min = -7, new(int64)
 		}
 		f.seal.Records = append(f.seal.Records, &wire.Access{Base: &wire.Base{Resource: account}, Ops: []*wire.Op{op}, Account: true})
-		f.call(&wire.PendingCall{Service: "ledger", Payload: payload("enter"), Resources: []string{account}, Account: true, Delta: op.Delta, Floor: op.Min})
+		f.call(&wire.PendingCall{Service: "ledger", Payload: payload("enter"), Resources: []string{account}, Account: true, Delta: op.Delta, Floor: op.Min, SharesWithOpposites: true})
 	}
 	f.book(order)
 }

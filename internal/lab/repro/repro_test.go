@@ -9,9 +9,6 @@ import (
 )
 
 func TestRefusalAfterCommit(t *testing.T) {
-	if knownbug.Open(t, "refusal-after-commit") {
-		return
-	}
 	play(t, "python3 $SCRIPTS/store_refusal_half_applies.py $SLUICE")
 }
 

@@ -15,6 +15,7 @@ type ledgerPlan struct {
 	BareRefusals bool  // they have no balance
 	NoOverdrafts bool  // not even by an undo
 	SoleWriter   bool  // the configuration says that there is no other program
+	TakesTurns   bool  // the configuration does not vouch for the bounds, so entries of opposite signs take turns
 }
 
 const outOfBounds = "the undo would take the balance out of its bounds"

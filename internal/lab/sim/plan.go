@@ -82,6 +82,7 @@ func (p *plan) drawLater(seed uint64) {
 		return
 	}
 	p.QueueReads = diceOf(seed ^ 0x9ead).chance(0.25)
+	p.Ledger.TakesTurns = diceOf(seed ^ 0x7a6e5).chance(0.25)
 	p.drawSubmitted(diceOf(seed ^ 0x5b317))
 }
 

@@ -165,6 +165,8 @@ func (d *Decoder) pendingCall(b []byte, room *logCallRoom) *PendingCall {
 			m.Floor = f.optional(&room.floor)
 		case 230<<3 | varint:
 			m.Ceiling = f.optional(&room.ceiling)
+		case 231<<3 | varint:
+			m.SharesWithOpposites = f.bool()
 		default:
 			f.leaveTo(m)
 		}

@@ -17,11 +17,16 @@ import (
 // Undoing entries of one sign only moves the balance towards the committed one. An attempt with entries of both signs
 // has the account to itself, so its undos, the newest first, pass through balances that the service has accepted
 // before.
+//
+// A ledger can have a bound that its tools do not declare, and the first sign of that is an undo which it refuses. So entries
+// of opposite signs take turns on every account, unless the user has vouched for its bounds, or for every undo. The service then
+// holds each entry against its true bounds, with no pending entry of another attempt to make room for it.
 
-// awaitOppositeEntries returns what a new entry must wait for because its account has a ceiling, or has false bounds (bounds.go).
+// awaitOppositeEntries returns what a new entry must wait for because its account may refuse an undo.
 func (ac *Table) awaitOppositeEntries(t *attempts.Attempt, p *wire.PendingCall, r *resources.Row) *claims.Blocker {
 	hasCeiling := p.Ceiling != nil || ac.tracker(r) != nil && ac.tracker(r).Ceiling != nil
-	if !hasCeiling && !ac.hasFalseBounds(r.Name) || p.Delta == 0 {
+	mayHideBounds := ac.log.Level() >= 3 && !p.SharesWithOpposites
+	if !hasCeiling && !mayHideBounds && !ac.hasFalseBounds(r.Name) || p.Delta == 0 {
 		return nil
 	}
 	opposite := func(other *attempts.Call) bool {
