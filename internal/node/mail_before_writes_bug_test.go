@@ -34,9 +34,9 @@ func TestAWriteGoesAheadOfEveryIrreversibleCallThatItNeedNotFollow(t *testing.T)
 	t.Parallel()
 	c := start(t)
 	w := c.begin("w")
-	booking := w.call("book", "{'key':'7'}").Get("answer.value").Str
+	w.call("book", "{'key':'7'}")
 	w.call("mail", "{'key':'noted'}")
-	w.call("note", "{'key':'1','booking':'"+booking+"'}").has("answer.kind", "HELD")
+	w.call("note", "{'key':'1','booking':'{{sluice:0.reference}}'}").has("answer.kind", "HELD")
 	w.call("note", "{'key':'1'}")
 	w.commit().has("outcome.state", "COMMITTED")
 	want := []string{"sit 7", "book 7", "note 1", "note 1", "mail noted"}

@@ -30,11 +30,11 @@ func (p *plan) drawHosted(seed uint64) {
 	}
 	p.Hosted.Slots = pick[uint32](d, 1, 2, 100)
 	for _, name := range some(d, 0.7, []string{"board", "carrier", "email"}) {
-		if name == "carrier" && p.Deciding.Booking { // a function cannot decide a commit
+		s := p.Services[name]
+		if name == "carrier" && p.Deciding.Booking && s.Dedupe != catalog.DedupeKey { // a function needs a key to decide
 			continue
 		}
-		s := p.Services[name]
-		if s.Dedupe == catalog.DedupeLookup { // nor be looked up
+		if s.Dedupe == catalog.DedupeLookup { // and cannot be looked up
 			s.Dedupe = catalog.DedupeNone
 		}
 		p.Services[name], p.Hosted.Services = s, append(p.Hosted.Services, name)
