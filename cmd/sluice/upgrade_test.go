@@ -17,20 +17,32 @@ import (
 // previousRelease is a commit that knows only the level before this one. The test needs a clone that has it.
 const previousRelease = "1ecd375e0281c6110e34ce47b727f1a4f60433b8"
 
-func TestALoadedClusterIsUpgradedNodeByNode(t *testing.T) {
+// buildReleases returns the executables of the previous release and of this one, and the directory of the older one's source.
+func buildReleases(t *testing.T) (older, newer, source string) {
 	dir := t.TempDir()
-	older, newer, source, out := filepath.Join(dir, "older"), filepath.Join(dir, "newer"), t.TempDir(), filepath.Join(dir, "run")
+	older, newer, source = filepath.Join(dir, "older"), filepath.Join(dir, "newer"), t.TempDir()
 	for _, command := range [][]string{
 		{"git", "-C", "../..", "archive", "--output", source + "/source.tar", previousRelease},
 		{"tar", "-C", source, "-xf", source + "/source.tar"},
 		{"go", "-C", source, "build", "-trimpath", "-o", older, "./cmd/sluice"},
 		{"go", "build", "-trimpath", "-o", newer, "."},
-		{newer, "bench", "testdata/upgrade.toml", "--upgrade-from", older, "--homes", "1", "--gateways", "2", "--out", out},
 	} {
-		if output, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %v\n%s", command, err, output)
-		}
+		execute(t, command...)
 	}
+	return older, newer, source
+}
+
+func execute(t *testing.T, command ...string) {
+	t.Helper()
+	if output, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %v\n%s", command, err, output)
+	}
+}
+
+func TestALoadedClusterIsUpgradedNodeByNode(t *testing.T) {
+	older, newer, _ := buildReleases(t)
+	out := filepath.Join(t.TempDir(), "run")
+	execute(t, newer, "bench", "testdata/upgrade.toml", "--upgrade-from", older, "--homes", "1", "--gateways", "2", "--out", out)
 
 	report, err := figures.Read(out)
 	if err != nil {

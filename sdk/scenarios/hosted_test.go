@@ -29,6 +29,7 @@ var hostScenarios = []hostScenario{
 	{"abort", hostedAbort},
 	{"a-call-outside-a-workflow", aCallOutsideAWorkflow},
 	{"refusals-and-retries", refusalsAndRetries},
+	{"a-function-decides", aFunctionDecides},
 	{"unexpected-errors", unexpectedErrors},
 	{"a-result-that-is-not-json", aResultThatIsNotJSON},
 	{"a-held-call-outlives-its-worker", aHeldCallOutlivesItsWorker},
@@ -47,6 +48,7 @@ var hostLeaseScenarios = []hostScenario{
 	{"an-undo-never-overtakes-its-call", anUndoNeverOvertakesItsCall},
 	{"a-late-answer-settles-a-parked-call", aLateAnswerSettlesAParkedCall},
 	{"a-paused-call-runs-elsewhere", aPausedCallRunsElsewhere},
+	{"a-decision-outlives-its-worker", aDecisionOutlivesItsWorker},
 	{"under-load", hostsUnderLoad},
 }
 
@@ -269,6 +271,33 @@ func refusalsAndRetries(s hostStage) {
 	equal(s.t, "in doubt", parked.InDoubt, false)
 	must(s.t, s.resolve(parked, api.ResolveRequest_RETRY))
 	s.wantEffects("email(hi)")
+}
+
+func aFunctionDecides(s hostStage) {
+	r := s.host("a")
+	s.backend.script("confirm", s.order, "retry", "refuse")
+	done := r.play(s.order, "commit", steps(s.order, "charge", "email", "confirm")...).done()
+	mentions(s.t, done.Error.Reason, "the back end says no")
+	s.wantEffects("charge()", "refund(charge of "+s.order+")")
+
+	s = s.of("accepted")
+	s.backend.script("confirm", s.order, "throw")
+	calls := steps(s.order, "charge", "confirm", "email")
+	calls[2]["with"] = "text"
+	equal(s.t, "the workflow's error", r.play(s.order, "commit", calls...).done().Error, failure{})
+	s.wantEffects("charge()", "confirm()", "email(confirm of "+s.order+")")
+}
+
+// The function has acted when its worker dies, so the workflow must commit, although that worker's lease runs out.
+func aDecisionOutlivesItsWorker(s hostStage) {
+	release := s.backend.hold("confirm", s.order)
+	first := s.host("first")
+	first.play(s.order, "commit", steps(s.order, "charge", "confirm", "email")...)
+	s.awaitRuns("confirm", 1)
+	first.kill()
+	release()
+	s.host("second")
+	s.wantEffects("charge()", "confirm()", "email(hi)")
 }
 
 // An error proves nothing: the back end has the effect each time that it breaks.

@@ -86,6 +86,12 @@ def email(order: str, text: str):
     return ask("email", order=order, text=text)
 
 
+@app.irreversible(decides=True, dedupe="key", remembers_refusals=True, resources=[])
+@styled
+def confirm(order: str):
+    return ask("confirm", order=order)
+
+
 def write(**event):
     with output:
         print(json.dumps(event), flush=True)

@@ -102,6 +102,8 @@ func declare(app *client.App) map[string]caller {
 		"charge": untyped(client.Reversible(app, client.Tool{Name: "charge", Resources: resources, Keyed: true}, function[payment]("charge"), refund)),
 		"email":  untyped(client.Irreversible(app, client.Tool{Name: "email", Unkeyed: true, Resources: []string{}, MayRefuse: true}, function[letter]("email"))),
 	}
+	confirm := client.Tool{Name: "confirm", Decides: true, Keyed: true, RemembersRefusals: true, Resources: []string{}}
+	functions["confirm"] = untyped(client.Irreversible(app, confirm, function[order]("confirm")))
 	version, _ := strconv.Atoi(os.Getenv("HOST_VERSION"))
 	if book := (client.Tool{Name: "book", Keyed: true, Resources: []string{}, MayRefuse: true, Version: version}); os.Getenv("HOST_NUMBERED") == "" {
 		functions["book"] = untyped(client.Irreversible(app, book, function[letter]("book")))

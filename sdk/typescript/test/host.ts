@@ -33,6 +33,7 @@ const functions: Record<string, (input: any) => Promise<unknown>> = {
     dedupe: "key",
     version: Number(env.HOST_VERSION ?? 1),
   }),
+  confirm: app.irreversible("confirm", Order, (input) => ask("confirm", input), { decides: true, dedupe: "key", remembersRefusals: true, resources: [] }),
   email: app.irreversible("email", Letter, (input) => ask("email", input), { dedupe: "none", resources: [], mayRefuse: true }),
 };
 
