@@ -283,7 +283,7 @@ type cluster struct {
 
 func startCluster(t *testing.T, config string) *cluster {
 	// Long leases, so that a busy machine does not replace a relay and put its effect in doubt.
-	s := clienttest.Start(t, "runtime = { claims = 'lazy', lease = '1m', relay_lease = '1m' }\n"+config)
+	s := clienttest.Start(t, weaklyStated(t, "runtime = { claims = 'lazy', lease = '1m', relay_lease = '1m' }\n"+config))
 	conn, err := codec.Dial(s.Gateway, nil, "")
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })
