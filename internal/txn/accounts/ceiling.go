@@ -18,7 +18,7 @@ import (
 // has the account to itself, so its undos, the newest first, pass through balances that the service has accepted
 // before.
 //
-// A ledger can have a bound that its tools do not declare, and the first sign of that is an undo which it refuses. So entries
+// A service can have a bound that its tools do not declare, and the first sign of that is an undo which it refuses. So entries
 // of opposite signs take turns on every account, unless the user has vouched for its bounds, or for every undo. The service then
 // holds each entry against its true bounds, with no pending entry of another attempt to make room for it.
 
