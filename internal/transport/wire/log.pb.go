@@ -3010,11 +3010,12 @@ type PendingCall struct {
 	Commutes             []string               `protobuf:"bytes,9,rep,name=commutes,proto3" json:"commutes,omitempty"`                           // the tools that may share its resources
 	FreshForMs           int64                  `protobuf:"varint,90,opt,name=fresh_for_ms,json=freshForMs,proto3" json:"fresh_for_ms,omitempty"` // unless 0, a commit may rest on it for only so long after
 	MadeWallMs           int64                  `protobuf:"varint,91,opt,name=made_wall_ms,json=madeWallMs,proto3" json:"made_wall_ms,omitempty"`
-	Result               *Result                `protobuf:"bytes,10,opt,name=result,proto3" json:"result,omitempty"`                            // once known, and
-	AnsweredAt           uint64                 `protobuf:"varint,60,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"` // the position at which it was logged
-	Exclusive            bool                   `protobuf:"varint,61,opt,name=exclusive,proto3" json:"exclusive,omitempty"`                     // it shares its resources with nobody, so that a refusal can be believed
-	Floor                *int64                 `protobuf:"zigzag64,62,opt,name=floor,proto3,oneof" json:"floor,omitempty"`                     // for a debit, the balance below which the service refuses it
-	Ceiling              *int64                 `protobuf:"zigzag64,230,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`                // for a credit, the balance above which the service refuses it
+	Result               *Result                `protobuf:"bytes,10,opt,name=result,proto3" json:"result,omitempty"`                                                          // once known, and
+	AnsweredAt           uint64                 `protobuf:"varint,60,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`                               // the position at which it was logged
+	Exclusive            bool                   `protobuf:"varint,61,opt,name=exclusive,proto3" json:"exclusive,omitempty"`                                                   // it shares its resources with nobody, so that a refusal can be believed
+	Floor                *int64                 `protobuf:"zigzag64,62,opt,name=floor,proto3,oneof" json:"floor,omitempty"`                                                   // for a debit, the balance below which the service refuses it
+	Ceiling              *int64                 `protobuf:"zigzag64,230,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`                                              // for a credit, the balance above which the service refuses it
+	SharesWithOpposites  bool                   `protobuf:"varint,231,opt,name=shares_with_opposites,json=sharesWithOpposites,proto3" json:"shares_with_opposites,omitempty"` // since level 3, an entry without it waits for those of the other sign
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -3173,6 +3174,13 @@ func (x *PendingCall) GetCeiling() int64 {
 		return *x.Ceiling
 	}
 	return 0
+}
+
+func (x *PendingCall) GetSharesWithOpposites() bool {
+	if x != nil {
+		return x.SharesWithOpposites
+	}
+	return false
 }
 
 // Undo compensates pending calls, and replies when that is delivered.
@@ -7992,7 +8000,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\trechecked\x18\x82\x01 \x01(\bR\trechecked\"b\n" +
 	"\aLogCall\x12;\n" +
 	"\fpending_call\x18\x01 \x01(\v2\x18.sluice.wire.PendingCallR\vpendingCall\x12\x1a\n" +
-	"\binformed\x18x \x01(\bR\binformed\"\xc6\x04\n" +
+	"\binformed\x18x \x01(\bR\binformed\"\xfb\x04\n" +
 	"\vPendingCall\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
 	"\rmade_clock_us\x18\xc8\x06 \x01(\x03R\vmadeClockUs\x123\n" +
@@ -8015,7 +8023,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"answeredAt\x12\x1c\n" +
 	"\texclusive\x18= \x01(\bR\texclusive\x12\x19\n" +
 	"\x05floor\x18> \x01(\x12H\x00R\x05floor\x88\x01\x01\x12\x1e\n" +
-	"\aceiling\x18\xe6\x01 \x01(\x12H\x01R\aceiling\x88\x01\x01B\b\n" +
+	"\aceiling\x18\xe6\x01 \x01(\x12H\x01R\aceiling\x88\x01\x01\x123\n" +
+	"\x15shares_with_opposites\x18\xe7\x01 \x01(\bR\x13sharesWithOppositesB\b\n" +
 	"\x06_floorB\n" +
 	"\n" +
 	"\b_ceiling\" \n" +

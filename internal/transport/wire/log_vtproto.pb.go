@@ -3264,6 +3264,18 @@ func (m *PendingCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.SharesWithOpposites {
+		i--
+		if m.SharesWithOpposites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Ceiling != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.Ceiling)<<1)^uint64((*m.Ceiling>>63))))
 		i--
@@ -9626,6 +9638,9 @@ func (m *PendingCall) SizeVT() (n int) {
 	}
 	if m.Ceiling != nil {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(*m.Ceiling))
+	}
+	if m.SharesWithOpposites {
+		n += 3
 	}
 	if m.MadeClockUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MadeClockUs))
@@ -18813,6 +18828,26 @@ func (m *PendingCall) UnmarshalVT(dAtA []byte) error {
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			v2 := int64(v)
 			m.Ceiling = &v2
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharesWithOpposites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SharesWithOpposites = bool(v != 0)
 		case 840:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MadeClockUs", wireType)
