@@ -10,11 +10,11 @@ A cancellation does not reach a thread. The SDK saw a call that was made, answer
 
 ## Fix
 
-`sluice.to_thread` is the awaitable form of plain code. If it is cancelled the attempt aborts, as for any abandoned call. A change through an app from any other thread of an async workflow, or from a thread of asyncio's own pool, aborts the attempt with an error that names `sluice.to_thread`. Reads are still allowed there. So are an adapted agent's tools, whose time-outs the adapter sees. Code within such a tool that starts a thread and gives up on it is [a lost race](lost-race.md).
+`sluice.to_thread` is the awaitable form of plain code. If it is cancelled the attempt aborts, as for any abandoned call. A change through an app from any other thread of an async workflow, or from a thread of asyncio's own pool, aborts the attempt with an error that names `sluice.to_thread`. Reads are still allowed there. So is the thread that an adapted framework gives to a plain tool or a node, whose time-out the adapter sees. A thread that an async tool starts is refused like any other. A plain function, or a graph's node, that starts a thread and gives up on it is [a lost race](lost-race.md).
 
 ## Tests
 
-`TestTimeoutAroundThread` in internal/lab/repro, which now plays both forms; `test_a_change_is_awaited_through_sluices_to_thread` and `test_a_thread_that_has_timed_out_aborts_its_attempt`. The records runner uses the new form.
+`TestTimeoutAroundThread` in internal/lab/repro, which now plays both forms; `test_a_change_is_awaited_through_sluices_to_thread`, its twin for each framework's async tools, and `test_a_thread_that_has_timed_out_aborts_its_attempt`. The records runner uses the new form.
 
 ## Cost
 

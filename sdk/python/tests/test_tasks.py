@@ -2,15 +2,23 @@
 
 import asyncio
 import contextlib
+import functools
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
+import agents
 import pytest
 from conftest import MAX_WAIT_SECONDS
+from langchain.agents import create_agent
+from pydantic_ai import Agent
 from test_agent_functions import add, app, count_of  # noqa: F401
+from test_app_mistakes import ADDING, MODELS
 
 import sluice
+from sluice.langchain import SluiceMiddleware
+from sluice.openai_agents import SluiceRunner
+from sluice.pydantic_ai import Recorded
 
 # ruff: noqa: F811
 
@@ -91,6 +99,34 @@ def test_a_change_is_awaited_through_sluices_to_thread(app, add):
     with pytest.raises(sluice.AbortedError, match="use sluice.to_thread"):
         app.run(lambda: asyncio.run(asyncio.to_thread(add, 1)))
     assert asyncio.run(app.run_async(lambda: sluice.to_thread(add, 2))).value == 2
+
+
+async def run_async_agent(framework, tool):
+    model = MODELS[framework](ADDING)
+    if framework == "pydantic_ai":
+        await Agent(model, tools=[tool], capabilities=[Recorded()]).run("Go.")
+    elif framework == "langchain":
+        middleware = SluiceMiddleware()
+        await middleware.ainvoke(create_agent(model, [tool], middleware=[middleware]), {"messages": "Go."})
+    else:
+        await SluiceRunner().run(agents.Agent(name="clerk", model=model, tools=[agents.function_tool(tool)]), "Go.")
+
+
+@pytest.mark.parametrize("framework", MODELS)
+def test_an_agents_async_tool_awaits_a_change_through_sluices_to_thread(app, add, framework):
+    def through(to_thread):
+        async def tool(amount: int) -> int:
+            """Adds to the count."""
+            return await to_thread(add, amount)
+
+        tool.__name__ = "add"
+        return tool
+
+    with pytest.raises(sluice.AbortedError, match="use sluice.to_thread"):
+        asyncio.run(app.run_async(lambda: run_async_agent(framework, through(asyncio.to_thread))))
+    for tool in [through(sluice.to_thread), add]:  # the framework gives a plain tool a thread, and that is safe
+        asyncio.run(app.run_async(functools.partial(run_async_agent, framework, tool)))
+    assert count_of(app, add) == 2
 
 
 def test_a_thread_that_has_timed_out_aborts_its_attempt(app, add):

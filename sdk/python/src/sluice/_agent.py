@@ -19,6 +19,7 @@ from typing import Any, NoReturn, TypeVar, cast
 
 from ._agent_steps import describe
 from ._client import BaseClient
+from ._current import current_task
 from ._errors import AbortedError, BadKey, CallError, Code, Refused, RefusedError, SluiceError
 from ._event import Event
 from ._given import tool_call_id
@@ -147,6 +148,18 @@ class ToolUse:
     result: tuple[Any] | None = None
     failure: BaseException | None = None
     shown: bool = False  # a model has read its result
+
+
+@dataclass
+class AsyncTool:
+    """Where a tool that is a coroutine function runs. Any other thread or task within it is one of its own."""
+
+    agent: "AgentRun"
+    thread: int
+    task: object
+
+
+async_tool: ContextVar[AsyncTool | None] = ContextVar("sluice.async_tool", default=None)
 
 
 class Agents:
@@ -320,13 +333,16 @@ class AgentRun:
     def succeeded(self, id: str) -> bool:
         return id in self._uses and self._uses[id].result is not None
 
-    async def run_tool(self, style: Style, id: str, tool: str, arguments: Any, body: Body) -> Any:
+    async def run_tool(self, style: Style, id: str, tool: str, arguments: Any, body: Body, is_async: bool) -> Any:
         """Runs any tool that a model has asked for. Raises `NothingChanged` for a refusal.
+
+        `is_async` says that the tool is known to be a coroutine function, for which the framework starts no thread.
 
         A turn's calls run one at a time, in the model's order. In another order a repair would give them other answers.
         """
         slot = self._slots.get(id) or Slot(None)
         slot.reached.set()
+        token = async_tool.set(AsyncTool(self, threading.get_ident(), current_task()) if is_async else None)
         try:
             earlier = slot.previous
             if earlier:
@@ -337,6 +353,7 @@ class AgentRun:
                 earlier = earlier.previous
             return await self._run_tool(id, tool, arguments, body)
         finally:
+            async_tool.reset(token)
             slot.done.set()
 
     async def _run_tool(self, id: str, tool: str, arguments: Any, body: Body) -> Any:

@@ -189,6 +189,7 @@ def _watch(tool: agents.FunctionTool) -> None:
     invoke = getattr(owner, name)
     if getattr(invoke, "watched", False):
         return
+    is_async = not getattr(tool.on_invoke_tool, "__agents_sync_function_tool__", False)
 
     @functools.wraps(invoke)
     async def watched(context: Any, arguments: str) -> Any:
@@ -199,7 +200,7 @@ def _watch(tool: agents.FunctionTool) -> None:
             run.tool_spans.append(agents.get_current_span())
         try:
             name, given = getattr(context, "tool_name", tool.name), _parsed(arguments)
-            return await run.run_tool(Awaiting(), id, name, given, lambda: invoke(context, arguments))
+            return await run.run_tool(Awaiting(), id, name, given, lambda: invoke(context, arguments), is_async)
         except NothingChanged as refusal:
             return str(refusal)
 

@@ -9,7 +9,7 @@ from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, ParamSpec, TypeVar, cast
 
-from ._agent import running
+from ._agent import async_tool, running
 from ._current import current_task, current_tx
 from ._errors import Code, SluiceError
 from ._joining import must_be_awaited
@@ -88,13 +88,13 @@ def note_change(tx: BaseTx, name: str) -> None:
     """Comes before each change that an app makes, and aborts if whoever waits for the change could give up unseen.
 
     `wait_for(asyncio.to_thread(charge))` times out, and the workflow charges another card. The first thread is told
-    nothing, and goes on. An agent's adapter sees its own tools time out.
+    nothing, and goes on. An agent's adapter sees a whole tool time out, and so answers for the framework's threads.
     """
-    if running() is not None:
+    if _may_be_the_frameworks():
         return
-    thread = threading.current_thread()
-    may_be_awaited = isinstance(tx, AsyncTx) or thread.name.startswith("asyncio_")
-    if may_be_awaited and thread.ident not in (tx._run.starting_thread, _awaited_thread.get()):
+    thread, tool = threading.current_thread(), async_tool.get()
+    may_be_awaited = tool or isinstance(tx, AsyncTx) or thread.name.startswith("asyncio_")
+    if may_be_awaited and thread.ident not in (tool.thread if tool else tx._run.starting_thread, _awaited_thread.get()):
         message = f"{name} changes something from a thread, which a time-out of its caller would not stop"
         tx.abort(SluiceError(f"{message}: use sluice.to_thread in place of asyncio.to_thread", Code.INVALID))
     _note_changing_task(tx)
@@ -102,5 +102,12 @@ def note_change(tx: BaseTx, name: str) -> None:
 
 def _note_changing_task(tx: BaseTx) -> None:
     note_task(tx)
-    if (task := current_task()) and running() is None:
+    task, tool = current_task(), async_tool.get()
+    if task and not _may_be_the_frameworks() and not (tool and task is tool.task):
         tx._run.changing_tasks.add(task)
+
+
+def _may_be_the_frameworks() -> bool:
+    """Reports whether an adapted agent's framework may have started the current thread or task."""
+    agent, tool = running(), async_tool.get()
+    return agent is not None and (tool is None or tool.agent is not agent)

@@ -186,8 +186,9 @@ async def _run_tool(style: Style, request: ToolCallRequest, handler: Callable[[T
         except ParentCommand as handoff:  # which is no failure
             return handoff
 
+    is_async = isinstance(style, Awaiting) and getattr(request.tool, "coroutine", None) is not None
     try:
-        result = await run.run_tool(style, id, call["name"], call["args"], body)
+        result = await run.run_tool(style, id, call["name"], call["args"], body, is_async)
     except NothingChanged as refusal:
         run.note_refusal(id, refusal.__cause__)
         return ToolMessage(str(refusal), tool_call_id=id, name=call["name"], status="error")

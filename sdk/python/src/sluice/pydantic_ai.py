@@ -216,9 +216,15 @@ class _Toolset(WrapperToolset[Any]):
             return await self.wrapped.call_tool(name, tool_args, ctx, tool)
 
         try:
-            return await run.run_tool(Awaiting(), id, name, tool_args, body)
+            return await run.run_tool(Awaiting(), id, name, tool_args, body, _is_async(tool))
         except NothingChanged as refusal:
             return str(refusal)  # `ToolFailed` would quote its JSON inside other JSON
+
+
+def _is_async(tool: Any) -> bool:
+    while hasattr(tool, "source_tool"):  # each toolset that combines others wraps their tools
+        tool = tool.source_tool
+    return getattr(tool, "is_async", False)
 
 
 def _refuse_repeated_names(run: _Run, id: str) -> None:
