@@ -55,6 +55,7 @@ nav:
       - TypeScript SDK: typescript.md
       - Go SDK: go.md
       - Configuration: configuration.md
+      - Errors: errors.md
       - HTTP and gRPC API: repository/api/sluice.proto.md
       - The guarantees in detail: conditions.md
       - Audits: audit.md

@@ -9,14 +9,10 @@ import (
 	"time"
 
 	"sluice/client"
-	"sluice/internal/lab/knownbug"
 )
 
 // Nothing here is hostile. A reversible function fails, and its caller leaves before the third failure.
 func TestHostileAFunctionThatKeepsRaisingAfterItsCallerLeftDoesNotCrashTheNode(t *testing.T) {
-	if knownbug.Open(t, "raising-function-panic") {
-		return
-	}
 	r := newHostileRig(t)
 	r.found()
 	config := func(token string) client.Config {

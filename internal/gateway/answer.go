@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"slices"
 
 	"sluice/api"
 	"sluice/internal/catalog"
@@ -20,6 +19,9 @@ const (
 	refusedTag
 	failedTag
 )
+
+// invalidTag is the failure of a call that the configuration does not allow. Another version may.
+const invalidTag = failedTag | 1<<2
 
 func (t tag) kind() tag { return t & 3 }
 
@@ -59,7 +61,7 @@ type opaqueRead struct {
 // evaluate derives a call's answer from the facts, and from what the earlier calls were told.
 func (t *Attempt) evaluate(c *Call) (*api.Answer, need) {
 	if c.invalid != nil {
-		return failed(c.invalid), needNothing
+		return c.failed(c.invalid), needNothing
 	}
 	if err := cmp.Or(t.checkDecider(c), t.checkRechecks(c)); err != nil {
 		return failed(err), needNothing
@@ -125,9 +127,7 @@ func (t *Attempt) evaluateRecord(c *Call) (*api.Answer, need) {
 		return nil, needPendingCall
 	}
 	// An add shows no value, which is why it commutes.
-	answer := ok(nil)
-	answer.OrderIndependent = c.reversible != nil && !slices.ContainsFunc(t.calls[:c.index], c.overlaps)
-	return answer, needNothing
+	return ok(nil), needNothing
 }
 
 // valueBefore lets a call see its run's own writes.
@@ -214,7 +214,8 @@ func resultAnswer(call *catalog.Call, result *wire.Result) *api.Answer {
 	case len(result.Value) == 0:
 		answer.Lost = cmp.Or(result.Reason, "an operator said so, and gave no result")
 	}
-	answer.OrderIndependent = len(call.Resources) == 0
+	// No reversible call is, since a new call earlier in the run may undo it: see futile.go.
+	answer.OrderIndependent = len(call.Resources) == 0 && call.Tool.Tier == catalog.Read
 	return answer
 }
 
@@ -228,6 +229,14 @@ func refused(value []byte, format string, args ...any) *api.Answer {
 
 func failed(err *api.Error) *api.Answer {
 	return &api.Answer{Kind: api.Answer_FAILED, Error: err, Tag: uint64(failedTag)}
+}
+
+func (c *Call) failed(err *api.Error) *api.Answer {
+	answer := failed(err)
+	if c.invalid != nil {
+		answer.Tag = uint64(invalidTag)
+	}
+	return answer
 }
 
 func tagged(kind api.Answer_Kind, bits tag, value []byte) *api.Answer {

@@ -66,6 +66,10 @@ type Attempt struct {
 	submittedAs     string       // its name, if it has one
 	describedRuns   uint32       // DescribeRun has returned the runs below this
 
+	latch         latch
+	inLog         int // how many of its commands await their replies
+	futileRepairs futileRepairs
+
 	basesSince uint64 // the oldest version of the configuration under which one of bases may have been loaded
 }
 
@@ -97,6 +101,9 @@ func (g *Gateway) Begin(ctx context.Context, r *api.BeginRequest, permits func(t
 		var refusal *api.Error
 		if errors.As(err, &refusal) && refusal.Code == api.Error_OVERLOADED {
 			t.reportRefusal(wire.OpenBound)
+		}
+		if reply.GetHasCalls() { // its caller has started again, and must not read what it did through a lost gateway
+			reply, err = t.log(ctx, &wire.Command{Body: &wire.Command_Begin{Begin: &wire.Begin{}}})
 		}
 	}
 	if reply.GetUndoing() {
@@ -258,7 +265,9 @@ func (t *Attempt) log(ctx context.Context, command *wire.Command) (*wire.Reply, 
 	command.Attempt, command.Lookup = t.id, t.lookup
 	t.logged = true
 	t.heard()
+	t.inLog++
 	reply, err := t.await(func() (*wire.Reply, error) { return t.gateway.LeaderClient.Do(ctx, command) })
+	t.inLog--
 	t.lookup = command.Lookup // which the leader client may have renewed
 	return reply, err
 }

@@ -224,7 +224,7 @@ func (t *Attempt) noCallInFlight() *api.Error {
 
 // Instant reports whether Answer will return without waiting for anything.
 func (c *Call) Instant() bool {
-	return c.invalid != nil || c.Tool.Held() && c.reversible == nil && !c.Tool.InLane()
+	return c.invalid == nil && c.Tool.Held() && c.reversible == nil && !c.Tool.InLane()
 }
 
 // nonIdempotent reports whether a call could be parked in doubt if its attempt moved to another gateway before its
@@ -242,15 +242,23 @@ func (t *Attempt) Answer(ctx context.Context, c *Call) (*api.CallResponse, error
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	c.askedAt = t.answers
-	answer, err := t.make(ctx, c)
+	var answer *api.Answer
+	c, err := t.bindToLatest(ctx, c)
+	if err == nil {
+		answer, err = t.make(ctx, c)
+	}
 	t.answers++
 	c.answeredAt, c.answeredUs = t.answers, t.gateway.clockUs.Load()
 	var failure *api.Error
-	if errors.As(err, &failure) {
-		answer = failed(failure)
+	switch {
+	case errors.As(err, &failure):
+		answer = c.failed(failure)
+	case err != nil:
+		failure = unavailable(err)
 	}
 	close(c.done)
 	c.done = nil
+	t.noteLongWait()
 	switch {
 	case t.outcome != nil:
 		t.tell(c, failedTag)
@@ -277,18 +285,33 @@ func (t *Attempt) make(ctx context.Context, c *Call) (*api.Answer, error) {
 			return nil, err
 		}
 	}
-	if !c.Instant() {
-		t.awaitEarlierCalls(c)
-		if t.Overdue() {
-			t.expire(ctx)
-		}
-		if c.reversible != nil && t.pendingCall(c).GetResult() != nil {
-			t.peek(ctx) // an earlier run made it, so nothing will be logged, and an abort may have undone it since
-		}
-		if err := t.makeGood(ctx, c); err != nil {
-			return nil, err
-		}
+	if c.Instant() {
+		return t.resolveAndVet(ctx, c)
 	}
+	t.awaitEarlierCalls(c)
+	if t.Overdue() {
+		t.expire(ctx)
+	}
+	if c.reversible != nil && t.pendingCall(c).GetResult() != nil {
+		t.peek(ctx) // an earlier run made it, so nothing will be logged, and an abort may have undone it since
+	}
+	answer, err := t.makeLatched(ctx, c, shared)
+	if errors.Is(err, errNeedsExclusiveLatch) {
+		return t.makeLatched(ctx, c, exclusive)
+	}
+	return answer, err
+}
+
+func (t *Attempt) makeLatched(ctx context.Context, c *Call, mode latchMode) (*api.Answer, error) {
+	t.takeLatch(mode)
+	defer t.latch.release()
+	if err := t.makeGood(ctx, c); err != nil {
+		return nil, err
+	}
+	return t.resolveAndVet(ctx, c)
+}
+
+func (t *Attempt) resolveAndVet(ctx context.Context, c *Call) (*api.Answer, error) {
 	answer, err := t.resolve(ctx, c, true)
 	if err == nil && answer.Error == nil {
 		err = t.vet(ctx, c)
@@ -311,6 +334,9 @@ func (t *Attempt) makeGood(ctx context.Context, c *Call) error {
 		if earlier.reversible == nil || !earlier.stands() || !c.overlaps(earlier) || t.pendingCall(earlier).GetResult() != nil {
 			continue
 		}
+		if !t.alone() {
+			return errNeedsExclusiveLatch
+		}
 		if err := t.makeGood(ctx, earlier); err != nil {
 			return err
 		}
@@ -325,11 +351,11 @@ func (t *Attempt) makeGood(ctx context.Context, c *Call) error {
 	return nil
 }
 
-// awaitEarlierCalls waits for the earlier calls on which c's answer may depend.
+// awaitEarlierCalls waits for the earlier calls on which c's answer may depend. An invalid one may yet turn out to be valid.
 func (t *Attempt) awaitEarlierCalls(c *Call) {
 	for _, earlier := range slices.Clone(t.calls[:c.index]) {
-		if done := earlier.done; done != nil && c.overlaps(earlier) {
-			t.unlocked(func() { <-done })
+		if earlier.done != nil && (earlier.invalid != nil || c.overlaps(earlier)) {
+			t.awaitOtherCall(earlier.done)
 		}
 	}
 }

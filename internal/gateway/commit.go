@@ -44,6 +44,7 @@ func (t *Attempt) Commit(ctx context.Context, r *api.CommitRequest) (*api.Commit
 	if t.sealed = t.outcome != nil; t.absent {
 		t.reportAbsence() // nobody will make the repair
 	}
+	t.noteLongWait()
 	return t.commitResponse(), nil
 }
 
@@ -54,6 +55,14 @@ func (t *Attempt) commitResponse() *api.CommitResponse {
 	return &api.CommitResponse{Repair: t.repair}
 }
 
+// recurring is a reason to abort that may pass, or may meet every attempt of the workflow, each of which makes and undoes
+// its reversible calls. So a submitted workflow is tried again, but only as often as one that kills its workers.
+type recurring struct{ reason *api.Error }
+
+func (r recurring) Error() string { return r.reason.Error() }
+func (r recurring) Unwrap() error { return r.reason }
+
+// giveUp aborts the attempt. It returns nil only if the attempt then has its outcome.
 func (t *Attempt) giveUp(ctx context.Context, cause error) (err error) {
 	var reason *api.Error
 	if !errors.As(cause, &reason) || reason.Code == api.Error_UNAVAILABLE {
@@ -61,9 +70,13 @@ func (t *Attempt) giveUp(ctx context.Context, cause error) (err error) {
 	}
 	var outcome *api.Outcome
 	abort := &wire.Abort{Reason: reason, Tools: t.tools()}
+	_, abort.MayRecur = errors.AsType[recurring](cause)
 	t.unlocked(func() { outcome, err = t.gateway.abort(ctx, t.id, abort) })
+	if err != nil {
+		return unavailable(err)
+	}
 	t.outcome = outcome
-	return err
+	return nil
 }
 
 func (t *Attempt) endRun(r *api.CommitRequest) *api.Error {
@@ -118,11 +131,17 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 	t.declining = r.Decline != ""
 	defer func() { t.declining = false }()
 	for {
-		version := t.rebind()
+		version, err := t.rebindToLatest(ctx)
+		if err != nil {
+			return err
+		}
 		t.repair, err = t.review(ctx)
 		t.remaking = false
-		if t.repair != nil || err != nil {
+		if err != nil {
 			return err
+		}
+		if t.repair != nil {
+			return t.countRepair()
 		}
 		next := sealDecline
 		if r.Decline != "" {
@@ -154,6 +173,7 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 		if err := t.confirmBalances(ctx, seal); err != nil {
 			return err
 		}
+		t.listDropped(seal)
 		t.seals++
 		seal.ConfigurationVersion = version
 		seal.Number, seal.Result, seal.BudgetMs = t.seals, []byte(r.ResultJson), 2*min(r.SlowestStepMs, 1<<30)
@@ -164,6 +184,7 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 		if err != nil {
 			return err
 		}
+		t.futileRepairs.sealed, t.futileRepairs.asked = true, t.futileRepairs.asked || seal.Ask != nil
 		if seal.WantsClaims {
 			t.rechecks.gotClaims(reply.Stale)
 		}
@@ -243,8 +264,12 @@ func (t *Attempt) review(ctx context.Context) (repair *api.Repair, err error) {
 func (t *Attempt) answerAgain(ctx context.Context, told []tag) (*api.Repair, error) {
 	repair := &api.Repair{Answers: make([]*api.Answer, len(t.calls))}
 	var unknown []*Call
+	t.futileRepairs.newValue = false
 	for i, c := range t.calls {
 		if told[i].kind() == failedTag {
+			if told[i] == invalidTag && c.invalid == nil { // the configuration has changed
+				repair.Changes = append(repair.Changes, c.change(nil))
+			}
 			repair.Answers[i] = &api.Answer{}
 			continue // it changed nothing, and may fare better in another run
 		}
@@ -255,8 +280,12 @@ func (t *Attempt) answerAgain(ctx context.Context, told []tag) (*api.Repair, err
 				return nil, err
 			}
 		}
+		if t.refusedAgain(c, told[i], answer) {
+			told[i] = tag(answer.Tag)
+		}
 		if answer == nil || tag(answer.Tag) != told[i] {
 			repair.Changes = append(repair.Changes, c.change(answer))
+			t.futileRepairs.newValue = t.futileRepairs.newValue || answer != nil
 		}
 		if answer == nil {
 			unknown, repair.Answers[i] = append(unknown, c), &api.Answer{}

@@ -122,17 +122,59 @@ func (g *Gateway) Level(ctx context.Context) (uint32, error) {
 // tool has other terms now gets another name, so its read or its reversible call is made again.
 func (t *Attempt) rebind() (version uint64) {
 	tools := t.gateway.Catalog()
-	for i, c := range t.calls {
-		if c.version != tools.Version {
-			rebound := *c // whoever answered c may still be reading it
-			t.bind(&rebound, tools)
-			rebound.named = false
-			t.calls[i] = &rebound
-			t.forgetNamesAfter(i)
-		}
+	for _, c := range t.calls {
+		t.rebindCall(c, tools)
 	}
 	t.dropOutdatedBases(tools)
 	return tools.Version
+}
+
+// rebindCall returns what takes c's place in its run.
+func (t *Attempt) rebindCall(c *Call, tools *catalog.Catalog) *Call {
+	if c.version == tools.Version {
+		return c
+	}
+	rebound := *c // whoever answers c may be reading it
+	t.bind(&rebound, tools)
+	rebound.named = false
+	t.calls[c.index] = &rebound
+	t.forgetNamesAfter(c.index)
+	return &rebound
+}
+
+// A gateway hears of a new version only with its next heartbeat, so it asks the leader before it calls a call invalid (I30):
+//
+//	a worker declares a tool through gateway 1, and submits a workflow that calls it
+//	gateway 2 says that there is no such tool, and the workflow fails for good, or commits on that answer
+
+// bindToLatest returns what takes the place of a call that is about to be answered.
+func (t *Attempt) bindToLatest(ctx context.Context, c *Call) (*Call, error) {
+	if c.invalid == nil || t.outcome != nil {
+		return c, nil
+	}
+	if err := t.awaitLatestConfiguration(ctx); err != nil {
+		return c, err
+	}
+	return t.rebindCall(c, t.gateway.Catalog()), nil
+}
+
+// rebindToLatest is rebind before a review, which would tell the workflow of a call that has become invalid.
+func (t *Attempt) rebindToLatest(ctx context.Context) (version uint64, err error) {
+	version = t.rebind()
+	if !slices.ContainsFunc(t.calls, func(c *Call) bool { return c.invalid != nil && c.told.kind() != failedTag }) {
+		return version, nil
+	}
+	err = t.awaitLatestConfiguration(ctx)
+	return t.rebind(), err
+}
+
+func (t *Attempt) awaitLatestConfiguration(ctx context.Context) error {
+	q := &wire.Query{VersionOnly: true, Body: &wire.Query_Configuration{Configuration: &api.GetConfigurationRequest{}}}
+	reply, err := t.await(func() (*wire.Reply, error) { return t.gateway.Confirm(ctx, q) })
+	if err != nil {
+		return err
+	}
+	return t.awaitConfiguration(ctx, max(reply.ConfigurationVersion, reply.Configuration.GetVersion())) // the last release sends it all
 }
 
 // dropOutdatedBases forgets the records of each collection that has changed since they may have been loaded. Their

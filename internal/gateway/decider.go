@@ -277,8 +277,8 @@ func (t *Attempt) takeStale(ctx context.Context, v *wire.Verdict, fresh []*wire.
 		if c != nil {
 			culprit = fmt.Sprintf("the answer to call %d, %s,", c.index, c.Tool.Name)
 		}
-		return api.Errorf(api.Error_OVERLOADED, "%s had changed each of the %d times that workflow %q was to commit: "+
-			"another program keeps writing it, or it depends on the clock", culprit, t.verdicts.stale, t.id.Workflow)
+		return recurring{api.Errorf(api.Error_OVERLOADED, "%s had changed each of the %d times that workflow %q was to commit: "+
+			"another program keeps writing it, or it depends on the clock", culprit, t.verdicts.stale, t.id.Workflow)}
 	}
 	for _, read := range steps {
 		if read.Op == nil && read.Tool.Tier == catalog.Read && (c == nil || c == read) {
@@ -352,7 +352,11 @@ func (t *Attempt) history(c *Call) (digest [sha256.Size]byte, wrote bool) {
 			continue
 		}
 		wrote = true
-		text = fmt.Appendf(text, "%q %q %q\n", earlier.Tool.Name, earlier.Arguments, t.baseValue(earlier))
+		written := []byte(earlier.Arguments)
+		if earlier.Op != nil { // the decider sees no other argument, and a request id among them may differ in each run
+			written = append(encode(earlier.Op), earlier.Resources[0]...)
+		}
+		text = fmt.Appendf(text, "%q %q %q\n", earlier.Tool.Name, written, t.baseValue(earlier))
 	}
 	return sha256.Sum256(fmt.Appendf(text, "%q %q", c.Resources[0], t.baseValue(c))), wrote
 }

@@ -275,8 +275,10 @@ func (t *Attempt) deliver(c *Call, job *wire.Job) (result *wire.Result, err erro
 	c.waits = append(c.waits, waits...)
 	if bug, ok := errors.AsType[relay.KeepsRaising](err); ok {
 		failure := api.Errorf(api.Error_SERVICE_FAILED, "%s; it will be run until it returns, and then undone", bug.Reason)
-		failure.Retryable = false // each further attempt would leave another such call
-		return nil, failure
+		// The cause may be a bug or an outage. A submitted workflow's next attempt waits until this call has been undone.
+		// Any other would leave another such call, or wait out its deadline behind this one, and hide the error.
+		failure.Retryable = t.id.Grant != 0
+		return nil, recurring{failure}
 	}
 	// A call that is unsafe to resend may be parked while its request is on its way. So the workflow hears of
 	// its refusal only after the log has recorded that as the call's result. Otherwise:

@@ -45,6 +45,8 @@ type Config struct {
 	Offers       func() *wire.Offers
 	LeaderClient LeaderClient
 	Clock        relay.Clock // nil for the system's
+	// Await, if set, is how a call waits for another of its attempt to close a channel. The simulator has only one thread.
+	Await func(<-chan struct{})
 	// Identity is random, and becomes the cluster's if this is its first gateway.
 	Identity *wire.Identity
 	// DetailsByDefault records every workflow's details, unless the configuration says whose.

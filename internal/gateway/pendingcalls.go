@@ -63,9 +63,20 @@ func (t *Attempt) undoConflicting(ctx context.Context, c *Call) error {
 		return c.reversible != nil && !repeated && p.Tool == c.reversible.Tool.Name
 	}
 	upToC, inRun := t.wanted(c.index+1), t.wanted(t.placed())
-	return t.withdraw(ctx, upToC, func(p *wire.PendingCall) bool {
+	conflicts := func(p *wire.PendingCall) bool {
 		return !inRun[p] && replaces(p) || !upToC[p] && overlap(p.Resources, c.touches())
-	})
+	}
+	switch {
+	case !slices.ContainsFunc(t.pendingCalls.list, conflicts):
+		return nil
+	case !t.alone():
+		return errNeedsExclusiveLatch
+	case slices.ContainsFunc(t.pendingCalls.list, func(p *wire.PendingCall) bool { return inRun[p] && conflicts(p) }):
+		return t.withdraw(ctx, upToC, conflicts) // the run's later calls may rest on that one
+	}
+	// Later calls that were made side by side with c may have their answers already. To undo
+	// those would cost another run, in which a c with a fresh request id would undo them again.
+	return t.withdraw(ctx, inRun, conflicts)
 }
 
 // placed counts the run's calls before the first one that has not arrived.
@@ -105,6 +116,16 @@ func (t *Attempt) withdraw(ctx context.Context, remade map[*wire.PendingCall]boo
 	maps.DeleteFunc(t.opaqueReads, func(_ callName, l *opaqueRead) bool { return overlap(l.Resources, touched) })
 	_, err := t.log(ctx, &wire.Command{Body: &wire.Command_Undo{Undo: &wire.Undo{Effects: effects}}})
 	return err
+}
+
+// listDropped tells the log of all the other pending calls that this gateway knows, so that it can notice one that is missing.
+func (t *Attempt) listDropped(seal *wire.Seal) {
+	seal.ListsDropped = true
+	for _, p := range t.pendingCalls.list {
+		if !slices.Contains(seal.PendingCalls, p.Effect) && !slices.Contains(seal.Refusals, p.Effect) {
+			seal.Dropped = append(seal.Dropped, p.Effect)
+		}
+	}
 }
 
 // inTheWay picks the pending calls, left from an earlier run, that must be undone before a seal is sent.

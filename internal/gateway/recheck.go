@@ -17,6 +17,9 @@ import (
 //
 // So if a run has more than one answer that other programs can change, those calls are made again. Answers that
 // come a second time were true together between the two passes. The decider and the accounts are checked in any case.
+//
+// The first time, a repair makes the reversible calls again. But a function may put a fresh request id in each, and
+// then no call of its new run has been made twice. So from the second time on the gateway makes them again itself.
 
 // maxRechecks ends an attempt whose answers differ on every pass although its claims keep other workflows out,
 // as when another program keeps writing, or a read shows the time.
@@ -76,9 +79,10 @@ func (t *Attempt) recheck(ctx context.Context, reason string) (recheckStep, erro
 		return askForClaims, nil
 	}
 	if t.rechecks.passes == maxRechecks {
-		return 0, api.Errorf(api.Error_OVERLOADED, "workflow %q gave up for a reason that could not be validated, because its services' "+
-			"answers changed each of the %d times that they were asked again: %.256s", t.id.Workflow, maxRechecks, reason)
+		return 0, recurring{api.Errorf(api.Error_OVERLOADED, "workflow %q gave up for a reason that could not be validated, because its services' "+
+			"answers changed each of the %d times that they were asked again: %.256s", t.id.Workflow, maxRechecks, reason)}
 	}
+	t.remaking = t.rechecks.passes > 0
 	t.rechecks = rechecks{passes: t.rechecks.passes + 1, answers: answers}
 	refusals := map[*wire.PendingCall]bool{}
 	for _, c := range repeat {
@@ -95,6 +99,13 @@ func (t *Attempt) recheck(ctx context.Context, reason string) (recheckStep, erro
 		}
 	}
 	return reviewAgain, t.withdraw(ctx, nil, func(p *wire.PendingCall) bool { return refusals[p] })
+}
+
+// refusedAgain reports whether the gateway has repeated a refused call of a declining run, and
+// got another refusal. Its words may differ, as when they hold an id that the service gives each request.
+func (t *Attempt) refusedAgain(c *Call, told tag, answer *api.Answer) bool {
+	byService := c.reversible != nil && (c.Op == nil || c.refusedByService)
+	return t.declining && t.remaking && byService && told.kind() == refusedTag && answer.GetKind() == api.Answer_REFUSED
 }
 
 // readStands makes an opaque read again, and reports whether it gets the result that it had. It need not queue

@@ -22,6 +22,10 @@ func (g *Gateway) RefreshEvery() time.Duration {
 func (t *Attempt) Refresh(ctx context.Context) (open bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.waitsForService() {
+		t.unheard = true
+		t.keepAlive()
+	}
 	if t.peek(ctx); t.outcome != nil {
 		return false
 	}
@@ -79,9 +83,22 @@ func (t *Attempt) reportAbsence() {
 // noteActivity notes a call. The next Refresh would tell txn, but in a starved gateway that comes too late.
 func (t *Attempt) noteActivity() {
 	t.unheard = true
-	if t.gateway.clockUs.Load()-t.heardUs > t.gateway.Catalog().Runtime.Idle.Microseconds()/4 {
+	t.noteLongWait()
+}
+
+// noteLongWait tells txn of the attempt at once, if txn has not heard of it for a while.
+// It follows each answer too, so that the time that a service took is not charged to the workflow.
+func (t *Attempt) noteLongWait() {
+	if t.outcome == nil && t.gateway.clockUs.Load()-t.heardUs > t.gateway.Catalog().Runtime.Idle.Microseconds()/4 {
+		t.unheard = true
 		t.keepAlive()
 	}
+}
+
+// waitsForService reports whether the gateway is at work on a call or a commit, in a way that txn cannot see.
+// Such an attempt is not idle, however slow its service is. Its deadline still ends it.
+func (t *Attempt) waitsForService() bool {
+	return t.outcome == nil && t.inLog == 0 && (t.sealed || t.noCallInFlight() != nil)
 }
 
 func (t *Attempt) heard() { t.unheard, t.heardUs = false, t.gateway.clockUs.Load() }

@@ -147,3 +147,5 @@ func TestCallsKeepAnAttemptFromIdlingThoughItIsNeverRefreshed(t *testing.T) {
 		t.Errorf("the log heard of it %d times", log.touches)
 	}
 }
+
+func (*slowWorld) Send(*wire.Command) {}

@@ -212,7 +212,6 @@ func TestACallIsNotRunAgainOnceALateAnswerHasSettledIt(t *testing.T) {
 	must(t, err)
 	defer worker.Close()
 
-	c.await("the caller's gateway has heard of the tool", func() bool { return strings.Contains(c.curlAt(0, "ListTools", "{}").Raw, `"bill"`) })
 	w := c.begin("w")
 	go http.Post("http://"+c.gateways[0]+"/v1/Call", "application/json",
 		strings.NewReader(doubleQuotes("{"+w.id+",'tool':'bill','arguments':{'key':'1'}}")))

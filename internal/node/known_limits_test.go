@@ -211,9 +211,6 @@ func TestKnownLimitAnAnswerThatDidNotCountIsReportedAsTaken(t *testing.T) {
 
 // Each round declares a tool through one gateway, and once that has returned calls it through the other.
 func TestKnownLimitADeclaredToolIsUnknownOnAnotherGateway(t *testing.T) {
-	if knownbug.Open(t, "unknown-tool") {
-		return
-	}
 	t.Parallel()
 	c := start(t)
 	caller := c.dial(c.gateways[0])
@@ -233,9 +230,6 @@ func TestKnownLimitADeclaredToolIsUnknownOnAnotherGateway(t *testing.T) {
 }
 
 func TestKnownLimitASubmittedWorkflowFailsForGoodOnAToolThatIsDeclared(t *testing.T) {
-	if knownbug.Open(t, "unknown-tool") {
-		return
-	}
 	t.Parallel()
 	c := start(t)
 	caller := c.dial(c.gateways[0])
@@ -264,9 +258,6 @@ func TestKnownLimitASubmittedWorkflowFailsForGoodOnAToolThatIsDeclared(t *testin
 // "Once the command has returned, no workflow commits under an earlier version." The function goes on
 // without a tool that it is told does not exist, as an agent does.
 func TestKnownLimitAWorkflowCommitsOnUnknownToolAfterTheToolWasApplied(t *testing.T) {
-	if knownbug.Open(t, "unknown-tool") {
-		return
-	}
 	t.Parallel()
 	c := start(t)
 	caller, admin, text := c.dial(c.gateways[0]), api.NewAdminClient(c.connect(c.gateways[1])), c.text

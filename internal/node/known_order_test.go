@@ -52,9 +52,6 @@ func (p *priceList) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // Each workflow copies the price to a label. The price only ever goes from 1 to 5, so in every
 // serial order the workflow that read 5 comes last, and the label ends as 5.
 func TestKnownLimitReadersOfAStoreThatDecidesCommitInTheWrongOrder(t *testing.T) {
-	if knownbug.Open(t, "deciding-store-order") {
-		return
-	}
 	t.Parallel()
 	store := &priceList{price: 1, verdicts: map[string]map[string]any{}, decided: make(chan struct{})}
 	server := httptest.NewServer(store)

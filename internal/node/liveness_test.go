@@ -119,50 +119,35 @@ func (d deadCaller) begin(c *cluster, workflow string) attempt {
 	return w
 }
 
-// arrange starts a cluster, and queues the caller's attempts behind a holder. On a starved machine the test may itself
-// leave the holder silent for so long that it is rightly aborted. Then nothing was tested, and arrange returns no cluster.
+// arrange starts a cluster, and queues the caller's attempts behind a holder. The holder
+// waits for a slow service meanwhile, so it is not idle however long the test takes over that.
 func (d deadCaller) arrange(t *testing.T) (c *cluster, holder attempt, deaths []func()) {
 	c = prepare(t, fmt.Sprintf("idle = '%v'", deadCallersIdle), "repair_budget = '50ms'")
-	c.configure("'lazy'", "'"+d.claims+"'")
+	c.configure("'lazy'", "'"+d.claims+"'", "[services.shop]", "[services.shop]\ntimeout = '5m'")
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
-	asked, longestSilence := time.Now(), time.Duration(0)
 	holder = d.begin(c, "holder")
-	call := func(tool, arguments string) {
-		previous := asked
-		asked = time.Now()
-		holder.call(tool, arguments)
-		longestSilence = max(longestSilence, time.Since(previous))
-	}
-	call("sit", "{'key':'1'}")
-	call("put", "{'key':'a','n':1}")
+	holder.call("sit", "{'key':'1'}")
+	holder.call("put", "{'key':'a','n':1}")
+	arrived, release := c.shop.stall("/records/slow")
+	defer release()
+	answered := make(chan response, 1)
+	go func() { answered <- holder.call("get", "{'key':'slow'}") }()
+	<-arrived
 	for i := range queued {
 		workflow := fmt.Sprint("dead", i)
 		deaths = append(deaths, d.queue(d.begin(c, workflow), workflow))
-		call("mail", "{'key':'still here'}")
 	}
-	var status response
 	c.await("they wait", func() bool {
-		call("mail", "{'key':'still here'}")
 		time.Sleep(250 * time.Millisecond)
-		status = c.status()
-		return status.Get("waiting").Int() == queued || status.Get("aborted").Int() > 0
+		return c.status().has("aborted", "0").Get("waiting").Int() == queued
 	})
-	if status.Get("aborted").Int() == 0 {
-		return c, holder, deaths
-	}
-	longestSilence = max(longestSilence, time.Since(asked))
-	if longestSilence < deadCallersIdle*3/4 { // The gateway tells the log of a call up to a quarter of the limit late.
-		t.Fatalf("an attempt was aborted, though no caller was silent for over %v: %s", longestSilence, status.Raw)
-	}
-	t.Logf("the test left its holder silent for %v", longestSilence)
-	return nil, attempt{}, nil
+	release()
+	(<-answered).has("answer.kind", "OK")
+	return c, holder, deaths
 }
 
 func (d deadCaller) letsOthersCommit(t *testing.T) {
 	c, holder, deaths := d.arrange(t)
-	for c == nil {
-		c, holder, deaths = d.arrange(t)
-	}
 	for _, die := range deaths {
 		die()
 	}

@@ -38,7 +38,11 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 	m.adopt(t, command.Attempt)
 	t.Id.Detailed = t.Id.Detailed || command.Attempt.Detailed
 	if abort := command.GetAbort(); abort != nil || reason != nil {
-		return &wire.Reply{Outcome: m.abortRun(t, cmp.Or(abort.GetReason(), reason), toolsOf(t, command))}
+		ended := m.abortRun(t, cmp.Or(abort.GetReason(), reason), toolsOf(t, command))
+		if row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant); row != nil && abort.GetMayRecur() && m.log.Level() >= 3 {
+			m.submissions.LoseToRecurrence(row, abort.Reason.GetMessage())
+		}
+		return &wire.Reply{Outcome: ended}
 	}
 	if !m.follow(t, command.Attempt.Incarnation) {
 		m.abandon(gateway, command)
@@ -201,8 +205,12 @@ func (m *Machine) end(t *attempts.Attempt, outcome *api.Outcome) {
 	reply := m.blank()
 	reply.Outcome = outcome
 	m.endWaits(t, reply)
+	earlierUndo := t.LastUndo
 	m.undoAll(t)
 	if row := m.submissions.Get(t.Id.Workflow); row != nil {
+		if t.LastUndo != earlierUndo && m.log.Level() >= 3 {
+			m.submissions.CountCompensated(row)
+		}
 		m.submissions.AttemptEnded(row, t.Id, t.LastUndo)
 	}
 	m.accounts.End(t)

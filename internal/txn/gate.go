@@ -55,6 +55,9 @@ func (m *Machine) inadmissible(t *attempts.Attempt, seal *wire.Seal) *api.Error 
 	if err := m.intents.Shed(t, seal.Decider); err != nil {
 		return err
 	}
+	if err := m.unknownCall(t, seal); err != nil {
+		return err
+	}
 	for id := range seal.Calls() {
 		if t.PendingCall(id) == nil {
 			return api.Errorf(api.Error_SERVICE_FAILED, "reversible call %d of workflow %q does not stand", id, t.Id.Workflow)

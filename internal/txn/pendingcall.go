@@ -35,10 +35,8 @@ func (m *Machine) logCall(t *attempts.Attempt, gateway, command uint64, logCall 
 	if p == nil || p.Account && len(p.Resources) != 1 {
 		return cluster.Failure(api.Error_INVALID, "workflow %q sent a malformed pending call", t.Id.Workflow), nil
 	}
-	for _, c := range t.PendingCalls {
-		if bytes.Equal(c.Name, p.Name) {
-			return m.logCallAgain(c, gateway, command), nil
-		}
+	if c := namedCall(t, p); c != nil {
+		return m.logCallAgain(c, gateway, command), nil
 	}
 	firstCopy := waited && m.log.Level() >= 3 // a second is turned down here, and so never gets to wait
 	if gateway == t.RefusedGateway && command <= t.RefusedCommand && !firstCopy {
@@ -64,6 +62,34 @@ func (m *Machine) logCall(t *attempts.Attempt, gateway, command uint64, logCall 
 	}
 	m.claims.EndQuiet(t)
 	return m.sendFirst(c, gateway, command), nil
+}
+
+// namedCall returns the pending call that has p's name, or nil. p may be nil.
+func namedCall(t *attempts.Attempt, p *wire.PendingCall) *attempts.Call {
+	for _, c := range t.PendingCalls {
+		if p != nil && bytes.Equal(c.Name, p.Name) {
+			return c
+		}
+	}
+	return nil
+}
+
+// unknownCall says why a seal cannot be valid if its gateway has not heard of one of the attempt's pending calls (I7).
+// The log takes every such call for the run's own, so its reads may have seen one that the commit would then undo.
+func (m *Machine) unknownCall(t *attempts.Attempt, seal *wire.Seal) *api.Error {
+	if !seal.ListsDropped || m.log.Level() < 3 {
+		return nil
+	}
+	for _, c := range t.PendingCalls {
+		known := slices.Contains(seal.PendingCalls, c.Effect) || slices.Contains(seal.Dropped, c.Effect)
+		if !known && !slices.Contains(seal.Refusals, c.Effect) && c.Result.GetKind() != wire.Result_REFUSED {
+			reason := api.Errorf(api.Error_INVALID, "attempt %d of workflow %q was begun twice, and made a call that this run "+
+				"does not know of. Begin another attempt", t.Id.Attempt, t.Id.Workflow)
+			reason.Retryable = true
+			return reason
+		}
+	}
+	return nil
 }
 
 // admitCall returns the reply that turns a new call down, or what the call must wait for, or neither.

@@ -59,7 +59,8 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 }
 
 func (m *Machine) peek(id *wire.Attempt) *wire.Reply {
-	if _, ended := m.find(id); ended != nil {
+	t, ended := m.find(id)
+	if ended != nil {
 		return ended
 	}
 	if err := m.dispatch.Diverged(); err != nil {
@@ -70,6 +71,7 @@ func (m *Machine) peek(id *wire.Attempt) *wire.Reply {
 	}
 	r := m.blank()
 	r.WorkflowName = m.submittedName(id)
+	r.HasCalls = t != nil && (len(t.PendingCalls) > 0 || t.Undoing > 0) && m.log.Level() >= 3
 	return r
 }
 

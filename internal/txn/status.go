@@ -39,7 +39,11 @@ func (m *Machine) show(q *wire.Query) *wire.Reply {
 	case *wire.Query_OfferedBy:
 		r.Gateways = m.outbox.OfferedBy(body.OfferedBy)
 	case *wire.Query_Configuration:
-		r.Configuration = m.configuration()
+		if q.VersionOnly {
+			r.ConfigurationVersion = m.configurationVersion()
+		} else {
+			r.Configuration = m.configuration()
+		}
 	default:
 		return cluster.Failure(api.Error_INVALID, "query %d is of no known kind", q.GetId())
 	}

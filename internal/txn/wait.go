@@ -22,7 +22,15 @@ func (m *Machine) submit(t *attempts.Attempt, w *wire.Wait) *wire.Reply {
 		}
 	}
 	if t.Seal() != nil {
+		if m.log.Level() >= 3 {
+			m.abandon(w.Gateway, w.Command)
+		}
 		return sealed(t)
+	}
+	// A resent LogCall takes its job before anything else of its attempt is tried. Otherwise another of its calls may lose
+	// a deadlock first, and the job would stay with a gateway that was told only the outcome, and never heard of the job.
+	if c := namedCall(t, w.Command.GetLogCall().GetPendingCall()); c != nil && m.log.Level() >= 3 {
+		return m.logCallAgain(c, w.Gateway, w.Command.Id)
 	}
 	if seal := w.Command.GetSeal(); seal != nil {
 		return m.submitSeal(t, w, seal)
@@ -175,8 +183,13 @@ func (m *Machine) abortIdlers() {
 			return
 		}
 		for _, t := range idlers {
-			m.abort(t, api.Errorf(api.Error_DEADLINE, "workflow %q was idle for over %d ms while others waited for it",
-				t.Id.Workflow, m.log.Settings.IdleUs/1000))
+			reason := api.Errorf(api.Error_DEADLINE, "workflow %q was idle for over %d ms while others waited for it",
+				t.Id.Workflow, m.log.Settings.IdleUs/1000)
+			if m.log.Level() >= 3 { // the log cannot tell a workflow that hangs from a gateway that has left its request unread
+				reason.Message += ", or its gateway was too slow to say otherwise"
+				reason.Retryable = true
+			}
+			m.abort(t, reason)
 		}
 	}
 }

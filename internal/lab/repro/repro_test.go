@@ -13,9 +13,6 @@ func TestRefusalAfterCommit(t *testing.T) {
 }
 
 func TestRepairNeverEnds(t *testing.T) {
-	if knownbug.Open(t, "repair-never-ends") {
-		return
-	}
 	play(t, "$SCRIPTS/with_sdk.sh $SCRIPTS/repair_never_ends.py $SLUICE")
 }
 
@@ -205,23 +202,14 @@ func TestReplyOverflow(t *testing.T) {
 }
 
 func TestDeclineNeverEnds(t *testing.T) {
-	if knownbug.Open(t, "decline-never-ends") {
-		return
-	}
 	play(t, "$SCRIPTS/with_sdk.sh $SCRIPTS/decline_never_ends.py $SLUICE")
 }
 
 func TestOutageFailsSubmission(t *testing.T) {
-	if knownbug.Open(t, "outage-fails-submission") {
-		return
-	}
 	play(t, "$SCRIPTS/with_sdk.sh $SCRIPTS/outage_fails_submission.py $SLUICE")
 }
 
 func TestFalseIdle(t *testing.T) {
-	if knownbug.Open(t, "false-idle") {
-		return
-	}
 	play(t, "python3 $SCRIPTS/starved_gateway.py $SLUICE")
 }
 

@@ -653,6 +653,7 @@ type SubmissionRow struct {
 	AnswerDigests  []uint64               `protobuf:"fixed64,411,rep,packed,name=answer_digests,json=answerDigests,proto3" json:"answer_digests,omitempty"` // as in Outcome
 	HasBuriedReads bool                   `protobuf:"varint,412,opt,name=has_buried_reads,json=hasBuriedReads,proto3" json:"has_buried_reads,omitempty"`    // a BlobRow has those of `attempt`
 	Outrun         uint32                 `protobuf:"varint,413,opt,name=outrun,proto3" json:"outrun,omitempty"`                                            // its attempts that ended because their effects changed after every yes
+	Compensated    uint32                 `protobuf:"varint,810,opt,name=compensated,proto3" json:"compensated,omitempty"`                                  // its attempts whose reversible calls had to be undone at their end
 	Starts         uint32                 `protobuf:"varint,11,opt,name=starts,proto3" json:"starts,omitempty"`
 	Lost           uint32                 `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
 	Retries        uint32                 `protobuf:"varint,13,opt,name=retries,proto3" json:"retries,omitempty"` // in a row
@@ -805,6 +806,13 @@ func (x *SubmissionRow) GetHasBuriedReads() bool {
 func (x *SubmissionRow) GetOutrun() uint32 {
 	if x != nil {
 		return x.Outrun
+	}
+	return 0
+}
+
+func (x *SubmissionRow) GetCompensated() uint32 {
+	if x != nil {
+		return x.Compensated
 	}
 	return 0
 }
@@ -3537,7 +3545,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\tcontested\x18\x14 \x01(\tR\tcontested\x12\x1e\n" +
 	"\n" +
 	"resumed_at\x18\x9a\x03 \x01(\x04R\tresumedAt\x12&\n" +
-	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\"\x92\x06\n" +
+	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\"\xb5\x06\n" +
 	"\rSubmissionRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1d\n" +
 	"\n" +
@@ -3557,7 +3565,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"owed_undos\x18\x9a\x03 \x01(\rR\towedUndos\x12&\n" +
 	"\x0eanswer_digests\x18\x9b\x03 \x03(\x06R\ranswerDigests\x12)\n" +
 	"\x10has_buried_reads\x18\x9c\x03 \x01(\bR\x0ehasBuriedReads\x12\x17\n" +
-	"\x06outrun\x18\x9d\x03 \x01(\rR\x06outrun\x12\x16\n" +
+	"\x06outrun\x18\x9d\x03 \x01(\rR\x06outrun\x12!\n" +
+	"\vcompensated\x18\xaa\x06 \x01(\rR\vcompensated\x12\x16\n" +
 	"\x06starts\x18\v \x01(\rR\x06starts\x12\x12\n" +
 	"\x04lost\x18\f \x01(\rR\x04lost\x12\x18\n" +
 	"\aretries\x18\r \x01(\rR\aretries\x12\x16\n" +

@@ -634,6 +634,13 @@ func (m *SubmissionRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.Compensated != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Compensated))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Outrun != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outrun))
 		i--
@@ -3529,6 +3536,9 @@ func (m *SubmissionRow) SizeVT() (n int) {
 	}
 	if m.Outrun != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Outrun))
+	}
+	if m.Compensated != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Compensated))
 	}
 	if m.DueSetMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DueSetMs))
@@ -6543,6 +6553,25 @@ func (m *SubmissionRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Outrun |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 810:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Compensated", wireType)
+			}
+			m.Compensated = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Compensated |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -54,6 +54,7 @@ type Table struct {
 
 	// Indexes.
 	locks       frontier.Table
+	orderLocks  frontier.Table     // see orderLocksOf
 	escrow      map[string]*escrow // by record
 	children    map[string]child   // by id
 	byTimestamp map[frontier.Timestamp]*attempts.Attempt

@@ -109,6 +109,34 @@ func usesOf(t *attempts.Attempt, seal *wire.Seal) iter.Seq[use] {
 	return slices.Values(uses)
 }
 
+// orderLocksOf returns the resources and ordering keys on which nobody may commit an effect ahead of an intent's.
+//
+// Effects go out in epoch order, and an intent gets its epoch only when its verdict arrives. But if it has read what another
+// program writes, that program can put it before a later workflow, even one that has read none of the same records:
+//
+//	the store accepts A, which has read the old price, and its answer is slow     another program changes the price and the tax
+//	B reads the new tax, prints a label, and commits                              A commits, and prints the old price over that
+//
+// A lane's verdicts come in the database's own order, so its reads need none of this.
+func orderLocksOf(seal *wire.Seal) (locked []string) {
+	inLane := seal.Decider.GetKind() == wire.Decider_LANE
+	if !slices.ContainsFunc(seal.Records, func(a *wire.Access) bool { return a.Decided && !inLane || a.Account && !escrowed(a) }) {
+		return nil
+	}
+	for _, held := range seal.Held {
+		if held.Decided && inLane {
+			continue
+		}
+		if held.Ordered {
+			locked = append(locked, held.Resources...)
+		}
+		if held.OrderingKey != "" {
+			locked = append(locked, orderingKeys+held.OrderingKey)
+		}
+	}
+	return locked
+}
+
 // escrowed reports whether an access's answers hold for every value between two for which they hold.
 // That is not so of a refusal by two bounds: the values on both sides of the range are refused.
 func escrowed(a *wire.Access) bool {
@@ -121,6 +149,9 @@ func (in *Table) lock(t *attempts.Attempt, seal *wire.Seal) {
 	in.countVersion(seal, +1)
 	in.lockLaneKeys(t, seal)
 	in.countChildren(seal, +1)
+	for _, resource := range orderLocksOf(seal) {
+		in.orderLocks.Add(frontier.Claim{Timestamp: t.Age(), Resource: resource, Mode: frontier.Write})
+	}
 	for u := range usesOf(t, seal) {
 		if u.locks != frontier.LogCall {
 			in.locks.Add(frontier.Claim{Timestamp: t.Age(), Resource: u.resource, Mode: u.locks})
@@ -150,6 +181,9 @@ func (in *Table) unlock(t *attempts.Attempt, seal *wire.Seal) {
 	in.countVersion(seal, -1)
 	in.unlockLaneKeys(t, seal)
 	in.countChildren(seal, -1)
+	for _, resource := range orderLocksOf(seal) {
+		in.orderLocks.Remove(frontier.Claim{Timestamp: t.Age(), Resource: resource, Mode: frontier.Write})
+	}
 	for u := range usesOf(t, seal) {
 		if u.locks != frontier.LogCall {
 			in.locks.Remove(frontier.Claim{Timestamp: t.Age(), Resource: u.resource, Mode: u.locks})
@@ -200,6 +234,9 @@ func (in *Table) Blocker(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
 			}
 		}
 		timestamp := in.locks.Blocker(frontier.Claim{Timestamp: frontier.Newest, Resource: u.resource, Mode: u.waits})
+		if timestamp == 0 && u.waits == frontier.Add && in.log.Level() >= 3 {
+			timestamp = in.orderLocks.Blocker(frontier.Claim{Timestamp: frontier.Newest, Resource: u.resource, Mode: u.waits})
+		}
 		if timestamp != 0 && u.waits == frontier.LogCall {
 			return wait(in.byTimestamp[timestamp], u.resource, frontier.Add)
 		} else if timestamp != 0 {
@@ -210,20 +247,20 @@ func (in *Table) Blocker(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
 		if e := in.escrow[a.Base.Resource]; e != nil && escrowed(a) && !in.covers(e, t, a) && !in.flipped(t, a) {
 			return wait(slices.MaxFunc(slices.Collect(maps.Keys(e.ops)), attempts.ByBirth), a.Base.Resource, frontier.Read)
 		}
-		if reader := in.readerOfEarlierBalance(a); reader != nil {
+		if reader := in.readerOfAnotherValue(a); reader != nil {
 			return wait(reader, a.Base.Resource, frontier.Read)
 		}
 	}
 	return nil
 }
 
-// readerOfEarlierBalance returns an intent that read an account before another program changed it.
-// A seal that has read the new balance waits for that intent, which must get the earlier epoch:
+// readerOfAnotherValue returns an intent that read an account, or a record of a store that decides, before
+// another program changed it. A seal that has read the new value waits for that intent, which must get the earlier epoch:
 //
 //	A reads 145, and awaits its verdict     another program pays in 18
 //	B reads 163, and commits                A commits after B, having seen less
-func (in *Table) readerOfEarlierBalance(a *wire.Access) *attempts.Attempt {
-	if !a.Account || escrowed(a) {
+func (in *Table) readerOfAnotherValue(a *wire.Access) *attempts.Attempt {
+	if inStore := a.Decided && in.log.Level() >= 3; !inStore && (!a.Account || escrowed(a)) {
 		return nil // covers sees to adds and checks
 	}
 	for timestamp := range in.locks.Older(frontier.Claim{Timestamp: frontier.Newest, Resource: a.Base.Resource, Mode: frontier.Read}) {

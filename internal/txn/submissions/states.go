@@ -26,9 +26,21 @@ func (s *Table) requeue(row *Row, afterMs int64, change func()) {
 }
 
 // Retry has a submission run again, after an attempt that failed for a reason that may pass.
+//
+// That is without limit, unless the attempts make reversible calls. A workflow that charges, and then
+// finds its next service down for good, would charge and refund its customer every two seconds for ever.
 func (s *Table) Retry(row *Row, reason string, afterMs int64) {
-	// The jitter is a hash of the submission's position, since every replica must draw the same.
+	if row.Compensated >= parkAfterCompensated {
+		s.move(row, api.Submission_PARKED, func() {
+			row.Reason = fmt.Sprintf("%d of its attempts have made reversible calls, which were undone. The last: %s", row.Compensated, reason)
+		})
+		return
+	}
 	pause := min(int64(firstRetryMs)<<min(row.Retries, 20), maxRetryMs)
+	if row.Compensated > slowAfterCompensated {
+		pause = min(int64(maxRetryMs)<<(row.Compensated-slowAfterCompensated), maxSlowRetryMs)
+	}
+	// The jitter is a hash of the submission's position, since every replica must draw the same.
 	s.requeue(row, afterMs+pause/2+int64(row.Born*2654435761%uint64(pause/2)), func() {
 		row.Retries++
 		row.Reason = reason
@@ -36,12 +48,17 @@ func (s *Table) Retry(row *Row, reason string, afterMs int64) {
 }
 
 // Lose counts an attempt whose worker died or hung. The workflow may be the cause, so it is not run for ever.
-func (s *Table) Lose(row *Row, reason string) {
+func (s *Table) Lose(row *Row, reason string) { s.lose(row, reason, "may be what stops its workers") }
+
+// LoseToRecurrence counts an attempt that ended in a way in which all the next ones may end too.
+func (s *Table) LoseToRecurrence(row *Row, reason string) { s.lose(row, reason, "makes no progress") }
+
+func (s *Table) lose(row *Row, reason, suspicion string) {
 	lost := row.Lost + 1
 	change := func() { row.Lost, row.Reason = lost, reason }
 	switch {
 	case lost >= parkAfter:
-		reason = fmt.Sprintf("it has lost %d attempts, and may be what stops its workers. The last: %s", lost, reason)
+		reason = fmt.Sprintf("it has lost %d attempts, and %s. The last: %s", lost, suspicion, reason)
 		s.move(row, api.Submission_PARKED, change)
 	case lost >= suspectAfter:
 		s.requeue(row, firstLossMs<<(lost-suspectAfter), change)
@@ -61,7 +78,7 @@ func (s *Table) Outrun(row *Row, reason string) {
 
 // Unpark takes an operator's word that a parked submission may run.
 func (s *Table) Unpark(row *Row) {
-	s.requeue(row, 0, func() { row.Lost, row.Retries, row.Outrun = 0, 0, 0 })
+	s.requeue(row, 0, func() { row.Lost, row.Retries, row.Outrun, row.Compensated = 0, 0, 0, 0 })
 }
 
 // ParkDue parks every submission whose time has come.
@@ -113,6 +130,9 @@ func (s *Table) UndoEnded(e *wire.Effect) {
 		s.rows.Edit(e.Workflow).OwedUndos--
 	}
 }
+
+// CountCompensated counts an attempt that has ended with reversible calls to undo.
+func (s *Table) CountCompensated(row *Row) { s.rows.Edit(row.Workflow).Compensated++ }
 
 // AttemptEnded notes the end of an attempt of a submission, and the last of its compensations, if it has any.
 func (s *Table) AttemptEnded(row *Row, id *wire.Attempt, lastUndo uint64) {

@@ -26,6 +26,12 @@ const (
 	// and its seniority after a deadlock. Workers' slots bound the work of retrying.
 	maxRetryMs  = 2000
 	firstLossMs = 1000
+
+	// Once so many attempts have been compensated, the pause grows to maxSlowRetryMs, and then the workflow
+	// is parked. That takes a quarter of an hour at least, and so outlasts most outages.
+	slowAfterCompensated = 10
+	parkAfterCompensated = 30
+	maxSlowRetryMs       = 120_000
 )
 
 // Row is one submission.

@@ -1,0 +1,22 @@
+# A workflow that gave up after a refusal was retried for ever
+
+## How it showed
+
+A charge with a fresh request id was refused, and the workflow gave up. Each attempt ended as `OVERLOADED`, so a submitted workflow tried the card for ever.
+
+## Cause
+
+To validate the decline, a repair made the refused call again. The new run's call had other arguments, so no call had been refused twice.
+
+## Fix
+
+From the second pass on, the gateway repeats the very same calls itself, and takes any refusal for the same answer. We do not compare calls by tool alone, since a refusal of 50 says nothing about 500.
+An attempt whose answers do differ on every pass, or that its decider finds stale 16 times, now counts as lost, so a submitted workflow is parked after five.
+
+## Tests
+
+`TestDeclineNeverEnds` in `internal/lab/repro`, two tests of declines in `internal/gateway/futile_test.go`, and `TestASubmissionIsParkedAfterFiveAbortsThatMayRecur`.
+
+## Cost
+
+Such a call is refused three times before its workflow fails.

@@ -1,0 +1,21 @@
+# A reversible call whose job was lost was never settled
+
+## How it showed
+
+A gateway's connection broke while a workflow had two reversible calls out, and the workflow then lost a deadlock. One call was never sent, undone or parked, and blocked its resource.
+
+## Cause
+
+The resent LogCall was queued behind the attempt's other call, which closed the deadlock. The resend was then answered with the outcome, and its job stayed with a gateway that had never heard of it.
+
+## Fix
+
+From level 3, a LogCall whose call is pending is answered at once. One that is turned away because its attempt is sealed gives its job back, as one that comes after the outcome does.
+
+## Tests
+
+`TestACallWhoseJobWasLostIsSettledIfItsResendAbortsItsAttempt` in `internal/node`.
+
+## Cost
+
+None.

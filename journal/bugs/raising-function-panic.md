@@ -1,0 +1,21 @@
+# A function that kept raising could panic its gateway
+
+## How it showed
+
+A keyed reversible function kept raising, and its caller's stream ended before the third failure. The gateway, which was a replica too, panicked on a nil answer.
+
+## Cause
+
+The abort that follows the third failure ran under the stream's context, and returned a bare `context.Canceled`. `Attempt.Answer` expected an answer, a typed error or an outcome, and had none.
+
+## Fix
+
+`giveUp` reports a failed abort as `UNAVAILABLE`, and keeps any outcome that the attempt has. `Answer` treats every untyped error in that way too. The worker resumes the attempt elsewhere, or its lease ends it. This applies at every level.
+
+## Tests
+
+`TestHostileAFunctionThatKeepsRaisingAfterItsCallerLeftDoesNotCrashTheNode` in `cmd/sluice`.
+
+## Cost
+
+None.

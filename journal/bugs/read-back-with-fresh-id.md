@@ -1,0 +1,21 @@
+# A read-back never committed if its write had a fresh request id
+
+## How it showed
+
+The simulator's first seeds with arguments that differ in each run did not settle (4000000000781 and 4000000000755, at the time). A workflow put a value that its database rounds, with a request id beside it, and read it back. Every attempt was stale 16 times.
+
+## Cause
+
+What the database had stored was remembered under all the arguments of the earlier writes, so the next run never found it.
+
+## Fix
+
+For a record's write, only the record and the operation count, which is all that the decider sees.
+
+## Tests
+
+`TestWhatADeciderStoredIsRememberedThoughThePutHasAFreshRequestID` in `internal/gateway`.
+
+## Cost
+
+None.
