@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -68,6 +67,7 @@ type made struct {
 	arguments string
 	answer    *api.Answer
 	seenOn    *stream
+	guessed   bool // by rule 3 of api.Repair
 }
 
 func (m *made) stands() bool {
@@ -138,32 +138,33 @@ var (
 // runOnce runs the function and commits. If the function ends the workflow itself, that is final.
 func (t *attempt) runOnce() (r response, final bool) {
 	w, steps := t.world, t.world.stepsOf(t.flow, t.run.number)
-	for i, s := range steps {
+	for i := 0; i < len(steps); i = len(t.run.calls) {
 		if i == t.hangAt {
 			return response{err: errHung}, false
 		}
 		if t.pauses(i) {
 			return response{err: errPaused}, false
 		}
-		if s.think > 0 && (t.run.number == 1 || s.derived) { // other model steps are remembered
+		if s := steps[i]; s.think > 0 && (t.run.number == 1 || s.derived) { // other model steps are remembered
 			t.thinkOrRecall(s)
 		}
-		m := t.next(s)
-		if r = t.call(m); m.answer == nil {
+		if r, answered := t.callAll(t.turn(steps, i)); !answered {
 			return r, false
 		}
 		if t.run.last != nil && t.run.last.sloppy {
 			continue // only its commit is promised anything
 		}
-		refused := m.answer.Kind == api.Answer_REFUSED
-		if refused {
-			w.promises.refused(t.run)
+		for j := i; j < len(t.run.calls); j++ {
+			if t.run.calls[j].answer.Kind == api.Answer_REFUSED {
+				w.promises.refused(t.run, j)
+			}
 		}
-		if s.vital && refused {
-			return t.decline(m.answer.Error)
-		}
-		if s.vital && !m.stands() {
-			return response{err: m.answer.Error}, m.answer.Error.GetCode() == api.Error_INVALID
+		for j, m := range t.run.calls[i:] {
+			if vital := steps[i+j].vital; vital && m.answer.Kind == api.Answer_REFUSED {
+				return t.decline(m.answer.Error)
+			} else if vital && !m.stands() {
+				return response{err: m.answer.Error}, m.answer.Error.GetCode() == api.Error_INVALID
+			}
 		}
 	}
 	switch {
@@ -183,7 +184,7 @@ func (t *attempt) decline(reason *api.Error) (r response, final bool) {
 
 // next works out a step's call from what the run has seen.
 func (t *attempt) next(s step) *made {
-	c := &call{tool: s.tool, Path: paths[s.path], N: s.n, Memo: fmt.Sprintf("%s.%d.%d", t.flow.id, t.number, s.number)}
+	c := &call{tool: s.tool, Path: paths[s.path], N: s.n, Memo: t.memo(s)}
 	var seen uint64
 	for _, m := range t.run.calls {
 		if m.answer.Kind != api.Answer_HELD {
@@ -199,6 +200,19 @@ func (t *attempt) next(s step) *made {
 		c.Path = paths[seen%uint64(t.world.plan.Keys)]
 	}
 	return &made{call: c, arguments: c.arguments()}
+}
+
+// callAll makes the calls of one turn, and reports false if the attempt is over.
+func (t *attempt) callAll(steps []step) (r response, answered bool) {
+	var turn []*made
+	for _, s := range steps {
+		turn = append(turn, t.next(s))
+	}
+	if len(turn) > 1 {
+		return t.callSideBySide(turn)
+	}
+	r = t.call(turn[0])
+	return r, turn[0].answer != nil
 }
 
 // call leaves m without an answer if the attempt is over.
@@ -218,13 +232,17 @@ func (t *attempt) call(m *made) (r response) {
 		t.keepReceipt(r.answer)
 	}
 	if m.answer != nil {
-		t.world.trace(t.host, "run %d: %s %s = %v %s %v", t.run.number, m.tool.name, m.arguments, m.answer.Kind, m.answer.ValueJson, m.answer.Error.GetMessage())
 		t.run.calls = append(t.run.calls, m)
-		if m.answer.Kind == api.Answer_FAILED {
-			t.world.count("call failed: " + m.answer.Error.GetCode().String())
-		}
+		t.noteAnswer(m)
 	}
 	return r
+}
+
+func (t *attempt) noteAnswer(m *made) {
+	t.world.trace(t.host, "run %d: %s %s = %v %s %v", t.run.number, m.tool.name, m.arguments, m.answer.Kind, m.answer.ValueJson, m.answer.Error.GetMessage())
+	if m.answer.Kind == api.Answer_FAILED {
+		t.world.count("call failed: " + m.answer.Error.GetCode().String())
+	}
 }
 
 type commitRequest struct {
@@ -258,6 +276,10 @@ func (t *attempt) startRepair(repair *api.Repair) {
 	}
 	last := &transcript{calls: t.run.calls, answers: repair.Answers, prefix: repair.PlaceholderPrefix, matched: make([]bool, len(t.run.calls))}
 	last.sloppy = t.flow.sloppy && t.run.number == 1
+	if t.world.plan.Parallel.Fresh > 0 {
+		wasGuessed := func(c *api.Change) bool { return t.run.calls[c.Index].guessed }
+		last.misguessed = t.run.last != nil && t.run.last.misguessed || slices.ContainsFunc(repair.Changes, wasGuessed)
+	}
 	t.run = &run{attempt: t, number: t.run.number + 1, last: last}
 }
 
@@ -314,7 +336,7 @@ func (t *attempt) begin(s *stream) *response {
 
 func (t *attempt) unseenBy(s *stream) (unseen []*api.MadeCall) {
 	for i, m := range t.run.calls {
-		if m.seenOn != s {
+		if m.answer != nil && m.seenOn != s {
 			m.seenOn = s
 			unseen = append(unseen, &api.MadeCall{Index: uint32(i), Tool: m.tool.name, ArgumentsJson: m.arguments, Tag: m.answer.Tag})
 		}

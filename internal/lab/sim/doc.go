@@ -7,7 +7,8 @@
 // API server (gateway.go), and the SDK (worker.go, attempt.go). Package faulttest runs those.
 //
 // A seed draws its own configuration, workflows and faults (plan.go), and from
-// [FirstSeedWithHomes] on also added homes (homes.go) and changes of configuration (reconfigure.go). A run is a
+// [FirstSeedWithHomes] on also added homes (homes.go) and changes of configuration (reconfigure.go).
+// Those from [FirstSeedWithParallelCalls] on make calls side by side (parallel.go). A run is a
 // storm, in which things break (faults.go), and then a calm, in which everything
 // must settle. Each log is checked as it is applied (logaudit.go, audit.go), and the promises
 // as workflows commit and effects land (promises.go).

@@ -28,6 +28,7 @@ type front struct {
 	heartbeats    []heartbeat
 	pool          *relay.Pool
 	deliveries    int // under way
+	awaitingCalls int // how many calls wait for others of their attempts
 	addingHome    bool
 	offers        *wire.Offers // nil until a worker has connected, with
 	offeredSlots  uint32
@@ -68,7 +69,7 @@ func (f *front) join() {
 			config.Drivers[name] = hostedCaller{caller{s, f.host}, f}
 		}
 	}
-	config.Offers = f.offer
+	config.Offers, config.Await = f.offer, f.awaitOtherCall
 	config.Open = func(c *catalog.Catalog) (map[string]driver.Driver, error) {
 		w.plan.complete(c)
 		return config.Drivers, nil
@@ -218,6 +219,7 @@ func (d *session) call(r *api.CallRequest) response {
 		return respond(response{}, err)
 	}
 	answered, err := t.Answer(d.ctx, c)
+	d.callEnded()
 	return d.tidy(r.Attempt, respond(response{answer: answered.GetAnswer(), outcome: answered.GetOutcome()}, err))
 }
 

@@ -38,6 +38,7 @@ type plan struct {
 	Searches bool // see search.go
 
 	Submitted submittedPlan
+	Parallel  parallelPlan
 
 	Hosted           hostedPlan
 	Homes            []homePlan
@@ -62,8 +63,11 @@ const FirstSeedWithFunctions = 2_000_000_000_000
 
 // FreshSeed draws a seed that may have anything that the simulator can do.
 func FreshSeed() uint64 {
-	if rand.IntN(5) == 0 {
+	switch rand.IntN(5) {
+	case 0:
 		return FirstSeedWithSearches + rand.Uint64N(1e12)
+	case 1, 2:
+		return FirstSeedWithParallelCalls + rand.Uint64N(1e12)
 	}
 	return FirstSeedWithFunctions + rand.Uint64N(1e12)
 }

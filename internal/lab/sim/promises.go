@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"sluice/api"
 	"sluice/internal/catalog"
@@ -215,9 +216,9 @@ func (p *promises) footprint(r *run) (accesses []access) {
 
 // refused checks the refusal that a run has just been given. It may end the
 // workflow, so it must be true of some committed state since the attempt began.
-func (p *promises) refused(r *run) {
+func (p *promises) refused(r *run, index int) {
 	p.world.count("call refused")
-	earlier, last := r.calls[:len(r.calls)-1], r.calls[len(r.calls)-1]
+	earlier, last := r.calls[:index], r.calls[index]
 	states := p.serial[r.attempt.commitsBefore:]
 	if p.world.plan.Deciding.Store != "" && last.tool.root == "stock" { // the database commits first
 		states = nil
@@ -267,6 +268,9 @@ func (p *promises) told(t *attempt, outcome *api.Outcome) {
 	}
 	if outcome.Error.GetCode() == api.Error_REFUSED_AT_COMMIT && !t.flow.refused {
 		w.fail("%s.%d is told that its decider refused it, which no decider did", t.flow.id, t.number)
+	}
+	if strings.Contains(outcome.Error.GetMessage(), "came no nearer to its commit") {
+		w.fail("%s.%d is repaired in vain: %v", t.flow.id, t.number, outcome.Error)
 	}
 	if outcome.Declined {
 		p.declined(t.run)

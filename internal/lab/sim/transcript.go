@@ -16,6 +16,8 @@ type transcript struct {
 	matched  []bool
 	diverged bool
 	sloppy   bool // it repeats what the last run was told, true or not
+	// misguessed ends guessing, once a guess has been wrong. Only a call that is new in each run needs that.
+	misguessed bool
 }
 
 // answer returns nil for a call that must be sent.
@@ -33,12 +35,12 @@ func (t *transcript) answer(m *made, index int, tool *catalog.Tool) *api.Answer 
 		return nil
 	case same >= 0 && (!t.diverged || t.answers[same].OrderIndependent):
 		answer = proto.CloneOf(t.answers[same])
-	case !tool.Blind() || same >= 0 && t.answers[same].Kind == api.Answer_FAILED:
+	case !tool.Blind() || t.misguessed || same >= 0 && t.answers[same].Kind == api.Answer_FAILED:
 		return nil
 	case tool.Held():
-		answer = &api.Answer{Kind: api.Answer_HELD}
+		answer, m.guessed = &api.Answer{Kind: api.Answer_HELD}, true
 	default:
-		answer = &api.Answer{Kind: api.Answer_OK, ValueJson: "null"}
+		answer, m.guessed = &api.Answer{Kind: api.Answer_OK, ValueJson: "null"}, true
 	}
 	if answer.Kind == api.Answer_HELD {
 		answer.ValueJson = `"` + placeholder.For(t.prefix, index) + `"`

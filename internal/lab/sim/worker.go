@@ -110,17 +110,22 @@ func (k *worker) awaitStream() *stream {
 func (k *worker) ask(ctx context.Context, s *stream, serve func(*session) response) (r *response) {
 	w, waiter := k.world, k.world.current
 	s.sendNotes()
-	s.up.send(func() {
-		w.spawn(s.session.process, func() {
-			served := serve(s.session)
-			s.down.send(func() {
-				r = &served
-				w.wake(waiter)
-			})
-		})
+	s.serve(serve, func(served response) {
+		r = &served
+		w.wake(waiter)
 	})
 	_ = w.await(ctx, func() bool { return r != nil || k.stream != s })
 	return r
+}
+
+// serve sends a request to the stream's other end, and hands its response to arrived.
+func (s *stream) serve(request func(*session) response, arrived func(response)) {
+	s.up.send(func() {
+		s.session.world.spawn(s.session.process, func() {
+			served := request(s.session)
+			s.down.send(func() { arrived(served) })
+		})
+	})
 }
 
 func (k *worker) sleep(duration time.Duration) { _ = k.world.sleep(context.Background(), duration) }

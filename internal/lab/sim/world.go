@@ -123,6 +123,7 @@ func (w *world) build() {
 	w.plan.drawSellOut(w.result.Seed)
 	w.plan.drawLedger(w.result.Seed)
 	w.plan.drawLater(w.result.Seed)
+	w.plan.drawParallel(w.result.Seed)
 	w.plan.drawSearches(w.result.Seed)
 	w.plan.drawHosted(w.result.Seed)
 	if w.scenario != nil {
