@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/replica"
 )
 
