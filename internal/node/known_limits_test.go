@@ -16,7 +16,6 @@ import (
 	"sluice/api"
 	"sluice/client"
 	"sluice/internal/catalog"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/replica"
 )
 

@@ -1043,7 +1043,8 @@ type Query struct {
 	Lookup        *Lookup                `protobuf:"bytes,15,opt,name=lookup,proto3" json:"lookup,omitempty"`                                    // as in Command, for unless_decided
 	// Its asker has something slower to wait for. On a busy connection the query may then leave with the
 	// next command, and its reply with that command's, which spares both ends a write and a wake-up.
-	Patient bool `protobuf:"varint,16,opt,name=patient,proto3" json:"patient,omitempty"`
+	Patient     bool `protobuf:"varint,16,opt,name=patient,proto3" json:"patient,omitempty"`
+	VersionOnly bool `protobuf:"varint,810,opt,name=version_only,json=versionOnly,proto3" json:"version_only,omitempty"` // for configuration: Reply.configuration_version will do
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Query_Pull
@@ -1125,6 +1126,13 @@ func (x *Query) GetLookup() *Lookup {
 func (x *Query) GetPatient() bool {
 	if x != nil {
 		return x.Patient
+	}
+	return false
+}
+
+func (x *Query) GetVersionOnly() bool {
+	if x != nil {
+		return x.VersionOnly
 	}
 	return false
 }
@@ -1458,6 +1466,7 @@ type Reply struct {
 	BuriedReads          []*BuriedRead                `protobuf:"bytes,410,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`            // to a Begin under a grant, as are the next two
 	RefusedBefore        [][]byte                     `protobuf:"bytes,411,rep,name=refused_before,json=refusedBefore,proto3" json:"refused_before,omitempty"`      // as in AttemptRow
 	ApprovedAt           uint64                       `protobuf:"varint,412,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`              // the position of the attempt's latest yes
+	HasCalls             bool                         `protobuf:"varint,810,opt,name=has_calls,json=hasCalls,proto3" json:"has_calls,omitempty"`                    // to a peek: the attempt has pending calls or compensations, of which only a Begin tells
 	Undoing              bool                         `protobuf:"varint,130,opt,name=undoing,proto3" json:"undoing,omitempty"`                                      // to a Begin: some of the attempt's compensations are not delivered yet
 	LostLeases           []uint64                     `protobuf:"varint,10,rep,packed,name=lost_leases,json=lostLeases,proto3" json:"lost_leases,omitempty"`
 	Strangers            []uint32                     `protobuf:"varint,30,rep,packed,name=strangers,proto3" json:"strangers,omitempty"` // the heartbeats of a HeartbeatBatch, by index, that are not from their lease's owner
@@ -1633,6 +1642,13 @@ func (x *Reply) GetApprovedAt() uint64 {
 		return x.ApprovedAt
 	}
 	return 0
+}
+
+func (x *Reply) GetHasCalls() bool {
+	if x != nil {
+		return x.HasCalls
+	}
+	return false
 }
 
 func (x *Reply) GetUndoing() bool {
@@ -3248,10 +3264,13 @@ type Seal struct {
 	Ask                  *Ask                   `protobuf:"bytes,9,opt,name=ask,proto3" json:"ask,omitempty"`                            // set if it may commit only after a person's yes
 	Decider              *Decider               `protobuf:"bytes,130,opt,name=decider,proto3" json:"decider,omitempty"`                  // set if it commits only if a service accepts it
 	// If a run that needs approval has opaque reads: the position of the yes after which they were made again, or 0.
-	RereadAfter   *uint64       `protobuf:"varint,230,opt,name=reread_after,json=rereadAfter,proto3,oneof" json:"reread_after,omitempty"`
-	ReadDigests   [][]byte      `protobuf:"bytes,231,rep,name=read_digests,json=readDigests,proto3" json:"read_digests,omitempty"`  // see gateway/reread.go
-	BuriedReads   []*BuriedRead `protobuf:"bytes,410,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`  // of a submitted workflow that needs approval
-	WantsClaims   bool          `protobuf:"varint,240,opt,name=wants_claims,json=wantsClaims,proto3" json:"wants_claims,omitempty"` // a decline that is not to be accepted yet, but given a repair's claims: see gateway/recheck.go
+	RereadAfter *uint64       `protobuf:"varint,230,opt,name=reread_after,json=rereadAfter,proto3,oneof" json:"reread_after,omitempty"`
+	ReadDigests [][]byte      `protobuf:"bytes,231,rep,name=read_digests,json=readDigests,proto3" json:"read_digests,omitempty"`  // see gateway/reread.go
+	BuriedReads []*BuriedRead `protobuf:"bytes,410,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`  // of a submitted workflow that needs approval
+	WantsClaims bool          `protobuf:"varint,240,opt,name=wants_claims,json=wantsClaims,proto3" json:"wants_claims,omitempty"` // a decline that is not to be accepted yet, but given a repair's claims: see gateway/recheck.go
+	// With lists_dropped, the pending calls that its gateway knows of and that are in neither pending_calls nor refusals.
+	Dropped       []uint64 `protobuf:"varint,2810,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
+	ListsDropped  bool     `protobuf:"varint,2811,opt,name=lists_dropped,json=listsDropped,proto3" json:"lists_dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3422,6 +3441,20 @@ func (x *Seal) GetBuriedReads() []*BuriedRead {
 func (x *Seal) GetWantsClaims() bool {
 	if x != nil {
 		return x.WantsClaims
+	}
+	return false
+}
+
+func (x *Seal) GetDropped() []uint64 {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
+func (x *Seal) GetListsDropped() bool {
+	if x != nil {
+		return x.ListsDropped
 	}
 	return false
 }
@@ -4124,7 +4157,8 @@ func (x *KeepAlive) GetAbsent() bool {
 type Abort struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reason        *api.Error             `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
-	Tools         []byte                 `protobuf:"bytes,2,opt,name=tools,proto3" json:"tools,omitempty"` // as in Seal
+	Tools         []byte                 `protobuf:"bytes,2,opt,name=tools,proto3" json:"tools,omitempty"`                          // as in Seal
+	MayRecur      bool                   `protobuf:"varint,810,opt,name=may_recur,json=mayRecur,proto3" json:"may_recur,omitempty"` // every attempt may end in this way, so a submission counts it as lost
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4171,6 +4205,13 @@ func (x *Abort) GetTools() []byte {
 		return x.Tools
 	}
 	return nil
+}
+
+func (x *Abort) GetMayRecur() bool {
+	if x != nil {
+		return x.MayRecur
+	}
+	return false
 }
 
 // Submit is a request whose id and name start with their owner's name.
@@ -7823,12 +7864,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vraise_level\x18\xbc\x05 \x01(\rH\x00R\n" +
 	"raiseLevel\x12:\n" +
 	"\rpause_returns\x18\xae\x02 \x01(\v2\x12.sluice.wire.PauseH\x00R\fpauseReturnsB\x06\n" +
-	"\x04body\"\xe2\t\n" +
+	"\x04body\"\x86\n" +
+	"\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12;\n" +
 	"\x0eunless_decided\x18F \x01(\v2\x14.sluice.wire.AttemptR\runlessDecided\x12+\n" +
 	"\x06lookup\x18\x0f \x01(\v2\x13.sluice.wire.LookupR\x06lookup\x12\x18\n" +
-	"\apatient\x18\x10 \x01(\bR\apatient\x12'\n" +
+	"\apatient\x18\x10 \x01(\bR\apatient\x12\"\n" +
+	"\fversion_only\x18\xaa\x06 \x01(\bR\vversionOnly\x12'\n" +
 	"\x04pull\x18\x0e \x01(\v2\x11.sluice.wire.PullH\x00R\x04pull\x12*\n" +
 	"\x04peek\x18\x02 \x01(\v2\x14.sluice.wire.AttemptH\x00R\x04peek\x12*\n" +
 	"\x05probe\x18\x03 \x01(\v2\x12.sluice.wire.ProbeH\x00R\x05probe\x12.\n" +
@@ -7853,7 +7896,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xb8\x0f\n" +
+	"\x04body\"\xd6\x0f\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -7871,7 +7914,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\fburied_reads\x18\x9a\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\x12&\n" +
 	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x12 \n" +
 	"\vapproved_at\x18\x9c\x03 \x01(\x04R\n" +
-	"approvedAt\x12\x19\n" +
+	"approvedAt\x12\x1c\n" +
+	"\thas_calls\x18\xaa\x06 \x01(\bR\bhasCalls\x12\x19\n" +
 	"\aundoing\x18\x82\x01 \x01(\bR\aundoing\x12\x1f\n" +
 	"\vlost_leases\x18\n" +
 	" \x03(\x04R\n" +
@@ -8029,7 +8073,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"\b_ceiling\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xb5\x06\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xf6\x06\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
@@ -8051,7 +8095,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\freread_after\x18\xe6\x01 \x01(\x04H\x00R\vrereadAfter\x88\x01\x01\x12\"\n" +
 	"\fread_digests\x18\xe7\x01 \x03(\fR\vreadDigests\x12;\n" +
 	"\fburied_reads\x18\x9a\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\x12\"\n" +
-	"\fwants_claims\x18\xf0\x01 \x01(\bR\vwantsClaimsB\x0f\n" +
+	"\fwants_claims\x18\xf0\x01 \x01(\bR\vwantsClaims\x12\x19\n" +
+	"\adropped\x18\xfa\x15 \x03(\x04R\adropped\x12$\n" +
+	"\rlists_dropped\x18\xfb\x15 \x01(\bR\flistsDroppedB\x0f\n" +
 	"\r_reread_after\"\x85\x01\n" +
 	"\x03Ask\x12,\n" +
 	"\apreview\x18\x01 \x01(\v2\x12.sluice.v1.PreviewR\apreview\x12\x16\n" +
@@ -8126,10 +8172,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05bound\x18\x01 \x01(\tR\x05bound\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\"#\n" +
 	"\tKeepAlive\x12\x16\n" +
-	"\x06absent\x18\x01 \x01(\bR\x06absent\"G\n" +
+	"\x06absent\x18\x01 \x01(\bR\x06absent\"e\n" +
 	"\x05Abort\x12(\n" +
 	"\x06reason\x18\x01 \x01(\v2\x10.sluice.v1.ErrorR\x06reason\x12\x14\n" +
-	"\x05tools\x18\x02 \x01(\fR\x05tools\"T\n" +
+	"\x05tools\x18\x02 \x01(\fR\x05tools\x12\x1c\n" +
+	"\tmay_recur\x18\xaa\x06 \x01(\bR\bmayRecur\"T\n" +
 	"\x06Submit\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.sluice.v1.SubmitRequestR\arequest\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\"m\n" +
