@@ -34,6 +34,7 @@ func Step[T any](ctx context.Context, tx *Tx, name string, input any, fn func(co
 
 // PureStep is [Step] for a function that depends on nothing but input. Only the input is compared, so the
 // step is reused after an answer has changed, and whichever goroutine comes to it first.
+// If fn starts a goroutine that runs a step, give that step fn's own context.
 func PureStep[T any](ctx context.Context, tx *Tx, name string, input any, fn func(context.Context) (T, error)) (T, error) {
 	return runStep(ctx, tx, &stepCall{stepIdentity: stepIdentity{name: name, pure: true}}, input, fn)
 }
@@ -81,6 +82,9 @@ type stepKey struct {
 	stepIdentity
 	occurrence int
 	given      [2]uint64 // zero if the step is pure
+	// Another step's result arrived during it, and it may have waited for that. So it is not reused
+	// while another step is being run anew, whose record may have been lost, or its input changed.
+	accompanied bool
 }
 
 // A stepCall is one call of a step. The attempt's lock guards it once it has begun.
@@ -90,7 +94,7 @@ type stepCall struct {
 	reusable     bool
 	hasInnerStep bool
 	// The run's counts when it began.
-	afterCalls, effects, news int
+	afterCalls, effects, gifts, news int
 }
 
 // stepUses says how a run has used one name and input.
@@ -102,6 +106,7 @@ type stepUses struct {
 
 // given is all that a run has been given so far, in any order.
 type given struct {
+	gifts    int
 	news     int // counts what the next run may be given otherwise, even if it has been given the same until now
 	unsummed []gift
 	counts   map[[3]string]int
@@ -117,6 +122,7 @@ type gift struct {
 
 func (g *given) add(what gift, isNews bool) {
 	g.unsummed = append(withRoom(g.unsummed), what)
+	g.gifts++
 	if isNews {
 		g.news++
 	}
@@ -181,11 +187,15 @@ func (tx *Tx) beginStep(ctx context.Context, s *stepCall) ([]byte, error) {
 	if !s.pure {
 		s.key.given = tx.given.digest()
 	}
-	s.afterCalls, s.effects, s.news = len(tx.calls), tx.effectsSoFar(), tx.given.news
+	s.afterCalls, s.effects, s.gifts, s.news = len(tx.calls), tx.effectsSoFar(), tx.given.gifts, tx.given.news
 	if err := tx.usable(ctx); err != nil || !s.reusable {
 		return nil, err
 	}
 	result := t.recall(s.key)
+	if key := s.key; result == nil && !s.pure && len(tx.runningSteps) == 0 {
+		key.accompanied = true
+		result = t.recall(key)
+	}
 	uses.reused = uses.reused || result != nil
 	tx.stepUses[s.stepIdentity] = uses
 	return result, nil
@@ -254,6 +264,7 @@ func (tx *Tx) endStep(s *stepCall, result []byte, took time.Duration, inputChang
 	defer t.mu.Unlock()
 	t.slowestStep = max(t.slowestStep, took)
 	quiet := tx.effectsSoFar() == s.effects && (s.pure || tx.given.news == s.news) && !s.hasInnerStep
+	s.key.accompanied = !s.pure && tx.given.gifts != s.gifts
 	lasts := s.reusable && quiet && !inputChanged && t.remember(s.key, result)
 	tx.given.add(gift{source: s.source(), value: string(result)}, !lasts)
 }
@@ -282,7 +293,7 @@ func (t *attempt) remember(key stepKey, result []byte) bool {
 func (k stepKey) digest() []byte {
 	identity := []string{"step", k.name, k.input, k.inputTypes}
 	if !k.pure {
-		identity = append(identity, fmt.Sprint(k.given))
+		identity = append(identity, fmt.Sprint(k.given, k.accompanied))
 	}
 	return digestOf(string(digestOf(identity...)), strconv.Itoa(k.occurrence))
 }

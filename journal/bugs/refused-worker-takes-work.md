@@ -14,7 +14,7 @@ In all three SDKs a worker asks for no workflows while its functions are refused
 
 ## Tests
 
-`repro.TestRefusedWorkerTakesWork`.
+`repro.TestRefusedWorkerTakesWork` in Python and TypeScript, and `client.TestAWorkerWhoseFunctionsAreRefusedHandsWorkflowsBackAndTakesNoMore`.
 
 ## Cost
 

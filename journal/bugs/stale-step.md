@@ -13,6 +13,8 @@ A step's key was its name and input. Python added a guess at what the function h
 In all three SDKs the key now has a digest of all that the run has been given when the step is called: each answer with its tool, arguments, reason and status, each answer to a question,
 and each other step's result or error. A step during which an answer arrives is not recorded. A step that is marked pure has neither condition, and the adapters' model requests are pure. `_captured.py` is gone.
 
+A step during which another step ended may have awaited that result. So it is not reused while another step is being run anew, as when that step's record was lost.
+
 Two branches that call a step with one name and input could swap results if their order changed, with no answer differing. So the SDKs note which branch calls each step: by a context variable in Python
 and TypeScript, and by the goroutine in Go. Once two branches have called such a step, a marker is recorded and the workflow does not reuse it. If a run has already reused it when the second branch
 arrives, the attempt is tried again. In Python, `sluice.step` also reuses a closure or a bound method only if it is the same object, which keeps what the bytecode used to catch.
@@ -21,7 +23,8 @@ What remains is a value that is neither in the input nor from Sluice, such as a 
 
 ## Tests
 
-`repro.TestStaleStep`, `client.TestReuseBugARepairRunsAStepWhoseClosureHasAStaleValue`, and for every SDK `sdk/scenarios/steps_test.go`.
+`repro.TestStaleStep`, `client.TestReuseBugARepairRunsAStepWhoseClosureHasAStaleValue`, `client/step_test.go`, `test_steps.py`, `durable.test.ts`,
+and for every SDK `sdk/scenarios/steps_test.go`.
 
 These tests expected a step after a changed answer to be reused, and now mark it pure, with the same expectations: `approvalAndARepairElsewhere`, the records runners' `think`,
 `clienttest`'s `sell` and `retail`'s conversations. The load generator's pauses are pure in all three languages.

@@ -18,7 +18,7 @@ A loop that a program writes around a model's client is still not seen. One that
 
 ## Tests
 
-`repro.TestUnfinishedAgent`, and the tests of agents without an adapter in `ai.test.ts` and `test_agent_functions.py`.
+`repro.TestUnfinishedAgent`, and the tests of agents without an adapter in `ai.test.ts` and `test_app_mistakes.py`.
 
 ## Cost
 

@@ -182,7 +182,10 @@ func TestMcpSaysStartOver(t *testing.T) {
 }
 
 func TestRefusedWorkerTakesWork(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py refused_worker_fails_submissions")
+	play(t,
+		"$SCRIPTS/run.sh $SLUICE py_functions.py refused_worker_fails_submissions",
+		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs refused_worker_fails_submissions",
+	)
 }
 
 func TestTaskGroupIsFinal(t *testing.T) {

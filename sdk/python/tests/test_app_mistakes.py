@@ -1,6 +1,7 @@
 """Mistakes with an `App` that would otherwise commit a stale value or a part of a workflow, or pass in silence."""
 
 import asyncio
+import contextlib
 import functools
 import inspect
 import string
@@ -12,7 +13,7 @@ import agents
 import pytest
 from conftest import MAX_WAIT_SECONDS
 from langchain.agents import create_agent
-from langchain.agents.middleware import HumanInTheLoopMiddleware
+from langchain.agents.middleware import HumanInTheLoopMiddleware, ModelCallLimitMiddleware
 from pydantic_ai import Agent
 from test_agent_functions import add, app, count_of, submit  # noqa: F401
 from test_agents import ChatModel, agents_model, chat_model, pydantic_model
@@ -168,7 +169,7 @@ MODELS = {"pydantic_ai": pydantic_model, "langchain": chat_model, "openai_agents
 
 def run_agent(framework, model, tools, adapted):
     if framework == "pydantic_ai":
-        Agent(model, tools=tools, capabilities=[Recorded()] * adapted).run_sync("Go.")
+        asyncio.run(Agent(model, tools=tools, capabilities=[Recorded()] * adapted).run("Go."))
     elif framework == "langchain":
         middleware = SluiceMiddleware()
         agent = create_agent(model, tools, middleware=[middleware] * adapted)
@@ -186,6 +187,44 @@ def test_an_agent_without_its_adapter_does_not_commit(app, add, framework):
     with pytest.raises(sluice.AbortedError, match="without Sluice's adapter"):
         app.run(lambda: run_agent(framework, MODELS[framework](ADDING), [add], False))
     assert count_of(app, add) == 0
+
+
+@each_framework
+@pytest.mark.parametrize("outer", MODELS)
+def test_an_agent_without_its_adapter_does_not_commit_within_an_adapted_one(app, add, framework, outer):
+    def delegate() -> str:
+        """Has a clerk do it."""
+        with contextlib.suppress(Exception):  # the clerk's model has no answer after its call
+            run_agent(framework, MODELS[framework](ADDING[:1]), [add], False)
+        return "The clerk was too busy."
+
+    with pytest.raises(sluice.AbortedError):
+        app.run(lambda: run_agent(outer, MODELS[outer]([[("delegate", {})], "Sorry."]), [delegate], True))
+    assert count_of(app, add) == 0
+
+
+def test_a_graph_without_its_adapter_does_not_commit_if_it_stops_quietly_within_a_tool(app, add):
+    clerk = create_agent(chat_model(ADDING), [add], middleware=[ModelCallLimitMiddleware(run_limit=1)])
+
+    def delegate() -> str:
+        """Has a clerk do it."""
+        return clerk.invoke({"messages": "Go."})["messages"][-1].text
+
+    with pytest.raises(sluice.AbortedError, match="without Sluice's adapter"):
+        app.run(lambda: run_agent("langchain", chat_model([[("delegate", {})], "Sorry."]), [delegate], True))
+    assert count_of(app, add) == 0
+
+
+@each_framework
+@pytest.mark.parametrize("outer", MODELS)
+def test_adapted_agents_may_be_nested(app, add, framework, outer):
+    def delegate() -> str:
+        """Has a clerk do it."""
+        run_agent(framework, MODELS[framework](ADDING), [add], True)
+        return "Done."
+
+    app.run(lambda: run_agent(outer, MODELS[outer]([[("delegate", {})], "Done."]), [delegate], True))
+    assert count_of(app, add) == 1
 
 
 @each_framework

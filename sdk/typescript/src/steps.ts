@@ -50,6 +50,8 @@ export class Steps {
   readonly #givenCounts = new Map<string, number>();
   readonly #unsummed: string[][] = [];
   #given = 0n; // the sum of the digests of all that the run has been given, so their order does not count
+  #gifts = 0; // counts those
+  #fresh = 0; // counts the steps that were not found, and have not ended
   #news = 0; // counts what the next run may be given otherwise, even if it has been given the same until now
 
   constructor(
@@ -60,6 +62,7 @@ export class Steps {
   /** Notes something that the run has been given. */
   give(source: string, content: string[], isNews = true): void {
     this.#unsummed.push([source, String(increment(this.#givenCounts, source)), ...content]);
+    this.#gifts++;
     if (isNews) this.#news++;
   }
 
@@ -72,15 +75,16 @@ export class Steps {
     const { run, owner } = this;
     run.check();
     const spellInput = () => encode(input, `the input of step ${name}`);
-    const [inputJson, afterCalls, news, path] = [spellInput(), run.calls.length, this.#news, `the result of step ${name}`];
+    const [inputJson, afterCalls, gifts, news, path] = [spellInput(), run.calls.length, this.#gifts, this.#news, `the result of step ${name}`];
     const identity = JSON.stringify(name) + inputJson;
     const occurrence = increment(this.#counts, identity);
     const key = pure ? `${occurrence}${identity}` : `${occurrence}${identity} ${this.#digestOfGiven()}`;
     const outer = enclosing.getStore();
     if (outer) outer.hasInnerStep = true; // skipping it would give the inner step's result to the next one like it
     const reusable = pure || this.#isUnambiguous(name, identity);
-    const found = reusable ? this.#recall(key) : undefined;
+    const found = reusable ? this.#find(key) : undefined;
     if (found) this.#reused.add(identity);
+    else this.#fresh++;
     const deliver = ({ value, token }: StepResult, lasts: boolean, tookMs?: number) => {
       if (owner.details !== false) run.notedSteps.push({ name, inputJson, result: value, tookMs, afterCalls });
       this.give(identity, [token], !lasts);
@@ -101,6 +105,8 @@ export class Steps {
       if (this.#counts.get(identity) === occurrence) this.#counts.set(identity, occurrence - 1);
       if (!isModelRequest) this.give(`raised ${identity}`, [describe(error)]);
       throw error;
+    } finally {
+      this.#fresh--;
     }
     const tookMs = performance.now() - start;
     owner.slowestStepMs = Math.max(owner.slowestStepMs, tookMs);
@@ -108,7 +114,15 @@ export class Steps {
     const keep = isModelRequest || (reusable && quiet && isStill(spellInput, inputJson));
     const resultJson = resultJsonOf(value);
     const result = { value, token: resultJson ?? randomUUID() };
-    return deliver(result, keep && this.#remember(name, key, result, resultJson), tookMs);
+    return deliver(result, keep && this.#remember(name, pure || this.#gifts === gifts ? key : accompanied(key), result, resultJson), tookMs);
+  }
+
+  /**
+   * A step is accompanied if another's result arrived during it. It may have awaited that result.
+   * So it is not reused while another step is being run anew, whose record may have been lost, or its input changed.
+   */
+  #find(key: string): StepResult | undefined {
+    return this.#recall(key) ?? (this.#fresh > 0 ? undefined : this.#recall(accompanied(key)));
   }
 
   /**
@@ -152,6 +166,10 @@ export function increment(counts: Map<string, number>, key: string): number {
   const count = (counts.get(key) ?? 0) + 1;
   counts.set(key, count);
   return count;
+}
+
+function accompanied(key: string): string {
+  return `${key} accompanied`;
 }
 
 function follows(mark: Mark, other: Mark): boolean {

@@ -112,3 +112,18 @@ test("branches that call one step do not swap its results", async (t) => {
   await app.answer(await paused(handle), true);
   assert.deepEqual(await handle.result(), ["a", "b"]);
 });
+
+test("a step that awaited another is run again with it", async (t) => {
+  const app = makeApp();
+  t.after(() => app.stop());
+  let runs = 0;
+  const write = app.workflow(unique(), z.void(), async () => {
+    const draft = step("draft", ++runs, (run) => nextTurn(run));
+    const results = [await step("summary", null, () => draft), await draft];
+    pause("go on?");
+    return results;
+  });
+  const handle = await write.start();
+  await app.answer(await paused(handle), true);
+  assert.deepEqual(await handle.result(), [2, 2]);
+});

@@ -73,7 +73,13 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         self._objection: str | None = None  # any other reason why the run must not go on
 
     def makes(self, framework: str, call: Any) -> bool:
-        return framework == LANGGRAPH  # a graph within this one inherits its callbacks
+        """A graph within this one inherits its callbacks. But in a tool, only the middleware sees how an agent ends."""
+        if framework != LANGGRAPH:
+            return False
+        ids = {task: id for id, task in list(self._tool_tasks.items())}
+        task = getattr(call.get("callbacks"), "parent_run_id", None)
+        enclosing = [ids[task] for task in self._ancestors(task) if task in ids]
+        return all(id in self._uses or id not in self._requesters for id in enclosing[:-1])
 
     def on_chain_start(self, serialized: Any, inputs: Any, *, run_id: UUID, **details: Any) -> None:
         self._parents[run_id] = details.get("parent_run_id")

@@ -36,10 +36,12 @@ class StepRecord:
             self._occurrence = run.step_counts[self._identity]
             self._key_input = input if pure else f"{self._identity[1]} {run.given.digest()}"
             self._reusable = pure or self._is_unambiguous()
-            self._found = self._recall(self._key()) if self._reusable else None
+            self._found = self._find() if self._reusable else None
             if self._found:
                 run.reused_steps.add(self._identity)
-            self._news, self._calls = run.given.news, len(run.calls)
+            else:
+                run.fresh_steps.add(self)
+            self._given, self._news, self._calls = run.given.count, run.given.news, len(run.calls)
         self._noted = state.details or not state.acknowledged
         self._shown = shown(visible) if state.details else ""  # now, since an agent goes on adding to its messages
         self._start = time.monotonic()
@@ -48,8 +50,16 @@ class StepRecord:
     def found(self) -> bool:
         return self._found is not None
 
-    def _key(self, occurrence: int = 0) -> StepKey:
-        return self._identity[0], self._key_input, occurrence or self._occurrence
+    def _key(self, occurrence: int = 0, accompanied: bool = False) -> StepKey:
+        return self._identity[0], self._key_input + " accompanied" * accompanied, occurrence or self._occurrence
+
+    def _find(self) -> tuple[Any, str] | None:
+        """A step is *accompanied* if another's result arrived during it. It may have awaited that result.
+
+        So it is not reused while another step is being run anew, whose record may have been lost, or its input changed.
+        """
+        found = self._recall(self._key())
+        return found if found or self._pure or self._run.fresh_steps else self._recall(self._key(accompanied=True))
 
     def _is_unambiguous(self) -> bool:
         """Steps with one name and input are told apart by their order, which is no use between concurrent branches.
@@ -107,7 +117,9 @@ class StepRecord:
             occurrence = self._occurrence
             while retried and occurrence > 1 and not self._recall(self._key(occurrence - 1)):
                 occurrence -= 1
-            lasts = keep and self._remember(self._key(occurrence), kept, text, token)
+            key = self._key(occurrence, accompanied=not self._pure and self._run.given.count != self._given)
+            lasts = keep and self._remember(key, kept, text, token)
+            self._run.fresh_steps.discard(self)
             self._run.given.add(repr(self._identity), token, is_news=not lasts)
 
     async def run(self, body: Callable[[], Awaitable[Any]], input_changed: Callable[[], bool]) -> Any:
@@ -119,6 +131,7 @@ class StepRecord:
             value = await body()
         except BaseException as error:
             with self._state.link.lock:
+                run.fresh_steps.discard(self)
                 run.given.add(repr(self._identity), "raised", repr(error))
             raise
         finally:

@@ -1,0 +1,85 @@
+"""The rules for reusing steps that are Python's own. sdk/scenarios/steps_test.go has those of every SDK."""
+
+import asyncio
+import itertools
+from contextvars import ContextVar
+
+import pytest
+
+import sluice
+
+branch: ContextVar[str] = ContextVar("branch")
+serial = itertools.count()
+
+
+@pytest.fixture
+def with_a_repair(async_client, order):
+    """Runs `body`, and then a read that is stale in the first run. Returns what `body` returned in each run."""
+
+    def run(body):
+        results = []
+
+        async def workflow(tx):
+            results.append(await body(tx))
+            if await tx.call("get", order.key()) == 10:
+                await asyncio.to_thread(order.overwrite, 20)
+            await tx.call("put", order.key(value=0))
+
+        assert asyncio.run(async_client.run(workflow, id=order.id)).repairs == 1
+        return results
+
+    return run
+
+
+async def ask(turns: int) -> int:
+    for _ in range(turns):
+        await asyncio.sleep(0)
+    return next(serial)
+
+
+async def name_the_branch() -> str:
+    return branch.get()
+
+
+def test_steps_side_by_side_and_their_join_are_paid_for_once(with_a_repair):
+    async def body(tx):
+        drafts = await asyncio.gather(*(sluice.step(ask, turns) for turns in (9, 1, 5, 5)))
+        return drafts, await sluice.step(ask, 0)
+
+    first, second = with_a_repair(body)
+    assert first == second
+
+
+@pytest.mark.parametrize("how", ["closure", "context"])
+def test_branches_that_change_places_keep_their_results(with_a_repair, how):
+    async def play(tx, name, turns):
+        branch.set(name)
+        await ask(turns)
+        closure = how == "closure"
+        return await (
+            tx.step("think", None, lambda: asyncio.sleep(0, name)) if closure else sluice.step(name_the_branch)
+        )
+
+    async def body(tx):
+        return await asyncio.gather(play(tx, "a", 1 if tx.run == 1 else 20), play(tx, "b", 20 if tx.run == 1 else 1))
+
+    assert with_a_repair(body) == [["a", "b"], ["a", "b"]]
+
+
+def test_a_step_that_awaited_another_is_run_again_with_it(with_a_repair):
+    async def body(tx):
+        draft = asyncio.ensure_future(tx.step("draft", tx.run, lambda: ask(5)))
+        return await tx.step("summary", None, lambda: draft), await draft
+
+    for summary, draft in with_a_repair(body):
+        assert summary == draft
+
+
+def test_only_a_pure_closure_of_the_run_is_reused(with_a_repair):
+    async def body(tx):
+        async def think() -> int:
+            return tx.run
+
+        return await sluice.step(sluice.pure(think)), await sluice.step(think)
+
+    assert with_a_repair(body) == [(1, 1), (1, 2)]
