@@ -10,7 +10,7 @@ A pipelined plan rests on a guess at which rows exist, made before the batch. An
 
 ## Fix
 
-Only the stepper refuses. After any error that could end in a refusal, the plan is dropped and the intent is applied stepwise.
+After an error, a plan that rests on a guess or runs the user's code is dropped, and the intent is applied stepwise. Only then is it refused.
 
 ## Tests
 
@@ -18,4 +18,4 @@ Only the stepper refuses. After any error that could end in a refusal, the plan 
 
 ## Cost
 
-A refused workflow is tried twice, which takes a few more round trips in the lane.
+Such a workflow, if it is refused, is tried twice, which takes a few more round trips in the lane.

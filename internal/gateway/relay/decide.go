@@ -27,6 +27,7 @@ func (e *retryLoop) decide(ctx context.Context, job *wire.Job) (*wire.Result, er
 	writeSet := &driver.Batch{Intents: []driver.Intent{{Key: Key(e.config.Cluster, effect), Steps: steps}}}
 	lifetime := e.config.Catalog.KeyLifetime(service, effect.ConfigurationVersion)
 	forgotten := time.UnixMilli(effect.FirstWallMs).Add(lifetime - service.ClockError)
+	d := e.deliveryOf(job, &driver.Call{})
 	for {
 		if err := e.awaitRetry(ctx); err != nil {
 			return nil, err
@@ -35,7 +36,11 @@ func (e *retryLoop) decide(ctx context.Context, job *wire.Job) (*wire.Result, er
 			e.breaker().forgo()
 			return ended(wire.Result_IN_DOUBT, "there was no verdict within the key's lifetime of %s", lifetime), nil
 		}
-		verdicts, answer := e.askDecider(ctx, writeSet)
+		deadline, err := d.deadlineIfOurs(ctx)
+		if err != nil {
+			return nil, err
+		}
+		verdicts, answer := e.askDecider(ctx, deadline, writeSet)
 		switch {
 		case answer.Kind == driver.Done && len(verdicts) == 1:
 			return &wire.Result{Verdict: verdicts[0]}, nil
@@ -45,8 +50,8 @@ func (e *retryLoop) decide(ctx context.Context, job *wire.Job) (*wire.Result, er
 	}
 }
 
-func (e *retryLoop) askDecider(ctx context.Context, writeSet *driver.Batch) (verdicts []*wire.Verdict, answer driver.Answer) {
-	answer = e.ask(ctx, e.deadline(), func(deadline time.Time) (answer driver.Answer) {
+func (e *retryLoop) askDecider(ctx context.Context, deadline time.Time, writeSet *driver.Batch) (verdicts []*wire.Verdict, answer driver.Answer) {
+	answer = e.ask(ctx, deadline, func(deadline time.Time) (answer driver.Answer) {
 		verdicts, answer = e.driver.(driver.Decider).Decide(ctx, deadline, writeSet)
 		return answer
 	})

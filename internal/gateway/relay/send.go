@@ -45,15 +45,7 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 	e.aim(call.Tool.Service)
 	e.kind, e.reversible = requestKind{name: call.Tool.Name, undo: call.Undo}, !call.Tool.Held() && !call.Undo
 	e.repeatable = call.Tool.Dedupe != catalog.DedupeNone
-	d := &delivery{
-		retryLoop: e, effect: effect.Id, grant: job.Grant, call: call,
-		firstGiven: time.UnixMilli(effect.FirstWallMs),
-		sends:      effect.Sends,
-		logged:     time.Unix(0, effect.DeadlineWallNs),
-	}
-	if effect.FirstWallMs == 0 {
-		d.firstGiven = e.givenAt
-	}
+	d := e.deliveryOf(job, call)
 	d.holdEnds = d.sendUntil(effect)
 	result, err := d.deliverOnce(ctx, effect)
 	if errors.Is(err, holdExpired{}) {
@@ -63,6 +55,20 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 		result.Reason = "the cluster was restored, and its workflow may have committed, or this been sent, in the history that was lost"
 	}
 	return result, err
+}
+
+func (e *retryLoop) deliveryOf(job *wire.Job, call *driver.Call) *delivery {
+	effect := job.Effects[0]
+	d := &delivery{
+		retryLoop: e, effect: effect.Id, grant: job.Grant, call: call,
+		firstGiven: time.UnixMilli(effect.FirstWallMs),
+		sends:      effect.Sends,
+		logged:     time.Unix(0, effect.DeadlineWallNs),
+	}
+	if effect.FirstWallMs == 0 {
+		d.firstGiven = e.givenAt
+	}
+	return d
 }
 
 func (d *delivery) deliverOnce(ctx context.Context, effect *wire.Effect) (*wire.Result, error) {
@@ -131,7 +137,10 @@ func (d *delivery) underKey(ctx context.Context, copyInFlight bool) (*wire.Resul
 				return nil, err
 			}
 		}
-		deadline := d.deadline()
+		deadline, err := d.deadlineIfOurs(ctx)
+		if err != nil {
+			return nil, err
+		}
 		if d.forgottenBy(deadline) {
 			d.breaker().forgo()
 			return ended(wire.Result_IN_DOUBT, "there was no answer within the key's lifetime of %s", d.keyLifetime()), nil
@@ -147,6 +156,31 @@ func (d *delivery) underKey(ctx context.Context, copyInFlight bool) (*wire.Resul
 			return resultOf(answer), nil
 		case answer.Kind == driver.NoAnswer:
 			copyInFlight = true
+		}
+	}
+}
+
+// deadlineIfOurs returns the deadline of the next request under a key. Once the job is older than a relay's lease,
+// it first asks the log whether the job is still this relay's, since a key binds only the copies that have it:
+//
+//	relay A is paused with the job       relay B is refused, and parks it in doubt
+//	an operator retries, with a new key  A wakes, and sends under the old key, which the service has not kept
+//
+// A pause after the question does no harm, because the deadline then passes.
+func (d *delivery) deadlineIfOurs(ctx context.Context) (time.Time, error) {
+	deadline := d.deadline()
+	age := deadline.Add(-d.service.Timeout).Sub(d.firstGiven)
+	if age < d.config.Catalog.Runtime.RelayLease || d.service.Driver == catalog.DriverWorker { // underKey logs each resend to a worker
+		return deadline, nil
+	}
+	for slack := firstSlack; ; slack = min(2*slack, time.Minute) {
+		latest := d.deadline().Add(slack)
+		if err := d.logSend(ctx, latest); err != nil {
+			d.breaker().forgo()
+			return time.Time{}, err
+		}
+		if deadline = d.deadline(); deadline.Before(latest) {
+			return deadline, nil
 		}
 	}
 }

@@ -23,6 +23,7 @@ type plan struct {
 	written map[*usage]value
 	// indirect says that a trigger or a statement may change a row after the write that returned it.
 	indirect bool
+	guessed  bool // it rests on a guess at a row, which an earlier intent may have changed since
 }
 
 // planner follows what each record should hold as the steps go by.
@@ -38,7 +39,7 @@ func planOf(a *attempt, guesses map[*usage]*stored) *plan {
 	p := &planner{plan: plan{written: map[*usage]value{}}, expected: map[*usage]value{}}
 	for _, u := range a.distinct {
 		if guess := guesses[u]; guess != nil {
-			p.expected[u] = guess.value
+			p.expected[u], p.guessed = guess.value, true
 		}
 	}
 	for i := range a.Steps {

@@ -290,9 +290,9 @@ func (t *transaction) advance(ctx context.Context, attempts []*attempt) error {
 			return nil
 		case done < 0 || done > len(a.plan.queries):
 			return controlError{err}
-		case causeOf(err) == causeIntent:
-			// Only the stepper may refuse, because a plan rests on guesses. It may insert a row that an
-			// earlier intent has inserted since, and be turned down by a trigger that an update would pass.
+		case hasCode(err, guardFailed) || hasCode(err, uniqueViolation) || causeOf(err) == causeIntent && (a.plan.guessed || a.plan.indirect):
+			// The error may be the plan's own. It may insert a row that an earlier intent has inserted since, and be turned
+			// down by a trigger that an update would pass. Or the user's code may have changed the search path under its guards.
 			t.rollBack()
 			a.plan = nil
 			return nil
