@@ -98,13 +98,6 @@ func describeTool(t *api.ToolDeclaration) Declared {
 	maps.Copy(d.contract, d.service)
 	d.contract["schema"], _ = normalSchema(schema)
 	d.values["schema"], d.values["description"], d.values["service"] = schema, t.GetDescription(), d.Service()
-	// These change nothing that is done with a call, so a worker that adds one still agrees with those that lack it.
-	if t.GetNeverRefuses() {
-		d.values["never_refuses"] = true
-	}
-	if t.GetMayRefuse() {
-		d.values["may_refuse"] = true
-	}
 	return d
 }
 

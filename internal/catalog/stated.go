@@ -127,10 +127,14 @@ func (t *Tool) safeChoices() string {
 }
 
 // CheckStatedFunctions is CheckStated for the functions that a worker declares for the first time, or with a new contract.
+// Parse reads none of these statements. A gateway of level 2 stores them unchecked, and what is stored must load.
 func (m Merge) CheckStatedFunctions() error {
 	var missing []string
 	for _, f := range m.Functions {
 		name := describeTool(f).Path()
+		if f.NeverRefuses && f.MayRefuse || (f.NeverRefuses || f.MayRefuse) && f.Tier != Irreversible.String() {
+			missing = append(missing, name+": an irreversible function has one of decides, never_refuses and may_refuse, and any other has none")
+		}
 		if f.Tier == Read.String() {
 			continue
 		}
@@ -179,10 +183,8 @@ func (c *Catalog) findNewKeys(file *table) {
 	})
 	file.each("records", func(_ string, t *table) { note(t, "may_refuse", "never_refuses_undo", "exact_bounds") })
 	file.each("tools", func(name string, t *table) {
-		if c.Tools[name].Service.Driver == DriverWorker {
-			note(t, "decides") // its other statements reach an old gateway as fields that it passes over
-		} else {
-			note(t, "may_refuse", "never_refuses", "always_integer")
+		if note(t, "may_refuse", "never_refuses", "always_integer"); c.Tools[name].Service.Driver == DriverWorker {
+			note(t, "decides")
 		}
 	})
 }

@@ -1,0 +1,126 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"sluice/api"
+)
+
+func parseStated(t *testing.T, service, rest string) *Catalog {
+	t.Helper()
+	c, err := Parse("f", []byte("[services.s]\n"+service+"\n"+rest))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+const (
+	plainService = "url = 'http://s'\ndone = '2xx'\n"
+	keyedService = plainService + "dedupe = 'key'\nremembers_refusals = true\n"
+	heldTool     = "[tools.t]\nservice = 's'\nrequest.path = '/'\n"
+	holdTool     = "[tools.h]\nservice = 's'\ntier = 'reversible'\nlifetime = 'forever'\nrequest.path = '/'\nundo.path = '/'\n"
+	storeTool    = "[tools.t]\nrecords = 'r'\nkey = '{k}'\nop = 'put'\nvalue = 'v'\n[records.r]\nservice = 's'\nload = { path = '/', absent.status = [404] }\n"
+	creditTool   = "[tools.t]\nrecords = 'r'\nkey = '{k}'\nop = 'add'\namount = 'n'\nfee = 0\nmax = inf\nrequest.path = '/'\nundo.path = '/'\n" +
+		"[records.r]\nservice = 's'\naccount = true\nload.path = '/'\n"
+	smtpService = "driver = 'smtp'\nurl = 'smtp://s'\n"
+	smtpTool    = "[tools.t]\nservice = 's'\nresources = []\nrequest = { from = 'a@b.c', to = 'a@b.c', subject = 's', text = 't' }\n"
+	sqlService  = "driver = 'postgres'\nurl = 'postgres://s/db'\n"
+	sqlTool     = "[tools.t]\nservice = 's'\nrequest.sql = 'DELETE FROM t'\n"
+)
+
+func TestEachStatementIsAskedFor(t *testing.T) {
+	const refused, dedupes, touches = "tools.t: must say how it can be refused", "services.s: must say how it deduplicates", "tools.t: must say what it touches"
+	const none = "resources = []\n"
+	for _, test := range []struct {
+		service, rest string
+		missing       []string
+	}{
+		{plainService, heldTool, []string{refused, dedupes, touches}},
+		{plainService, heldTool + "retired = true", nil},
+		{plainService, heldTool + "tier = 'read'", nil},
+		{plainService, heldTool + none + "dedupe = 'none'\nmay_refuse = true", nil},
+		{plainService, holdTool, []string{dedupes, "tools.h: must say what it touches"}},
+		{keyedService, heldTool + none + "never_refuses = false\ndecides = false", []string{refused}},
+		{keyedService, heldTool + none + "never_refuses = true", nil},
+		{keyedService, heldTool + none + "decides = true", nil},
+		{keyedService, heldTool + none + "hold = 'h'\n" + holdTool, nil},
+		{keyedService, heldTool + none + "tier = 'bufferable'", []string{refused}},
+		{keyedService + "never_refuses = true", heldTool + none + "tier = 'bufferable'", nil},
+		{keyedService + "never_refuses = true", heldTool + none, []string{refused}},
+		{plainService, storeTool + "store.path = '/'", []string{"services.s: must say how its writes can be refused"}},
+		{plainService + "may_refuse = true", storeTool + "store.path = '/'", nil},
+		{plainService + "decide.path = '/'", storeTool, nil},
+		{keyedService, creditTool + "exact_bounds = true", []string{"records.r: must say what happens if another program spends a credit"}},
+		{keyedService, creditTool + "sole_writer = true", nil},
+		{keyedService, creditTool + "never_refuses_undo = true", nil},
+		{smtpService, smtpTool, []string{refused, dedupes}},
+		{smtpService + "dedupe = 'none'", smtpTool + "may_refuse = true", nil},
+		{sqlService, sqlTool, nil},
+		{sqlService, sqlTool + "tier = 'irreversible'", []string{refused + `: tier = "bufferable"`, touches}},
+	} {
+		var lines []string
+		if err := parseStated(t, test.service, test.rest).CheckStated("f"); err != nil {
+			lines = strings.Split(err.Error(), "\n")
+		}
+		if !slices.EqualFunc(lines, test.missing, func(line, want string) bool { return strings.HasPrefix(line, "f: "+want) }) {
+			t.Errorf("%s\n%s\n got: %q\nwant: %q", test.service, test.rest, lines, test.missing)
+		}
+	}
+}
+
+func TestTheExampleIsAllOrNothing(t *testing.T) {
+	c := example(t)
+	if err := c.CheckStated("the example"); err != nil || strings.Contains(c.Text, "may_refuse") || c.Tools["book"].Hold == nil {
+		t.Errorf("it leaves something unstated, or accepts a refusal after the commit: %v", err)
+	}
+}
+
+// A gateway of level 2 stops on a key that it does not know, even if the key is false.
+func TestTheKeysOfLevel3AreRefusedBeforeIt(t *testing.T) {
+	for key, file := range map[string][2]string{
+		"services.s.may_refuse":        {plainService + "may_refuse = false", ""},
+		"services.s.dedupe":            {smtpService + "dedupe = 'none'", ""},
+		"tools.t.never_refuses":        {plainService, heldTool + "never_refuses = true"},
+		"tools.t.may_refuse":           {plainService, heldTool + "may_refuse = true"},
+		"records.r.may_refuse":         {keyedService, creditTool + "may_refuse = true"},
+		"records.r.exact_bounds":       {keyedService, creditTool + "exact_bounds = true"},
+		"records.r.never_refuses_undo": {keyedService, creditTool + "never_refuses_undo = true"},
+		"tools.a.always_integer":       {plainService, storeTool + "store.path = '/'\n[tools.a]\nrecords = 'r'\nkey = '{k}'\nop = 'add'\namount = 1\nalways_integer = true"},
+	} {
+		c := parseStated(t, file[0], file[1])
+		if err := c.CheckKnownAt(2); !strings.HasPrefix(fmt.Sprint(err), key+" can be used") || c.CheckKnownAt(3) != nil {
+			t.Errorf("%s: %v", key, err)
+		}
+	}
+	if err := parseStated(t, keyedService+"never_refuses = true", heldTool+"resources = []").CheckKnownAt(2); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAHoldThatIsCalledItselfHasTheResourcesOfItsTool(t *testing.T) {
+	c := parseStated(t, keyedService, heldTool+"resources = ['seat/{n}']\nhold = 'h'\n"+holdTool)
+	call, err := c.Tools["h"].Bind(`{"n":7}`)
+	if err != nil || !slices.Equal(call.Resources, []string{"seat/7"}) {
+		t.Errorf("got %v, %v", call, err)
+	}
+}
+
+func TestContraryStatementsThatAnOldGatewayStoredStillLoad(t *testing.T) {
+	for _, function := range []*api.ToolDeclaration{
+		{Name: "f", Tier: "irreversible", Keyed: true, NoResources: true, NeverRefuses: true, MayRefuse: true},
+		{Name: "f", Tier: "reversible", Keyed: true, NoResources: true, NeverRefuses: true},
+		{Name: "f", Tier: "read", MayRefuse: true},
+	} {
+		declarations := []*api.Declaration{{Kind: &api.Declaration_Tool{Tool: function}}}
+		if _, err := ParseWith("stored", nil, declarations); err != nil {
+			t.Error(err)
+		}
+		if MergeDeclarations(nil, declarations, true).CheckStatedFunctions() == nil {
+			t.Errorf("a worker may declare %v", function)
+		}
+	}
+}
