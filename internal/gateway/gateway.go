@@ -154,13 +154,16 @@ func (g *Gateway) pulsed(heartbeatBatch *wire.HeartbeatBatch, reply *wire.Reply,
 		g.configured.heard.Store(reply.ConfigurationVersion)
 	}
 	backlogged := g.anyBacklogged()
+	lost := slices.Sorted(slices.Values(reply.GetLostLeases()))
 	return func(i int) (*api.Lease, error) {
+		_, isLost := slices.BinarySearch(lost, heartbeatBatch.Leases[i])
+		_, isStranger := slices.BinarySearch(reply.GetStrangers(), uint32(i)) // which are in order
 		switch lease := heartbeatBatch.Leases[i]; {
 		case err != nil:
 			return nil, err
-		case slices.Contains(reply.LostLeases, lease):
+		case isLost:
 			return nil, api.Errorf(api.Error_LEASE_LOST, "lease %d has expired", lease)
-		case slices.Contains(reply.Strangers, uint32(i)):
+		case isStranger:
 			return nil, api.Errorf(api.Error_LEASE_LOST, "lease %d is not this caller's", lease)
 		default:
 			return &api.Lease{Id: lease, ClockUs: reply.ClockUs, Backlogged: backlogged}, nil

@@ -122,3 +122,13 @@ func TestTheLifetimeOfAKeyStartsOnlyWhenItIsFirstSent(t *testing.T) {
 		t.Errorf("it was first given out at %d, and is now %v", first, again)
 	}
 }
+
+func TestTheListOfLeasesIsBoundedInBytes(t *testing.T) {
+	w := newWorld(t)
+	for range 20 {
+		w.log(1, &wire.Command{Body: &wire.Command_Grant{Grant: &wire.Grant{Worker: strings.Repeat("x", 1<<20)}}}, nil)
+	}
+	if size := w.query(&wire.Query{Body: &wire.Query_Leases{Leases: &api.ListLeasesRequest{}}}).SizeVT(); size > 10<<20 {
+		t.Errorf("the list has %d bytes", size)
+	}
+}

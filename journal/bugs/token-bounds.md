@@ -15,10 +15,14 @@ A run kept the arguments of a refused call. A waiting list kept an id before its
 - A message is measured before it is decoded (`codec.Screened`), and may have about a million elements.
 - Unknown fields are dropped. They went into the log with their requests, and a question kept up to 16 MiB of them in every replica's memory.
 - A token's requests that are being served may take 128 MiB, and 64 KiB for each of its `max_open`.
+- Two more ways were found: gRPC messages that are never completed, and responses that a worker does not read. Those count too. They cannot be refused, so at twice the bound their connection is closed.
+
+The default `max_open` of 50,000 allows a token 3.2 GiB, which is more than the Compose file and the chart give a node. Lower it for a token that is not trusted.
 
 ## Tests
 
-The three tests in `cmd/sluice/hostile_memory_test.go`, `TestATokensRequestsInFlightAreBoundedInBytes`, `TestAMessageWithTooManyElementsIsNotDecoded` and `TestUnknownFieldsAreDropped`.
+The three tests in `cmd/sluice/hostile_memory_test.go`, `TestHostileIncompleteMessagesDoNotExhaustMemory`, `TestHostileUnreadResponsesDoNotExhaustMemory`,
+`TestATokensRequestsInFlightAreBoundedInBytes`, `TestAMessageWithTooManyElementsIsNotDecoded` and `TestUnknownFieldsAreDropped`.
 
 ## Cost
 

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"slices"
+	"sync"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
 
 	"sluice/api"
 	"sluice/internal/transport/codec"
@@ -32,22 +35,93 @@ type charge struct {
 
 // add refuses a request while the token's others take all its room. One request alone is never refused.
 func (c *charge) add(bytes int) error {
-	if c.caller.Anyone() {
-		return nil
-	}
-	c.bytes += int64(bytes)
-	others, limit := c.caller.inFlight.Add(int64(bytes))-c.bytes, leastInFlight+inFlightPerAttempt*int64(c.caller.Latest().MaxOpen)
-	if others < limit {
+	if c.count(bytes)-c.bytes < c.limit() {
 		return nil
 	}
 	c.release()
-	return api.Errorf(api.Error_OVERLOADED, "token %s has %d MiB of requests in flight on this gateway already", c.caller.Name, limit>>20)
+	return api.Errorf(api.Error_OVERLOADED, "token %s has %d MiB of requests in flight on this gateway already", c.caller.Name, c.limit()>>20)
+}
+
+// overdraw counts memory that cannot be refused, and reports whether its connection must be closed instead.
+func (c *charge) overdraw(bytes int) bool {
+	return c.count(bytes) > 2*c.limit() && c.bytes > heavyBytes
+}
+
+// count returns all that the token has in flight. It counts nothing without tokens.
+func (c *charge) count(bytes int) int64 {
+	if c.caller.Anyone() {
+		return 0
+	}
+	change := max(int64(bytes), -c.bytes)
+	c.bytes += change
+	return c.caller.inFlight.Add(change)
+}
+
+func (c *charge) limit() int64 {
+	return leastInFlight + inFlightPerAttempt*int64(c.caller.Latest().MaxOpen)
 }
 
 func (c *charge) release() {
 	if c.bytes != 0 {
-		c.caller.inFlight.Add(-c.bytes)
-		c.bytes = 0
+		c.count(-int(c.bytes))
+	}
+}
+
+// chargedListener counts the messages that gRPC has only partly received. Otherwise a caller
+// could open any number of calls, and send all but the last byte of 16 MiB on each.
+type chargedListener struct{ net.Listener }
+
+func (l chargedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &chargedConn{Conn: conn}, nil
+}
+
+// chargedConn counts what it reads while any call waits for its message, against the token of the first of them.
+type chargedConn struct {
+	net.Conn
+	mu       sync.Mutex
+	awaiting int
+	partial  charge
+}
+
+// connAddr is how a call finds its connection.
+type connAddr struct {
+	net.Addr
+	conn *chargedConn
+}
+
+func (c *chargedConn) RemoteAddr() net.Addr { return connAddr{c.Conn.RemoteAddr(), c} }
+
+func (c *chargedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.awaiting > 0 && c.partial.overdraw(n) {
+		return 0, errors.New("too many messages are incomplete")
+	}
+	return n, err
+}
+
+// await must be followed by arrived, with the size of the message or 0.
+func (c *chargedConn) await(by *caller) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.awaiting == 0 {
+		c.partial.caller = by
+	}
+	c.awaiting++
+}
+
+func (c *chargedConn) arrived(bytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.partial.count(-bytes)
+	c.awaiting--
+	if c.awaiting == 0 {
+		c.partial.release()
 	}
 }
 
@@ -99,7 +173,7 @@ func (g guarded) guard(handle grpc.MethodHandler) grpc.MethodHandler {
 		charged := &charge{caller: c}
 		defer charged.release()
 		response, err := handle(service, ctx, func(request any) error {
-			if err := g.decode(request.(codec.Message), decode, charged); err != nil || c.Valid().Err() == nil {
+			if err := g.decode(ctx, request.(codec.Message), decode, charged); err != nil || c.Valid().Err() == nil {
 				return err
 			}
 			return errRevoked
@@ -116,7 +190,7 @@ func (g guarded) guard(handle grpc.MethodHandler) grpc.MethodHandler {
 	}
 }
 
-func (g guarded) decode(request codec.Message, decode func(any) error, charged *charge) error {
+func (g guarded) decode(ctx context.Context, request codec.Message, decode func(any) error, charged *charge) error {
 	if err := charged.add(callBytes); err != nil {
 		return err
 	}
@@ -124,6 +198,11 @@ func (g guarded) decode(request codec.Message, decode func(any) error, charged *
 		return decode(request)
 	}
 	screened := &refusable{Screened: codec.Screened{Message: request, Admit: charged.add}}
+	if from, ok := peer.FromContext(ctx); ok && !charged.caller.Anyone() {
+		conn := from.Addr.(connAddr).conn
+		conn.await(charged.caller)
+		defer func() { conn.arrived(screened.size) }()
+	}
 	if err := decode(screened); err != nil {
 		return err
 	}
@@ -133,10 +212,12 @@ func (g guarded) decode(request codec.Message, decode func(any) error, charged *
 // refusable keeps the refusal of a message from gRPC, which would report it as an internal error.
 type refusable struct {
 	codec.Screened
+	size    int
 	refusal error
 }
 
 func (r *refusable) UnmarshalVT(encoded []byte) error {
+	r.size = len(encoded)
 	err := r.Screened.UnmarshalVT(encoded)
 	if _, refused := errors.AsType[*api.Error](err); refused {
 		r.refusal, err = err, nil

@@ -90,7 +90,7 @@ func Serve(stop context.Context, g *gateway.Gateway, sched *scheduler.Scheduler,
 	streamListener := port.Match(cmux.PrefixMatcher(streamRequest + " "))
 	rpcListener, webListener := port.Match(cmux.HTTP2()), port.Match(cmux.Any())
 	group.Go(func() error { return web.Serve(streamListener) })
-	group.Go(func() error { return rpc.Serve(rpcListener) })
+	group.Go(func() error { return rpc.Serve(chargedListener{rpcListener}) })
 	group.Go(func() error { return web.Serve(pacedRequests{webListener, sched.Yield}) })
 	group.Go(port.Serve)
 	group.Go(s.heartbeatBatcher.run)

@@ -14,6 +14,11 @@ import (
 // maxUnanswered bounds a stream's requests that are being served or whose responses are not written yet.
 const maxUnanswered = 1 << 16
 
+// maxHeartbeats bounds a stream's unanswered heartbeats. They share a command with those of all other workers.
+const maxHeartbeats = 256
+
+var errTooManyHeartbeats = api.Errorf(api.Error_UNAVAILABLE, "this stream has %d heartbeats that are not answered yet", maxHeartbeats)
+
 // holdFor is the longest that a response waits to share a write, in an overload.
 const holdFor = 50 * time.Millisecond
 
@@ -33,13 +38,16 @@ type stream struct {
 	room    chan struct{} // a token for each unanswered request
 
 	hosting hosting
-	takes   atomic.Int32 // that are not answered yet
+	// These count requests that are not answered yet.
+	takes, heartbeats atomic.Int32
 
 	out     sync.Mutex
 	ready   []*api.Response
 	sending bool
 	batch   api.WorkResponse // belongs to whoever is sending
 	held    *time.Timer      // nil unless a response waits for company
+	// unwritten counts ready and batch. It has no caller on a gateway without tokens.
+	unwritten charge
 }
 
 // read serves requests until the stream ends.
@@ -99,8 +107,14 @@ func (st *stream) heartbeat(id uint64, h *api.Heartbeat) {
 		return
 	}
 	st.hosting.heard()
+	if st.heartbeats.Add(1) > maxHeartbeats {
+		st.heartbeats.Add(-1)
+		st.buffer(&api.Response{Id: id, Body: &api.Response_Error{Error: errTooManyHeartbeats}})
+		return
+	}
 	isNew := h.Lease == 0
 	st.heartbeatBatcher.add(st.ctx, h, st.caller.Owner(), func(lease *api.Lease, err error) {
+		st.heartbeats.Add(-1)
 		if isNew && err == nil {
 			lease.Cluster = st.Identity
 		}
@@ -203,7 +217,7 @@ func (st *stream) respond(response *api.Response, err error) {
 	}
 	st.out.Lock()
 	defer st.out.Unlock()
-	st.ready = append(st.ready, response)
+	st.enqueue(response)
 	st.flushLocked()
 }
 
@@ -215,7 +229,7 @@ func (st *stream) post(response *api.Response, err error) {
 	}
 	st.out.Lock()
 	defer st.out.Unlock()
-	st.ready = append(st.ready, response)
+	st.enqueue(response)
 	go st.flush()
 }
 
@@ -223,9 +237,17 @@ func (st *stream) post(response *api.Response, err error) {
 func (st *stream) buffer(response *api.Response) {
 	st.out.Lock()
 	defer st.out.Unlock()
-	st.ready = append(st.ready, response)
+	st.enqueue(response)
 	if st.held == nil {
 		st.held = time.AfterFunc(holdFor, st.flush)
+	}
+}
+
+// enqueue is called with st.out held. It hangs up on a worker that asks for far more than it reads.
+func (st *stream) enqueue(response *api.Response) {
+	st.ready = append(st.ready, response)
+	if st.unwritten.caller != nil && st.unwritten.overdraw(response.SizeVT()) {
+		st.hangUp()
 	}
 }
 
@@ -252,9 +274,17 @@ func (st *stream) flushLocked() {
 		for range st.batch.Responses {
 			<-st.room
 		}
+		written := 0
+		if st.unwritten.caller != nil {
+			written = st.batch.SizeVT()
+		}
 		st.batch.Responses = recycle(st.batch.Responses)
 		st.out.Lock()
+		if written > 0 {
+			st.unwritten.count(-written)
+		}
 	}
+	st.unwritten.release()
 	st.sending = false
 }
 

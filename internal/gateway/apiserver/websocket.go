@@ -48,6 +48,9 @@ func (s *server) serveStream(w http.ResponseWriter, r *http.Request) {
 		session: s.newSession(ctx, caller), conn: screenedConn{conn}, hangUp: hangUp,
 		maxWait: 2 * s.gateway.Catalog().Runtime.Lease, room: make(chan struct{}, maxUnanswered),
 	}
+	if !caller.Anyone() {
+		st.unwritten.caller = caller
+	}
 	st.write(s.welcome(ctx))
 	st.read()
 	st.hosting.end()

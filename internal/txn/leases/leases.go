@@ -100,6 +100,9 @@ func (l *Table) Len() int { return l.rows.Len() }
 // Worker names the worker of a live lease, or returns "".
 func (l *Table) Worker(lease uint64) string { return l.rows.Get(lease).GetWorker() }
 
+// maxListBytes keeps the list within one message, however many leases a worker takes. It has room for over 100,000 ordinary ones.
+const maxListBytes = 8 << 20
+
 // List describes the live leases, oldest first.
 func (l *Table) List() *api.ListLeasesResponse {
 	list := &api.ListLeasesResponse{}
@@ -107,6 +110,7 @@ func (l *Table) List() *api.ListLeasesResponse {
 		list.Leases = append(list.Leases, &api.Lease{Id: lease.Id, ClockUs: lease.ExpiresUs, Worker: lease.Worker})
 	}
 	slices.SortFunc(list.Leases, func(a, b *api.Lease) int { return cmp.Compare(a.Id, b.Id) })
+	list.Leases = wire.Cut(list.Leases, maxListBytes)
 	return list
 }
 
