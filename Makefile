@@ -18,6 +18,11 @@ test-repro: postgres sdk/python/.venv/installed typescript
 	go vet -tags repro ./internal/lab/repro
 	go test -count 1 -timeout 30m -tags repro -parallel $$(( $$(getconf _NPROCESSORS_ONLN) / 4 + 1 )) ./internal/lab/repro $(ARGS)
 
+# The tests that bound how long large work holds others up. They are left out under the race detector, and run one at a time.
+test: test-stalls
+test-stalls:
+	go test -count 1 -parallel 1 ./internal/node -run "^($$(sed -n 's/^func \(Test[A-Za-z0-9]*\).*/\1/p' $$(grep -l '^//go:build !race' internal/node/*_test.go) | paste -sd '|' -))$$" $(ARGS)
+
 prerequisites: postgres chromium spin examples/memory/node_modules
 
 examples/memory/node_modules: examples/memory/package-lock.json

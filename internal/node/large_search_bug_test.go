@@ -1,3 +1,7 @@
+// These tests bound how long others wait, and the race detector makes the work ten times slower: see `make test-stalls`.
+
+//go:build !race
+
 package node_test
 
 import (
