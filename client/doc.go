@@ -9,7 +9,7 @@
 // repair, and the function runs again with the fresh values. Unchanged calls are
 // answered from the transcript and no effect is repeated. So the function should
 // touch the world only through its [Tx], and put each model call in a [Step], which
-// is remembered while its input stays the same. It need not be deterministic.
+// is reused while its input, and all that the run has been given before it, stay the same.
 //
 // # Failures
 //

@@ -11,6 +11,7 @@ Occurrences are counted for the whole run, and a step that was reused did not ad
 ## Fix
 
 A step is not recorded if another began inside it, or if the run paused during it. Python and TypeScript find the enclosing step by a context variable. Go uses the step's context, or the stack if the closure used the workflow's.
+It cannot see a pure step that is given the workflow's context on a goroutine of its own, which looks exactly like a step beside the outer one. `PureStep` says to pass the step's context on.
 
 ## Tests
 

@@ -10,7 +10,7 @@ The SDK recognised a stub by parsing its source, and took a function without one
 
 ## Fix
 
-A function whose compiled code only returns `None` is never offered, with or without a source.
+A function whose compiled code only returns `None` is a stub, unless its source is at hand and has no `...`.
 
 ## Tests
 
@@ -18,4 +18,4 @@ A function whose compiled code only returns `None` is never offered, with or wit
 
 ## Cost
 
-A workflow whose body is `pass` or `return None` is a stub too, since it compiles to the same code.
+In a program with no source file, a workflow whose body is `pass` or `return None` is a stub too, since it compiles to the same code.

@@ -56,15 +56,14 @@ class Workflows(BaseApp):
         """Makes a function a workflow that can be submitted, and offers to run it. Its arguments are its input.
 
         `timeout` limits each attempt, in seconds, and `scope` is as for `Client.run`.
-        A function that does nothing, such as one whose body is `...`, stands for another program's workflow, and is
-        never run here.
+        A function whose body is only `...` stands for another program's workflow, and is never run here.
         """
         if function is None:
             return functools.partial(self.workflow, name=name, timeout=timeout, scope=scope)
         if inspect.isgeneratorfunction(function) or inspect.isasyncgenfunction(function):
             raise TypeError(f"{function.__name__} is a generator, but a workflow has one result")
         workflow: Workflow[..., Any] = Workflow(self, name or function.__name__, function, Signature(function))
-        if _does_nothing(function):  # running it would commit, and spend the id, with nothing done
+        if _is_stub(function):  # running it would commit, and spend the id, with nothing done
             return workflow
         offer = workflow._offer(Options(timeout=timeout, scope=scope))
         with self._lock:
@@ -123,8 +122,15 @@ class Workflows(BaseApp):
             super().stop(grace)
 
 
-def _does_nothing(function: Callable[..., Any]) -> bool:
-    """Reports whether a function only returns None. Its source cannot tell, since a program may have none at hand."""
+def _is_stub(function: Callable[..., Any]) -> bool:
+    """Reports whether a function's body is `...`. Without its source that looks like `pass`, which counts too."""
+    try:
+        return _only_returns_none(function) and "..." in inspect.getsource(function)
+    except (OSError, TypeError):
+        return True
+
+
+def _only_returns_none(function: Callable[..., Any]) -> bool:
     code = getattr(inspect.unwrap(function), "__code__", None)
     if code is None:
         return False
