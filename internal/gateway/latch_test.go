@@ -1,6 +1,11 @@
 package gateway
 
-import "testing"
+import (
+	"context"
+	"testing"
+
+	"sluice/internal/transport/wire"
+)
 
 // holdBack has the company take a request at once, and answer it only on release.
 func (r *rig) holdBack(request string) (release func()) {
@@ -27,6 +32,19 @@ func TestAnUndoWaitsForTheCallsThatAreUnderWay(t *testing.T) {
 	})
 }
 
+// slowUndos keeps each Undo from the log until released is closed.
+type slowUndos struct {
+	LeaderClient
+	released chan struct{}
+}
+
+func (s slowUndos) Do(ctx context.Context, c *wire.Command) (*wire.Reply, error) {
+	if c.GetUndo() != nil {
+		<-s.released
+	}
+	return s.LeaderClient.Do(ctx, c)
+}
+
 // The second call of the repair would find nothing in its way, since the first has taken the old line off the list.
 func TestNoCallIsMadeWhileAnUndoIsUnderWay(t *testing.T) {
 	onRig(t, "", func(r *rig) {
@@ -34,14 +52,14 @@ func TestNoCallIsMadeWhileAnUndoIsUnderWay(t *testing.T) {
 		a.call("open_order", "ann", 0)
 		a.call("add_line", "x", 1)
 		a.rerun()
-		release := r.holdBack("undo open_order ann 0")
+		released := make(chan struct{})
+		r.gateway.LeaderClient = slowUndos{r.gateway.LeaderClient, released}
 		order, line := a.startCall("open_order", "bob", 0), a.startCall("add_line", "x", 2)
-		r.want("lines before the undos have ended", r.count("add_line x 2"), 0)
-		release()
+		close(released)
 		order.result()
 		line.result()
 		r.want("the commit", a.commit(), "COMMITTED")
-		r.want("the lines", r.lines["x"], 1)
+		r.want("the first requests of the repair", r.requests[2:4], []string{"undo add_line x 1", "undo open_order ann 0"})
 	})
 }
 

@@ -19,7 +19,7 @@ We did not have the review make the missing calls. A call that returns a new id 
 
 ## Tests
 
-`TestRepairNeverEnds` in `internal/lab/repro`, `internal/gateway/futile_test.go`, `TestALateReplacementDoesNotUndoALaterCallThatItsRunHasAskedFor`, and `TestASubmissionThatKeepsBeingCompensatedIsSlowedAndThenParked`.
+`TestRepairNeverEnds` in `internal/lab/repro`, the scenario `repair-with-a-fresh-request-id`, which all three SDKs play, `internal/gateway/futile_test.go`, `TestALateReplacementDoesNotUndoALaterCallThatItsRunHasAskedFor`, and `TestASubmissionThatKeepsBeingCompensatedIsSlowedAndThenParked`.
 The simulator's seeds from 4·10^12 on have such ids, and fail if any attempt meets the bound.
 
 ## Cost

@@ -31,6 +31,7 @@ var scenarios = []struct {
 	{"branches-that-change-places", branchesThatChangePlaces},
 	{"repair", repair},
 	{"repair-that-diverges", repairThatDiverges},
+	{"repair-with-a-fresh-request-id", repairWithAFreshRequestID},
 	{"a-stale-decline-is-repaired", aStaleDeclineIsRepaired},
 	{"a-repair-may-decline-again", aRepairMayDeclineAgain},
 	{"parallel-calls", parallelCalls},

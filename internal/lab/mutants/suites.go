@@ -47,6 +47,7 @@ var suites = []suite{
 	{"simulator", withBinary(simulator(1))},
 	{"simulator with homes", withBinary(simulator(sim.FirstSeedWithHomes))},
 	{"simulator with searches", withBinary(simulator(sim.FirstSeedWithSearches))},
+	{"simulator with parallel calls", withBinary(simulator(sim.FirstSeedWithParallelCalls))},
 	{benchSuite, withBinary(bench)},
 }
 
