@@ -14,7 +14,7 @@ The log took its time of day from the leader's clock alone, and each relay compa
 - A gateway takes the time of day from its heartbeats' replies (`internal/gateway/relay/timeofday.go`), for keys, holds, lookups' deadlines and forwarded calls. After a step of its own clock it sends nothing until the next reply, since a machine that was suspended sees the same step.
 - If most replicas' clocks are put back, keys and holds still age by the log's clock, and submissions' delays are counted anew. These rules are at level 3. The first two change only what time is logged and used, so they apply at once.
 
-What stays: if most replicas' clocks step forward together, or the only replica's does, that is taken as true. It looks the same as a suspension of those machines, after which keys and holds really have expired. Effects in flight are then parked, and delayed submissions start. The details in the history still carry their gateway's own time.
+What stays: if most replicas' clocks step forward together, or the only replica's does, that is taken as true. It looks the same as a suspension of those machines, after which keys and holds really have expired. Effects in flight are then parked, and delayed submissions start. The details in the history, on which nothing depends, still carry their gateway's own time, and each replica expires them by its own.
 
 ## Tests
 

@@ -22,7 +22,7 @@ What stays: a seat that is sold while its own service cannot be reached, or in t
 
 ## Tests
 
-`TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresBehindAnotherEffect` and `TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresInAnOutage` in `internal/node`. The scripts `hold_is_renewed_behind_a_mail`, `hold_is_in_the_way_of_its_renewal`, `hold_that_cannot_be_renewed`, `hold_renewal_yields_to_its_purchase` and `home_renews_a_hold`. `TestAResentPurchaseThatIsRefusedUnderARenewedHoldIsInDoubt` in the relay, and `TestAPurchaseBehindAMailGetsANewHoldAndTheOldIsCancelled` in `internal/lab/stub`.
+`TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresBehindAnotherEffect` and `TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresInAnOutage` in `internal/node`. The scripts `hold_is_renewed_behind_a_mail`, `hold_is_in_the_way_of_its_renewal`, `hold_that_cannot_be_renewed`, `hold_is_waived_by_a_retry`, `hold_renewal_yields_to_its_purchase` and `home_renews_a_hold`. `TestHoldsAreRenewedUnderRandomFailures` plays random failures, with homes and restores. `TestAResentPurchaseThatIsRefusedUnderARenewedHoldIsInDoubt` in the relay, and `TestAPurchaseBehindAMailGetsANewHoldAndTheOldIsCancelled` in `internal/lab/stub`.
 
 One test pinned the old behaviour, and was changed: in `TestAPurchaseWhoseHoldHasExpiredWaitsForAnOperator` the carrier now refuses every new hold. Its checks are the same.
 

@@ -29,6 +29,7 @@ func (o *Outbox) Doubt(grants uint64, sinceMs func(*wire.Effect) int64) {
 		e.Grants, e.Sends, e.DeadlineWallNs = e.Grants+1, e.Sends+1, max(e.DeadlineWallNs, o.owner.WallMs()*1e6)
 		if o.owner.Level() >= 3 {
 			e.InheritedSend = e.Sends
+			e.Links.FirstClockUs = 0 // a restore moves the log's clock on by more than has passed
 			skipHoldRounds(e)
 		}
 		e.Links.Inherited = e.Links.Inherited || e.Parked == nil
