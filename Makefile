@@ -1,5 +1,5 @@
 # `make test` is all that CI runs.
-.PHONY: build test test-repro prerequisites postgres chromium spin lint generate peers mutants fuzz generated vulnerabilities
+.PHONY: build test test-repro outside prerequisites postgres chromium spin lint generate peers mutants fuzz generated vulnerabilities
 
 install = GOBIN=$(CURDIR)/bin go install
 
@@ -22,6 +22,11 @@ test-repro: postgres sdk/python/.venv/installed typescript
 test: test-stalls
 test-stalls:
 	go test -count 1 -parallel 1 ./internal/node -run "^($$(sed -n 's/^func \(Test[A-Za-z0-9]*\).*/\1/p' $$(grep -l '^//go:build !race' internal/node/*_test.go) | paste -sd '|' -))$$" $(ARGS)
+
+# Checks the promises from outside, while real nodes fail under load: see internal/lab/outside/README.md. For example,
+# make outside ARGS="--trials chaos expiry --minutes 1"
+outside: build postgres sdk/python/.venv/installed typescript
+	python3 internal/lab/outside/run.py $(ARGS)
 
 prerequisites: postgres chromium spin examples/memory/node_modules
 

@@ -1,0 +1,313 @@
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"io"
+	"log"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	firstStock   = 20
+	firstBalance = 5000
+	poorBalance  = 40
+	silence      = 2 * time.Second // longer than the time-out in sluice.toml
+)
+
+type reply struct {
+	status int
+	body   object
+}
+
+type versioned struct {
+	Value   any `json:"value"`
+	Version int `json:"version"`
+}
+
+type effect struct {
+	id           int
+	tool         string
+	args, answer object
+	at           float64
+	undone       bool
+}
+
+type settings struct {
+	Noise        float64 // the share of requests that are lost, late, unanswered and so on
+	Down         []string
+	HoldLifetime float64
+}
+
+// world is the outside services. Each protects itself only as far as its dedupe setting says that it must.
+type world struct {
+	sync.Mutex
+	settings
+	log      *bufio.Writer
+	records  map[string]versioned
+	counters map[string]int
+	answers  map[string]reply
+	byMemo   map[string]*effect
+	fenced   map[string]bool
+	effects  []*effect
+}
+
+func services(args []string) {
+	w := &world{log: bufio.NewWriter(must(os.Create(args[0] + "/services.jsonl"))), records: map[string]versioned{},
+		counters: map[string]int{}, answers: map[string]reply{}, byMemo: map[string]*effect{}, fenced: map[string]bool{}}
+	plan := newPlanner(must(strconv.ParseUint(args[2], 10, 64)))
+	mux := http.NewServeMux()
+	locked := func(path string, handle func(body []byte) any) {
+		mux.HandleFunc("POST "+path, func(out http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			w.Lock()
+			answer := must(json.Marshal(handle(body)))
+			w.Unlock()
+			out.Write(answer)
+		})
+	}
+	locked("/control", func(body []byte) any { return json.Unmarshal(body, &w.settings) })
+	locked("/plan", func(body []byte) any { return json.Unmarshal(body, &plan.mix) })
+	locked("/next", plan.next)
+	locked("/settle", w.settle)
+	locked("/state", func([]byte) any {
+		w.log.Flush()
+		return object{"records": w.records, "counters": w.counters}
+	})
+	mux.HandleFunc("POST /{service}/{op}", w.serve)
+	mux.HandleFunc("GET /{service}/{op}/{key}", w.serve)
+	log.Fatal(http.ListenAndServe(args[1], mux))
+}
+
+func (w *world) note(kind string, event object) {
+	event["k"], event["t"] = kind, now()
+	w.log.Write(line(event))
+}
+
+func between(low, high int) time.Duration {
+	return time.Duration(low*1000+rand.IntN((high-low)*1000)) * time.Microsecond
+}
+
+// serve plays the network's part: a request may be lost or late, and so may its answer.
+func (w *world) serve(out http.ResponseWriter, r *http.Request) {
+	arrived, service, body, mishap := now(), r.PathValue("service"), object{}, ""
+	if err := json.NewDecoder(r.Body).Decode(&body); err != nil && r.Method == "POST" {
+		out.WriteHeader(500)
+		return
+	}
+	w.Lock()
+	if rand.Float64() < w.Noise {
+		mishap = []string{"lost", "late", "unanswered", "busy", "broken", "slow", "stale"}[rand.IntN(7)]
+	}
+	if slices.Contains(w.Down, service) {
+		mishap = []string{"lost", "busy"}[rand.IntN(2)]
+	}
+	if mishap != "" {
+		w.counters["mishap/"+mishap]++
+	}
+	w.Unlock()
+	before, after := between(1, 12), between(0, 8)
+	switch mishap {
+	case "busy":
+		out.WriteHeader(503)
+		return
+	case "lost":
+		time.Sleep(silence)
+		out.WriteHeader(504)
+		return
+	case "late":
+		before = between(1400, 5000)
+	case "slow":
+		before = between(50, 1400)
+	case "stale":
+		after = between(50, 1400)
+	case "unanswered":
+		after = silence
+	}
+	time.Sleep(before)
+	w.Lock()
+	answer := w.answer(r, service, body, arrived)
+	text := must(json.Marshal(answer.body))
+	w.Unlock()
+	time.Sleep(after)
+	if mishap == "broken" || mishap == "unanswered" {
+		out.WriteHeader(500)
+		return
+	}
+	out.Header().Set("Content-Type", "application/json")
+	out.WriteHeader(answer.status)
+	out.Write(text)
+}
+
+func (w *world) answer(r *http.Request, service string, body object, arrived float64) reply {
+	op, key := r.PathValue("op"), r.PathValue("key")
+	switch {
+	case op == "load" && service == "bank":
+		return reply{200, w.account(key)}
+	case op == "load":
+		return reply{200, w.item(key)}
+	case op == "lookup":
+		if seen, ok := w.answers[service+key]; ok {
+			return seen
+		}
+		return reply{404, object{"error": "not seen"}}
+	case op == "count":
+		return reply{200, object{"n": w.counters[key]}}
+	case op == "store":
+		return w.store(body["writes"].([]any))
+	case service == "fax" || service == "bare":
+		return w.apply(op, body, arrived)
+	case service == "post":
+		if time.Now().UnixMilli() > must(strconv.ParseInt(r.Header.Get("Deadline"), 10, 64)) {
+			return reply{504, object{}}
+		}
+		key = service + r.Header.Get("Reference")
+		w.answers[key] = w.apply(op, body, arrived)
+		return w.answers[key]
+	}
+	key = service + r.Header.Get("Idempotency-Key")
+	if _, ok := w.answers[key]; !ok {
+		w.answers[key] = w.apply(op, body, arrived)
+	}
+	return w.answers[key]
+}
+
+// record gives stock (s), accounts (a) and poor accounts (p) their first values.
+func (w *world) record(key string) versioned {
+	if stored, ok := w.records[key]; ok {
+		return stored
+	}
+	if first, ok := map[byte]int{'s': firstStock, 'a': firstBalance, 'p': poorBalance}[key[0]]; ok {
+		return versioned{first, 1}
+	}
+	return versioned{}
+}
+
+func (w *world) item(key string) object {
+	return object{"key": key, "value": w.record(key).Value, "version": w.record(key).Version}
+}
+
+func (w *world) account(key string) object {
+	return object{"balance": w.record(key).Value, "version": w.record(key).Version}
+}
+
+func (w *world) store(writes []any) reply {
+	for _, each := range writes {
+		write := each.(object)
+		key, version := write["key"].(string), number(write["version"])
+		if w.record(key).Version != version {
+			return reply{409, w.item(key)}
+		}
+		w.records[key] = versioned{write["value"], version + 1}
+		w.note("write", object{"key": key, "value": write["value"]})
+	}
+	return reply{200, object{"ok": true}}
+}
+
+func (w *world) enter(key string, amount int) bool {
+	old := w.record(key)
+	if number(old.Value)+amount < 0 {
+		return false
+	}
+	w.records[key] = versioned{number(old.Value) + amount, old.Version + 1}
+	return true
+}
+
+func (w *world) apply(tool string, args object, arrived float64) reply {
+	if tool == "undo" {
+		return w.undo(w.effects[number(args["id"])], false)
+	}
+	key, _ := args["key"].(string)
+	memo, _ := args["memo"].(string)
+	n, answer := number(args["n"]), object{"id": len(w.effects)}
+	if w.fenced[memo] {
+		return reply{504, object{}}
+	}
+	switch tool {
+	case "hold", "pay", "h_swap":
+		if n%11 == 10 {
+			return reply{422, object{"why": "no"}}
+		}
+	case "book":
+		hold := w.effects[number(args["hold"])]
+		if hold.undone || (w.HoldLifetime > 0 && now()-hold.at > w.HoldLifetime) {
+			w.note("unheld", object{"args": args, "undone": hold.undone})
+			return reply{422, object{"why": "the hold is gone"}}
+		}
+	}
+	switch tool {
+	case "debit", "credit":
+		if !w.enter(key, number(args["amount"])) {
+			refusal := w.account(key)
+			refusal["why"] = "no funds"
+			return reply{402, refusal}
+		}
+		answer["balance"], answer["version"] = w.record(key).Value, w.record(key).Version
+	case "swap", "h_swap":
+		answer["n"], w.counters[key] = w.counters[key], n
+	case "h_set":
+		w.counters[key] = n
+	case "bump":
+		w.counters[key] += n
+	case "note":
+		w.counters[key]++
+	}
+	made := &effect{id: len(w.effects), tool: tool, args: args, answer: answer, at: now()}
+	w.effects, w.byMemo[tool+memo] = append(w.effects, made), made
+	w.note("effect", object{"id": made.id, "tool": tool, "args": args, "arrived": arrived})
+	return reply{200, answer}
+}
+
+func (w *world) undo(e *effect, byHand bool) reply {
+	key, _ := e.args["key"].(string)
+	answer := object{"id": e.id}
+	if w.fenced["undo"+strconv.Itoa(e.id)] {
+		return reply{504, object{}}
+	}
+	switch e.tool {
+	case "debit", "credit":
+		made := w.enter(key, -number(e.args["amount"]))
+		if answer = w.account(key); !made {
+			answer["why"] = "no funds"
+			w.note("undo_refused", object{"id": e.id})
+			return reply{402, answer}
+		}
+		answer["id"] = e.id
+	case "swap", "h_swap":
+		w.counters[key] = number(e.answer["n"])
+	case "bump":
+		w.counters[key] -= number(e.args["n"])
+	}
+	e.undone = true
+	w.note("undo", object{"id": e.id, "by_hand": byHand})
+	return reply{200, answer}
+}
+
+// settle tells an operator for good what became of a call that has no key, or of its undo, which it makes by hand if need be.
+func (w *world) settle(body []byte) any {
+	var ask struct {
+		Tool, Memo string
+		Undo       bool
+	}
+	json.Unmarshal(body, &ask)
+	made := w.byMemo[strings.TrimPrefix(ask.Tool, "hosted:")+ask.Memo]
+	if made == nil {
+		w.fenced[ask.Memo] = true
+		w.note("fenced", object{"memo": ask.Memo})
+		return nil
+	}
+	if ask.Undo {
+		if !made.undone {
+			w.undo(made, true)
+		}
+		w.fenced["undo"+strconv.Itoa(made.id)] = true
+	}
+	return made.answer
+}

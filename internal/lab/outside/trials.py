@@ -1,0 +1,228 @@
+"""Each trial loads a new cluster, breaks it for a while, lets it drain, and leaves a record in its folder."""
+import json
+import random
+import subprocess
+import threading
+import time
+import traceback
+
+import probes
+from cluster import GATEWAYS, Cluster, members, until
+from faults import Gateways, OneAtATime, Replicas, Services, Starved, Workers
+from people import People
+
+WORKERS = ["go1", "go2", "go3", "py1", "ts1"]
+DRAIN_LIMIT = 150
+
+
+def load(c, rate, noise, postgres=0.15, keys=None, **mix):
+    c.boot()
+    for name in WORKERS:
+        c.boot_worker(name, local=name == "go3")
+    keys = keys or 2 * rate
+    c.run("outsider", c.tools.lab, "outsider", c.database(c.address("postgres")), keys * 30 // 100)
+    c.people = People(c)
+    c.services("/control", noise=noise)
+    c.services("/plan", keys=keys, postgres=postgres, **mix)
+    set_rate(c, rate)
+
+
+def set_rate(c, rate):
+    c.services("/plan", rates={"go": rate * 0.85 / 3, "python": min(40, rate * 0.05), "typescript": min(100, rate * 0.1)})
+
+
+def side_by_side(c, seconds, *lanes):
+    def play(lane):
+        try:
+            getattr(lane, "play", lane)(end)
+        except Exception:
+            c.judge("the harness works", False, traceback.format_exc())
+    end = time.time() + seconds
+    threads = [threading.Thread(target=play, args=[lane]) for lane in lanes]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+
+
+def added_home(c, group, share, **options):
+    def play(end):
+        time.sleep((end - time.time()) * share)
+        c.log("fault", lane=f"home {group}", fault="add_home")
+        until(lambda: group - 1 in c.groups, 120)
+        c.boot_group(group)
+        Replicas(c, group, **options).play(end)
+    return play
+
+
+def single(c, seconds):
+    """One fault at a time, for the promises about leases, minorities and backups."""
+    load(c, 400, 0.002)
+    time.sleep(3)
+    side_by_side(c, seconds, OneAtATime(c))
+
+
+def chaos(c, seconds):
+    """Replicas, gateways, workers and services fail side by side."""
+    load(c, 600, 0.01)
+    side_by_side(c, seconds, Replicas(c, 0, rest=(2, 8)), Gateways(c, rest=(1, 6)), Workers(c), Services(c, 0.01, rest=(3, 10)))
+
+
+def homes(c, seconds):
+    """Two homes are added under load and under faults, and then fail too."""
+    load(c, 500, 0.005)
+    side_by_side(c, seconds, Replicas(c, 0, rest=(5, 14)), added_home(c, 1, 0.05, rest=(3, 10)), added_home(c, 2, 0.35, rest=(3, 10)),
+                 Gateways(c, rest=(4, 10)), Workers(c, rest=(3, 8)), Services(c, 0.005, rest=(8, 20)))
+
+
+def recovery(c, seconds):
+    """A home loses its majority under load, again and again."""
+    load(c, 300, 0.005)
+    side_by_side(c, seconds, added_home(c, 1, 0, menu=["recover"], rest=(8, 15)), added_home(c, 2, 0.1, menu=["pause", "kill"], rest=(3, 10)), Workers(c, rest=(3, 8)))
+
+
+def database(c, seconds):
+    """The collections are in PostgreSQL, and most workflows are decided there."""
+    load(c, 250, 0.005, postgres=0.8, RecordsInPostgres=True)
+    side_by_side(c, seconds, Replicas(c, 0, rest=(6, 14)), Gateways(c), Workers(c, rest=(2, 6)),
+                 Services(c, 0.005, ["kill", "kill", "pause", "end_sessions", "end_sessions", "outage"], rest=(3, 8)))
+
+
+def crowded(c, seconds):
+    """Few keys, so that most workflows conflict, and the same faults."""
+    load(c, 150, 0.003, keys=40, postgres=0.3)
+    side_by_side(c, seconds, Replicas(c, 0, rest=(5, 12)), added_home(c, 1, 0.4, rest=(5, 12)), Gateways(c, rest=(3, 8)), Workers(c), Services(c, 0.003, rest=(8, 20)))
+
+
+def wild(c, seconds):
+    """Workflows that are not deterministic use a few resources again and again, while the faults are light."""
+    in_database = "database" in c.folder.name
+    load(c, 100 if in_database else 200, 0.001, keys=60 if in_database else 120, wild=0.9, RecordsInPostgres=in_database)
+    side_by_side(c, seconds, added_home(c, 1, 0.5, menu=["kill", "pause"], rest=(5, 10)), Replicas(c, 0, ["kill", "pause", "hand_around"], rest=(10, 20)), Gateways(c, ["kill", "resets", "restart"], rest=(2, 6)), Workers(c, ["kill", "resets"], rest=(4, 10)))
+
+
+def starved(c, seconds):
+    """Gateways and replicas are short of CPU, and `idle` is short."""
+    load(c, 300, 0.002)
+    side_by_side(c, seconds, Starved(c, ["starve", "starve_all", "pause", "reconfigure"], rest=(2, 5)), Replicas(c, 0, ["starve"], rest=(10, 20)))
+
+
+def ordered(c, seconds):
+    """With claims = "begin", workflows take effect in the order in which they began."""
+    load(c, 60, 0.002, keys=300)
+    side_by_side(c, seconds, Replicas(c, 0, rest=(4, 10)), Gateways(c, rest=(3, 8)), Workers(c, rest=(3, 8)))
+
+
+def power(c, seconds):
+    """More load than the cluster can take, while replicas lose power and all that they have not synced."""
+    load(c, 4000, 0.001, postgres=0.02, keys=10000, without=["register", "fax", "unkeyed", "approval"])
+    menu = ["power_loss", "power_loss", "blackout", "full_disk"]
+    side_by_side(c, seconds, Replicas(c, 0, menu, rest=(6, 12)), added_home(c, 1, 0.4, menu=menu, rest=(6, 12)))
+
+
+TRIALS = {
+    "single": (single, {}),
+    "chaos": (chaos, {}),
+    "homes": (homes, {}),
+    "recovery": (recovery, {}),
+    "database": (database, {"words": {"# RUNTIME": 'records = "db"'}}),
+    "crowded": (crowded, {"words": {"MEMORY": "2s", "LEDGER": "exact_bounds = true, sole_writer = true"}}),
+    "wild": (wild, {"words": {"LEDGER": "sole_writer = true"}}),
+    "wild_database": (wild, {"words": {"# RUNTIME": 'records = "db"', "MEMORY": "2s"}}),
+    "starved": (starved, {"words": {"IDLE": "5s"}}),
+    "ordered": (ordered, {"words": {"CLAIMS": "begin"}}),
+    "power": (power, {"power": True}),
+    **probes.PROBES,
+}
+
+
+def owed(c):
+    status = c.ask("GetStatus", members=True, patience=5)
+    left = {key: status[key] for key in ("message", "open", "waiting", "held_effects", "parked", "approvals", "submissions") if status.get(key)}
+    for holder in [status, *status.get("homes", [])]:
+        left |= {f"{holder.get('number', '')}:{s['name']}": s for s in holder.get("services", []) if s.get("owed")}
+    left |= {f"home {home['number']}": home.get("trouble") for home in status.get("homes", []) if not home.get("answers") or home.get("trouble") or int(home.get("lag_ms", 0)) > 1000}
+    return left | {name: "busy" for name in c.workers if c.last_word(name) != "drained"}
+
+
+def drain(c):
+    c.kill("outsider")
+    c.services("/control", noise=0, down=[])
+    c.services("/plan", stop=True)
+    c.people.cancelling, began = False, time.time()
+    c.log("calm")
+    drained = until(lambda: not owed(c) and not time.sleep(1.5) and not owed(c), DRAIN_LIMIT, 0.5)
+    if not c.judge("everything drains", drained, owed(c)):
+        stuck = {method: c.ask(method) for method in ("ListWorkflows", "ListSubmissions", "ListParked", "ListLeases")} | {"status": c.ask("GetStatus", members=True)}
+        (c.folder / "stuck.json").write_text(json.dumps(stuck, indent=1))
+    c.log("drained", seconds=time.time() - began)
+
+
+def outcomes(c, ids, gateways):
+    done = subprocess.run([c.tools.lab, "collect", ",".join(map(c.address, gateways))], input="".join(id + "\n" for id in ids), text=True, capture_output=True, check=True)
+    return done.stdout
+
+
+def documents(c, gateway=None):
+    found = []
+    while True:
+        query = {"after": found[-1]["key"] if found else "", "limit": 1000}
+        answers = until(lambda: (pair := c.workflow(f"last-look-{random.random()}", [("docs.find", query)], gateway))[1].get("outcome", {}).get("state") == "COMMITTED" and pair[0], 30)
+        if not answers or not (page := answers[0]["answer"].get("value")):
+            return {record["key"]: record["value"] for record in found}
+        found += page
+
+
+def collect(c):
+    listed, cursor = [], ""
+    while True:
+        page = c.insist("ListHistory", state="COMMITTED", limit=1000, cursor=cursor, prefix="w")
+        listed += [[row["workflow"], int(row["outcome"]["epoch"])] for row in page.get("finished", [])]
+        if not (cursor := page.get("cursor")):
+            break
+    ids = {json.loads(line)["id"] for name in c.workers for line in open(c.folder / f"{name}.jsonl") if '"begin"' in line} | {id for id, _ in listed}
+    with open(c.folder / "outcomes.jsonl", "w") as file:
+        fresh = ids
+        while fresh:
+            file.write(text := outcomes(c, fresh, GATEWAYS))
+            fresh = {answer for line in text.splitlines() if '["child"' in line for tool, _, answer in json.loads(line)["result"]["calls"] if tool == "child"} - ids
+            ids |= fresh
+    tables = {table: json.loads(c.sql(f"SELECT coalesce(json_agg(t), '[]') FROM (SELECT * FROM {table} ORDER BY 1) t").stdout) for table in ("versions", "registers", "stock", "orders", "sent", "holds")}
+    shown = [json.dumps(c.ask("GetHistory", workflow=id)) for id, _ in listed if id.endswith("7") and random.random() < 2000 / len(listed)]
+    state = {"listed": listed, "documents": documents(c), "tables": tables, "histories": shown} | c.services("/state")
+    (c.folder / "state.json").write_text(json.dumps(state))
+
+
+def restore(c):
+    """Loses every disk, and restores the last backup beside the same services."""
+    c.kill(*c.workers, "local", *GATEWAYS, *members(0))
+    for name in members(0):
+        subprocess.run(["rm", "-rf", c.data(name)], check=True)
+    assert (done := c.cli("restore", c.folder / "backup", "--id", 1, "--data", c.data("r1"), patience=60))[0], done
+    c.log("restoring")
+    c.start(*members(0), *GATEWAYS)
+    until(lambda: all(c.cli("ready", c.address(name))[0] for name in GATEWAYS), 60)
+    ids = [json.loads(line)["id"] for line in open(c.folder / "outcomes.jsonl")]
+    (c.folder / "restored.jsonl").write_text(outcomes(c, ids, GATEWAYS))
+    (c.folder / "restored.json").write_text(json.dumps({"documents": documents(c), "epoch": c.workflow("first-after", [])[1].get("outcome", {}).get("epoch")}))
+    time.sleep(3)
+    c.services("/state")
+    (c.folder / "backup").unlink()
+
+
+def run(tools, folder, name, seed, seconds):
+    trial, options = TRIALS[name]
+    c = Cluster(tools, folder, seed, **options | {"power": options.get("power", False) and tools.can_mount})
+    try:
+        c.log("trial", name=name, seed=seed, power=c.power)
+        trial(c, seconds)
+        if name not in probes.PROBES:
+            drain(c)
+            collect(c)
+            if (folder / "backup").exists():
+                c.people.stop()
+                restore(c)
+    except Exception:
+        c.judge("the harness works", False, traceback.format_exc())
+    finally:
+        c.close()
