@@ -12,7 +12,7 @@ The limit of four yeses applied only to runs with opaque reads or refusals, and 
 - **2575895625722** is this bug. An effect follows from a record that rivals never stop writing, so each yes commits only by chance.
 - **2791911519112** has added homes and a `record_memory` of 100 ms. The orderer forgot a lost deadlock's retry state with its outcome, before the caller was back. So no attempt took its turn, and one id lost 40 attempts.
 - **988493584132** has 24 workflows that each need one resource to themselves for 2 to 3 s, and a person who takes up to 3 s over requests that expire after 1 s. 33 requests expired, and each had cost a turn.
-  The queue moved all the time, and the work did not fit in two minutes.
+  The queue moved all the time, and the work did not fit in two minutes. Some attempts also lost a deadlock after their yes, and had to ask again. **This is not fixed.**
 
 ## Fix
 
@@ -29,6 +29,10 @@ So a seed like the first can still be late, and so can one like the last, where 
 
 `TestKnownLimitAWorkflowThatIsAlwaysApprovedNeverEnds`, `TestASubmissionWhoseEffectsChangeAfterEveryYesIsParked`, and the scripts `approval_is_outrun_by_a_busy_record` (the first seed) and
 `home_does_not_cost_an_id_its_turn` (the second).
+
+Two things have changed in the simulator. Its person used to answer at once after two expired requests, and is now as slow as ever, as before 322f07e. 4,000 fresh seeds settled with that,
+and so did 1,000 in which every request expires after 1 s and the person takes up to 3 s. One of those showed a mistake in a check: it timed a submission's expired request from the seal
+of a later attempt, whose grant had ended and which had never asked. The check now passes over attempts that the log did not hear ask.
 
 ## Cost
 

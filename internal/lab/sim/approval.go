@@ -59,12 +59,6 @@ func (w *world) review() {
 		ctx := context.Background()
 		reply, err := f.Ask(ctx, &wire.Query{Body: &wire.Query_Approvals{Approvals: &api.ListApprovalsRequest{}}})
 		must(err)
-		// Every workflow must finish in time, and no system can see to that if its person may be late any number of times.
-		for _, a := range reply.Approvals.Pending {
-			if w.attempts[a.Attempt-1].flow.lapses >= wayward {
-				w.answer(f, a)
-			}
-		}
 		_ = w.sleep(ctx, w.upTo(w.plan.Approval.Ponder))
 		for _, a := range reply.Approvals.Pending {
 			w.answer(f, a)
@@ -122,8 +116,8 @@ func (a *audit) checkApprovalRequests() {
 	}
 }
 
-// checkLapse counts a request that expired, which only the person may be to blame for.
-// Otherwise their answering at once would hide one that expires early, or a yes that is lost.
+// checkLapse takes a request that expired, which only the person may be to blame for.
+// Otherwise the next attempt would hide one that expires early, or a yes that is lost.
 // A deadline that the caller chose is not the person's doing.
 func (p *promises) checkLapse(t *attempt, outcome *api.Outcome) {
 	if t.deadline != 0 || !strings.HasSuffix(outcome.Error.GetMessage(), "was not approved in time") {
@@ -132,12 +126,11 @@ func (p *promises) checkLapse(t *attempt, outcome *api.Outcome) {
 	w := p.world
 	if outcome.Attempt == 0 { // a submitted workflow's last word, which its earlier attempts hear too, is about its last request
 		for _, later := range w.attempts[t.number:] {
-			if later.flow == t.flow && later.consent.since != 0 {
+			if later.flow == t.flow && later.consent.asked && later.consent.since != 0 {
 				t = later
 			}
 		}
 	}
-	t.flow.lapses++
 	if waited := w.now - t.consent.since; waited < w.plan.Approval.Wait-clockLag {
 		w.fail("%s.%d is told that it was not approved in time, after %v", t.flow.id, t.number, waited)
 	}

@@ -33,7 +33,6 @@ type workflow struct {
 
 	judged, unwanted, ghost bool // a person has seen it, and says no, or leaves it waiting
 	denied                  bool // a worker has been told of that no
-	lapses                  int  // its attempts that asked and then ran out of time
 
 	attempts  int
 	committed *run
