@@ -1,5 +1,5 @@
 # `make test` is all that CI runs.
-.PHONY: build test test-repro outside prerequisites postgres chromium spin lint generate peers mutants fuzz generated vulnerabilities
+.PHONY: build test test-stalls test-repro outside prerequisites postgres chromium spin lint generate peers mutants fuzz generated vulnerabilities
 
 install = GOBIN=$(CURDIR)/bin go install
 

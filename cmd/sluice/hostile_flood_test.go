@@ -1,7 +1,6 @@
 package main
 
 import (
-	"crypto/tls"
 	"encoding/binary"
 	"io"
 	"net/http"
@@ -9,8 +8,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"golang.org/x/net/http2"
 
 	"sluice/api"
 	"sluice/internal/transport/workstream"
@@ -23,14 +20,11 @@ func TestHostileIncompleteMessagesDoNotExhaustMemory(t *testing.T) {
 	r.found()
 	const size = 15 << 20
 	message := append(binary.BigEndian.AppendUint32([]byte{0}, size), make([]byte, size-1)...)
-	transport := &http2.Transport{TLSClientConfig: r.clientTLS()}
-	config := r.clientTLS().Clone()
-	config.NextProtos = []string{"h2"}
-	socket, err := tls.Dial("tcp", r.gateways[0], config)
+	transport := &http.Transport{TLSClientConfig: r.clientTLS(), Protocols: new(http.Protocols)}
+	transport.Protocols.SetHTTP2(true)
+	conn, err := transport.NewClientConn(t.Context(), "https", r.gateways[0])
 	r.must(err)
-	defer socket.Close()
-	conn, err := transport.NewClientConn(socket)
-	r.must(err)
+	defer conn.Close()
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for i := range 80 {
@@ -46,6 +40,9 @@ func TestHostileIncompleteMessagesDoNotExhaustMemory(t *testing.T) {
 			body.Close()
 		})
 		if _, err := sending.Write(message); err != nil {
+			if i == 0 {
+				t.Fatalf("not even one message could be sent: %v", err)
+			}
 			r.must(r.commitsWithin(0, time.Minute))
 			return
 		}
