@@ -12,7 +12,8 @@ The limit of four yeses applied only to runs with opaque reads or refusals, and 
 - **2575895625722** is this bug. An effect follows from a record that rivals never stop writing, so each yes commits only by chance.
 - **2791911519112** has added homes and a `record_memory` of 100 ms. The orderer forgot a lost deadlock's retry state with its outcome, before the caller was back. So no attempt took its turn, and one id lost 40 attempts.
 - **988493584132** has 24 workflows that each need one resource to themselves for 2 to 3 s, and a person who takes up to 3 s over requests that expire after 1 s. 33 requests expired, and each had cost a turn.
-  The queue moved all the time, and the work did not fit in two minutes. Some attempts also lost a deadlock after their yes, and had to ask again. **This is not fixed.**
+  The queue moved all the time, and the work did not fit in two minutes. Some attempts also lost a deadlock after their yes, and had to ask again.
+  **This cause is not fixed.** The seed now settles, after 110 s, only because other changes have sent it another way.
 
 ## Fix
 
