@@ -196,7 +196,7 @@ func (k *wildWorker) post(request *api.Request) <-chan *api.Response {
 }
 
 // ask may mutate a request, send it twice, or not wait for it. It returns nil if there is no response in time.
-func (k *wildWorker) ask(request *api.Request, patienceMs time.Duration) *api.Response {
+func (k *wildWorker) ask(request *api.Request, patienceMs int) *api.Response {
 	body := request.ProtoReflect().WhichOneof(request.ProtoReflect().Descriptor().Oneofs().Get(0))
 	if k.mutatesOneIn > 0 && oneIn(k.r, k.mutatesOneIn) && request.GetRegister() == nil {
 		request = proto.CloneOf(request)
@@ -215,7 +215,7 @@ func (k *wildWorker) ask(request *api.Request, patienceMs time.Duration) *api.Re
 	case response := <-responded:
 		k.count(fmt.Sprint(body.Name(), ": ", describeResponse(response)))
 		return response
-	case <-time.After(patienceMs * time.Millisecond):
+	case <-time.After(time.Duration(patienceMs) * time.Millisecond):
 		return nil
 	}
 }
@@ -416,7 +416,7 @@ func (k *wildWorker) commit(t *wildAttempt) (goOn bool) {
 	for range anyOf(r, 0, 0, 0, 1, 2) {
 		commit.Submissions = append(commit.Submissions, &api.SubmitRequest{Workflow: k.id(), Name: k.name(), InputJson: anyOf(r, "", "", "", "1")})
 	}
-	repair := k.ask(&api.Request{Body: &api.Request_Commit{Commit: commit}}, anyOf[time.Duration](r, 5, 100, 300)).GetCommit().GetRepair()
+	repair := k.ask(&api.Request{Body: &api.Request_Commit{Commit: commit}}, anyOf(r, 5, 100, 300)).GetCommit().GetRepair()
 	if repair == nil {
 		return oneIn(r, 8)
 	}
