@@ -155,11 +155,12 @@ func TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresInAnOutage(t *testing.T) 
 	t.Parallel()
 	c := startUnlessRefused(t, `lifetime = "forever"`, briefHold)
 	if c == nil {
-		return
+		t.Fatal("a hold that expires must be allowed")
 	}
 	c.shop.fail("/book", http.StatusTooManyRequests)
 	time.AfterFunc(8*time.Second, func() { c.shop.fail("/book", 0) })
 	c.allOrNothing([]string{"charge", "{'key':'ann','n':5}", "book", "{'key':'7'}"}, []string{"ann-5", "book 7"}, func() { time.Sleep(8 * time.Second) })
+	c.curl("GetOutcome", "{'workflow':'order'}").has("state", "COMMITTED")
 }
 
 // The service that has the hold is up all the time, so the hold could have been renewed.
@@ -168,12 +169,13 @@ func TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresBehindAnotherEffect(t *te
 	t.Parallel()
 	c := startUnlessRefused(t, `lifetime = "forever"`, briefHold)
 	if c == nil {
-		return
+		t.Fatal("a hold that expires must be allowed")
 	}
 	c.shop.fail("/mail", http.StatusTooManyRequests)
 	time.AfterFunc(8*time.Second, func() { c.shop.fail("/mail", 0) })
 	c.allOrNothing([]string{"charge", "{'key':'ann','n':5}", "mail", "{'key':'confirmed'}", "book", "{'key':'7'}"},
 		[]string{"ann-5", "mail confirmed", "book 7"}, func() { time.Sleep(8 * time.Second) })
+	c.curl("GetOutcome", "{'workflow':'order'}").has("state", "COMMITTED")
 }
 
 // Two people are shown one question. The first says yes, and the workflow ends. The second's no is taken without an error.
