@@ -10,6 +10,7 @@ import (
 	"sluice/internal/catalog"
 	"sluice/internal/gateway"
 	"sluice/internal/gateway/admission"
+	"sluice/internal/gateway/relay"
 	"sluice/internal/transport/auth"
 )
 
@@ -17,6 +18,7 @@ import (
 func overloadedServer() *server {
 	s := &server{admitter: &admitter{started: time.Now()}, gateway: &gateway.Gateway{Config: gateway.Config{Catalog: new(catalog.Catalog)}}}
 	s.gateway.Catalog().Runtime.MaxOpen = 1 << 20
+	s.gateway.Clock, s.gateway.Relay = relay.SystemClock{}, relay.New(relay.Config{Catalog: s.gateway.Catalog()})
 	for now := time.Duration(0); s.admitter.limit() == 0; now += admission.TickEvery {
 		for range 5 {
 			s.admitter.rules.Begin(now, "", func(time.Duration) {})

@@ -19,7 +19,7 @@ from record import now
 TOKENS = {"ann": ["worker", "--tools", "*"], "bob": ["worker", "--tools", "get,put,book"], "ops": ["operator"],
           "eye": ["viewer"], "few": ["worker", "--tools", "*", "--max-open", "2"]}
 ADMIN = ["GetStatus", "GetActivity", "ListLeases", "ListWorkflows", "ListParked", "ListResolutions"]
-PAGE = 'page = { service = "pager", request = { path = "/page" } }\n'
+PAGE = 'page = { service = "pager", resources = [], may_refuse = true, request = { path = "/page" } }\n'
 CHECKPOINT_S = 12  # a backup is "a few seconds old"
 REFUSAL_S, NEVER_S = 2, 1000
 
