@@ -10,13 +10,13 @@ from collections import Counter, defaultdict
 from pathlib import Path
 from types import SimpleNamespace
 
-HELD = {"note", "mail", "fax", "wire", "pay", "book", "h_set", "h_once"}
+HELD = {"note", "mail", "fax", "wire", "pay", "book", "h_set", "h_once", "h_pay"}
 REVERSIBLE = {"debit", "credit", "swap", "bump", "hold", "h_swap", "h_poke"}
 UNKEYED = {"fax", "h_poke", "h_once"}
-READS = {"get", "check", "pad_get", "count_get", "balance", "covers", "tally", "notes", "h_get", "pg_get", "pg_orders", "docs.get", "docs.find", "ask", "child", "spoil"}
-FIRST = {"s": 20, "a": 5000, "p": 40, "q": 20, "t": 0, "e": 0, "n": 0}
+READS = {"get", "safe_get", "check", "pad_get", "count_get", "balance", "covers", "tally", "notes", "h_get", "pg_get", "pg_orders", "docs.get", "docs.find", "ask", "child", "spoil"}
+FIRST = {"s": 20, "a": 5000, "p": 40, "q": 20, "f": 20, "t": 0, "e": 0, "n": 0}
 RULE_OF_KEY = {"a": "balances replay", "p": "balances replay", "d": "collections replay", "u": "collections replay", "e": "hosted functions replay",
-               "g": "the database replays", "q": "the database replays", "o": "the database replays"}
+               "j": "a deciding store replays", "f": "a deciding store replays", "g": "the database replays", "q": "the database replays", "o": "the database replays"}
 CODES = "UNSPECIFIED INVALID UNKNOWN_TOOL TOO_LARGE ID_REUSED NOT_FOUND SEALED REFUSED SERVICE_FAILED OVERLOADED LEASE_LOST DEADLINE DEADLOCK REQUESTED".split()
 CODES += "EXTERNAL_WRITE UNAVAILABLE DENIED REFUSED_AT_COMMIT SUSPENDED FAILED FORGOTTEN".split()
 # What the workload itself asks for. Any other ending that is not to be retried is the system's doing.
@@ -72,22 +72,22 @@ class World:
         """Makes a call, and returns what it must have been told."""
         key, n = args.get("key"), args.get("n")
         match tool:
-            case "get" | "pad_get" | "count_get" | "balance" | "docs.get":
+            case "get" | "safe_get" | "pad_get" | "count_get" | "balance" | "docs.get":
                 return self.get(key)
             case "check" | "covers":
                 return self.get(key) >= n or "refused"
-            case "put" | "pad_put" | "pad_delete":
+            case "put" | "safe_put" | "pad_put" | "pad_delete":
                 self.own[key] = args.get("value")
             case "docs.put" | "docs.delete":
                 self.put_document(key, args.get("value"))
             case "docs.find":
                 keys = sorted(self.get("=" + args["equals"] if "field" in args else "/" + args["prefix"][:-1], ()))
                 return [{"key": key, "value": self.get(key)} for key in keys[:args.get("limit")]]
-            case "take" | "debit" | "pg_take":
+            case "take" | "safe_take" | "debit" | "pg_take":
                 return self.add(key, -n, low=0)
             case "give":
                 return self.add(key, n, high=40)
-            case "credit" | "count_add" | "pg_give":
+            case "credit" | "count_add" | "pg_give" | "safe_give":
                 return self.add(key, n)
             case "tally" | "notes" | "h_get":
                 return {"n": self.get(key)}
@@ -104,6 +104,8 @@ class World:
                 return "held"
             case "book":
                 return "refused" if n % 11 == 10 else "held"
+            case "pay" | "h_pay":
+                return "no commit" if n % 11 == 10 and self.commits else "held"
             case "pg_orders":
                 return {"count": 1, "rows": [{"n": len(self.get(key, ()))}]}
             case "pg_order":
@@ -126,10 +128,18 @@ class World:
         self.own[key] = place
         return versions[place]
 
-    def wrong(self, calls):
-        """Replays a run, and returns the calls whose answers it does not give."""
-        found = []
-        for tool, args, told in calls:
+    def explains(self, calls):
+        trial = World(self.versions, self.values)
+        trial.own = dict(self.own)
+        return not trial.wrong({"calls": calls})
+
+    def wrong(self, trace):
+        """Replays a run, and returns the calls whose answers it does not give. Calls that were made at once may take effect in any order."""
+        found, calls, groups = [], list(trace["calls"]), dict(trace.get("groups", ()))
+        for i in range(len(calls)):
+            if end := groups.get(i):
+                calls[i:end] = next(filter(self.explains, itertools.permutations(calls[i:end])), calls[i:end])
+            tool, args, told = calls[i]
             if (due := self.answer(tool, args, told)) is not ANY and due != told:
                 found.append((tool, args, told, due))
         return found
@@ -239,7 +249,7 @@ class Check:
         watching, unproven = defaultdict(list), {}
 
         def prove(last, end):
-            wrong = World(versions, world.values).wrong(end["trace"]["calls"])
+            wrong = World(versions, world.values).wrong(end["trace"])
             if wrong:
                 unproven[end["call"]] = end["id"], wrong
                 key = wrong[0][1].get("key") or "find"
@@ -255,7 +265,7 @@ class Check:
             if "result" not in outcome:
                 break
             calls = outcome["result"]["calls"]
-            wrong = world.wrong(calls)
+            wrong = world.wrong(outcome["result"])
             for tool, args, _ in calls:
                 self.counts[RULE_OF_KEY.get(args.get("key", "d" if tool == "docs.find" else "-")[0], "records and tools replay")] += 1
                 if tool == "spoil":
@@ -265,11 +275,11 @@ class Check:
                 if "spoiled" in str(told):
                     self.rule("a function that raises writes nothing", False, outcome["id"])
             for (read, _, old), (write, args, _) in zip(calls, calls[1:]):
-                if write in ("put", "pg_put", "docs.put") and "n" in args["value"]:
+                if write in ("put", "safe_put", "pg_put", "docs.put") and "n" in args["value"]:
                     self.rule("a step is reused only for its own input", args["value"]["n"] == (old or {}).get("n", 0) + 1 and args["value"]["prev"] == (old or {}).get("by"), outcome["id"], old, args)
             for key, value in world.own.items():
-                if key[0] in "qo":
-                    self.rule("a broken constraint commits nothing", value <= 40 if key[0] == "q" else len(set(value)) == len(value), outcome["id"], key, value)
+                if key[0] in "qfo":
+                    self.rule("a broken constraint commits nothing", value <= 40 if key[0] != "o" else len(set(value)) == len(value), outcome["id"], key, value)
             changed = [*world.own, *(["find"] if any(key[0] in "=/" for key in world.own) else [])]
             world.keep()
             for last, end in [waiter for key in changed for waiter in watching.pop(key, ())]:
@@ -304,7 +314,7 @@ class Check:
         for outcome in self.commits:
             trace, before, booked = outcome["result"], None, None
             for tool, args, told in trace["calls"]:
-                if tool in ("put", "pad_put"):
+                if tool in ("put", "pad_put", "safe_put"):
                     written.add((args["key"], args["value"]["by"], args["value"].get("n")))
                 if told == "refused" or tool not in HELD | REVERSIBLE:
                     continue
@@ -326,10 +336,10 @@ class Check:
                     self.rule("each effect of a commit appears once", hold not in undos and effects[hold]["args"]["memo"] == args["memo"], "its hold was undone", effect)
                 if tool in HELD:
                     self.rule("nothing is released early", effect["arrived"] > trace["t1"], effect)
-                if tool in HELD - {"note", "pay"}:
+                if tool in HELD - {"note", "pay", "h_pay"}:
                     self.rule("effects go out in order", not before or before["t"] < effect["t"], "within a workflow", before, effect)
                     before = effect
-                if tool in ("mail", "note", "book", "h_set", "pay"):
+                if tool in ("mail", "note", "book", "h_set", "pay", "h_pay"):
                     self.rule("effects go out in order", args["key"] not in last or last[args["key"]]["t"] < effect["t"], "on one key", last.get(args["key"]), effect)
                     last[args["key"]] = effect
         for effect in effects.values():

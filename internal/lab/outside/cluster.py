@@ -4,6 +4,7 @@ import glob
 import json
 import os
 import random
+import re
 import shutil
 import socket
 import struct
@@ -69,7 +70,7 @@ class Cluster:
         self.words = {"IDLE": "30s", "MEMORY": "5s", "HOLD": "10m", "CLAIMS": "lazy", "LEDGER": "exact_bounds = true, may_refuse = true"} | (words or {})
         self.processes, self.commands, self.addresses, self.cuts = {}, {}, {}, {}
         self.groups, self.workers, self.lock, self.over = [], [], threading.RLock(), False
-        self.may_end = {"postgres"}
+        self.may_end, self.binary, self.env, self.headers = {"postgres"}, tools.binary, {}, {}
         folder.mkdir(parents=True)
         self.record = open(folder / "harness.jsonl", "ab", buffering=0)
 
@@ -90,7 +91,7 @@ class Cluster:
         return post(self.address("network") + "/link", {"source": source, "target": target, "address": self.address(target)}, 30)
 
     def ask(self, method, gateway=None, patience=3, **body):
-        return post(f"{self.address(gateway or random.choice(GATEWAYS))}/v1/{method}", body, patience)
+        return post(f"{self.address(gateway or random.choice(GATEWAYS))}/v1/{method}", body, patience, **self.headers)
 
     def insist(self, method, limit=60, **body):
         end = time.time() + limit
@@ -115,10 +116,16 @@ class Cluster:
     def database(self, address):
         return f"postgres://postgres@{address}/postgres?sslmode=disable"
 
-    def boot(self):
+    def configuration(self):
         text = (HERE / "sluice.toml").read_text()
         for word, value in self.words.items():
             text = text.replace(word, value)
+        return text
+
+    def boot(self):
+        text = self.configuration()
+        if "OLD_RELEASE" in self.env:  # which did not have these keys
+            text = re.sub(r"(?m)^may_refuse.*|(never_refuses|always_integer|exact_bounds|may_refuse) = true, ", "", text)
         (self.folder / "sluice.toml").write_text(text)
         self.run("network", self.tools.lab, "network", self.address("network"))
         self.run("services", self.tools.lab, "services", self.folder, self.address("services"), self.seed)
@@ -149,7 +156,7 @@ class Cluster:
         return ",".join(f"{name[-1]}={self.link(source, name)}" for name in members(group))
 
     def serve(self, name):
-        return [self.tools.binary, "serve", "--cluster", "check", "--replicas", self.peers(name, 0)]
+        return [self.binary, "serve", "--cluster", "check", "--replicas", self.peers(name, 0)]
 
     def boot_group(self, group):
         for name in members(group):
@@ -213,10 +220,11 @@ class Cluster:
     def start(self, *names):
         for name in names:
             command, env = self.commands[name]
+            own = {"GOMAXPROCS": "3", "PYTHONDONTWRITEBYTECODE": "1", "CLOCK_STEP": str(self.folder / f"{name}.step")}
             with open(self.folder / f"{name}.log", "ab") as output, self.lock:
                 if name not in self.processes and not self.over:
                     self.processes[name] = SPAWNER.submit(subprocess.Popen, ["setpriv", "--pdeathsig=KILL", *command], stdout=output, stderr=output,
-                                                          cwd="/", start_new_session=True, env=os.environ | env | {"GOMAXPROCS": "3", "PYTHONDONTWRITEBYTECODE": "1"}).result()
+                                                          cwd="/", start_new_session=True, env=os.environ | self.env | env | own).result()
 
     def signal(self, number, *names):
         for name in names:

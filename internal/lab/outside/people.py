@@ -11,14 +11,14 @@ UNKEYED = {"fax", "h_poke", "h_once"}
 class People:
     def __init__(self, cluster):
         self.c, self.rng, self.words, self.pool = cluster, random.Random(cluster.seed), {}, ThreadPoolExecutor(16)
-        self.cancelling, self.working, self.desk = True, True, threading.Lock()
+        self.cancelling, self.working, self.desk, self.pace = True, True, threading.Lock(), 0.3
         for duty in (self.approve, self.answer, self.cancel, self.resolve, self.retry):
             threading.Thread(target=self.repeat, args=[duty], daemon=True).start()
 
     def repeat(self, duty):
         while self.working and not self.c.over:
             duty()
-            time.sleep(0.3)
+            time.sleep(self.pace)
 
     @contextmanager
     def away(self):

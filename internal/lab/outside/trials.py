@@ -5,10 +5,12 @@ import subprocess
 import threading
 import time
 import traceback
+from signal import SIGCONT, SIGSTOP, SIGTERM
 
+import builds
 import probes
 from cluster import GATEWAYS, Cluster, members, until
-from faults import Gateways, OneAtATime, Replicas, Services, Starved, Workers
+from faults import Clocks, Gateways, OneAtATime, Replicas, Services, Starved, Workers
 from people import People
 
 WORKERS = ["go1", "go2", "go3", "py1", "ts1"]
@@ -85,7 +87,7 @@ def database(c, seconds):
     """The collections are in PostgreSQL, and most workflows are decided there."""
     load(c, 250, 0.005, postgres=0.8, RecordsInPostgres=True)
     side_by_side(c, seconds, Replicas(c, 0, rest=(6, 14)), Gateways(c), Workers(c, rest=(2, 6)),
-                 Services(c, 0.005, ["kill", "kill", "pause", "end_sessions", "end_sessions", "outage"], rest=(3, 8)))
+                 Services(c, 0.005, ["kill", "kill", "pause", "end_sessions", "end_sessions", "outage", "alter", "alter"], rest=(3, 8)))
 
 
 def crowded(c, seconds):
@@ -120,6 +122,96 @@ def power(c, seconds):
     side_by_side(c, seconds, Replicas(c, 0, menu, rest=(6, 12)), added_home(c, 1, 0.4, menu=menu, rest=(6, 12)))
 
 
+def waits(c, seconds):
+    """Half of the workflows wait for a slow person, while others change what they have read."""
+    load(c, 120, 0.002, keys=400, waits=0.4)
+    c.people.pace = 1
+    side_by_side(c, seconds, Replicas(c, 0, rest=(6, 14)), Gateways(c, rest=(3, 8)), Workers(c, rest=(3, 8)), Services(c, 0.002, rest=(8, 20)))
+
+
+def holds(c, seconds):
+    """Holds last for 6 s, and the purchases wait behind services that are down for longer. The venue is always up."""
+    load(c, 150, 0, keys=1500)
+    c.services("/control", holdLifetime=6)
+    side_by_side(c, seconds, Services(c, 0, ["outage"], down=["post", "post", "shop", "host", "vault"], rest=(1, 4)), added_home(c, 1, 0.5, menu=["kill"], rest=(5, 10)),
+                 Replicas(c, 0, ["kill", "restart", "kill_all"], rest=(6, 12)), Gateways(c, ["kill", "restart"], rest=(3, 8)), Workers(c, ["kill"], rest=(3, 8)))
+
+
+def clocks(c, seconds):
+    """The time of day steps on one node at a time."""
+    c.binary = builds.with_steppable_clock(c)
+    load(c, 250, 0.005)
+    side_by_side(c, seconds, Clocks(c, rest=(1, 3)), added_home(c, 1, 0.4, menu=["hand_around"], rest=(20, 30)), Services(c, 0.005, ["outage"], rest=(4, 8)))
+
+
+def upgrade(c, seconds):
+    """A cluster of the last release, with a home, is upgraded node by node. Two nodes are put back first."""
+    old = builds.last_release(c)
+    c.binary, c.env = old, {"OLD_RELEASE": "1"}
+    load(c, 200, 0.001, without=["h_pay", "overlap", "safe_skew", "unkeyed"])  # the last release lacks the first, and has known bugs in the others
+    c.boot_group(1)
+    rng, nodes = random.Random(c.seed), [*members(0), *members(1), *GATEWAYS, "local"]
+    rng.shuffle(nodes)
+
+    def replace(name, binary):
+        c.log("fault", lane="upgrade", fault="restart")
+        c.kill(name, number=SIGTERM)
+        c.commands[name][0][0] = str(binary)
+        c.start(name)
+        up = until(lambda: c.caught_up(name) if name[0] in "rh" else c.cli("ready", c.address(name))[0], 60, 0.3)
+        c.judge("an upgrade can be made under load", up, [name, c.tail(name)])
+        time.sleep(seconds / 30)
+
+    for name, binary in [*((name, c.tools.binary) for name in nodes[:6]), *((name, old) for name in nodes[:2])]:
+        replace(name, binary)
+    for gateway in GATEWAYS:
+        c.judge("an upgrade can be made under load", not c.cli("upgrade", "finish", "--gateway", c.address(gateway))[0], f"{gateway} said that it had finished, while some nodes were old")
+    for name in nodes[:2] + nodes[6:]:
+        replace(name, c.tools.binary)
+    c.log("fault", lane="upgrade", fault="finish")
+    c.judge("an upgrade can be made under load", *c.cli("upgrade", "finish", "--gateway", c.address("g1")))
+    c.env = {}
+    for name in c.workers:
+        c.kill(name)
+        c.start(name)
+        time.sleep(1)
+    time.sleep(3)
+    c.services("/plan", without=[])
+    side_by_side(c, seconds / 3, Replicas(c, 0, ["kill", "wipe", "kill_all"]), Gateways(c, ["kill", "restart"]))
+
+
+def overload(c, seconds):
+    """The leader has a quarter of its CPU time, under far more load than it can take. A plain caller goes on beside the SDKs."""
+    load(c, 5000, 0, postgres=0, keys=50000, without=["register", "together", "document", "fax", "unkeyed", "approval"])
+    c.services("/plan", rates={"python": 2, "typescript": 2})
+    leases, refusals = lambda: {lease["id"]: lease["worker"] for lease in c.insist("ListLeases").get("leases", [])}, []
+    before, leader = leases(), c.leader(0)
+
+    def throttle(end):
+        c.log("fault", lane="orderer", fault="throttle")
+        while time.time() < end:
+            c.signal(SIGSTOP, leader)
+            time.sleep(0.03)
+            c.signal(SIGCONT, leader)
+            time.sleep(0.01)
+
+    def call(end):
+        while time.time() < end:
+            id = f"plain-{random.random()}"
+            answers, last = c.workflow(id, [("get", {"key": "r" + id}), ("tally", {"key": "t" + id})], patience=30)
+            if not answers:
+                refusals.append(last)
+                c.judge("an overload refuses only new work", last.get("code") == "OVERLOADED" and last.get("retryable") and last.get("retry_after_ms"), last)
+            elif refusals:
+                c.judge("an overload refuses only new work", not any("failed" in answer for answer in answers) and probes.state(last) == "COMMITTED", [answers, last])
+            time.sleep(0.1)
+
+    side_by_side(c, min(seconds, 30), throttle, *[call] * 8)
+    if refusals:
+        after = leases()
+        c.judge("an overload costs no lease", before.keys() <= after.keys(), [before[id] for id in before.keys() - after.keys()])
+
+
 TRIALS = {
     "single": (single, {}),
     "chaos": (chaos, {}),
@@ -132,6 +224,11 @@ TRIALS = {
     "starved": (starved, {"words": {"IDLE": "5s"}}),
     "ordered": (ordered, {"words": {"CLAIMS": "begin"}}),
     "power": (power, {"power": True}),
+    "waits": (waits, {}),
+    "holds": (holds, {"words": {"HOLD": "6s"}}),
+    "clocks": (clocks, {}),
+    "upgrade": (upgrade, {}),
+    "overload": (overload, {}),
     **probes.PROBES,
 }
 

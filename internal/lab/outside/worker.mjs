@@ -20,7 +20,7 @@ function send(path, body, key = "") {
   return new Promise((resolve, reject) => {
     const options = { method: body ? "POST" : "GET", headers: { "Idempotency-Key": key }, timeout: 1500 };
     const sent = request(`http://${services}${path}`, options, (reply) => text(reply).then((answer) => {
-      if (reply.statusCode === 422) throw new sluice.Refused("no");
+      if (reply.statusCode === 422) throw new sluice.Refused("refused on purpose");
       if (reply.statusCode === 503) throw new sluice.Retry("busy", 50);
       if (reply.statusCode !== 200) throw new Error(`status ${reply.statusCode}`);
       return JSON.parse(answer);
@@ -40,6 +40,7 @@ const hosted = {
   h_poke: app.reversible("h_poke", Change, post("/bare/h_poke"), { ...bare, undo: post("/bare/undo") }),
   h_once: app.irreversible("h_once", Change, post("/bare/h_once"), { ...bare, neverRefuses: true }),
 };
+if (!process.env.OLD_RELEASE) hosted.h_pay = app.irreversible("h_pay", Change, post("/host/h_pay"), { ...cell, dedupe: "key", remembersRefusals: true, decides: true });
 const docs = app.records("docs", z.looseObject({ owner: z.string().optional() }), { index: ["owner"] });
 const useDocs = app.transactional("use_docs", z.any(), async ({ tool, args }) => {
   if (tool === "docs.get") return structuredClone((await docs.get(args.key)) ?? null);
@@ -102,7 +103,10 @@ async function interpret(way, job, callId = "") {
       await call(tool, args);
       if (refused && op.must) throw new Declined(trace);
     } else if (op.do === "together") {
-      for (const { status, reason } of await Promise.allSettled(op.ops.map((each) => call(each.tool, each.args)))) if (status === "rejected") throw reason;
+      const first = trace.calls.length;
+      const made = op.ops.map(({ tool, args, fresh: renamed }) => call(tool, renamed ? { ...args, memo: `${args.memo}~${fresh}` } : args));
+      for (const { status, reason } of await Promise.allSettled(made)) if (status === "rejected") throw reason;
+      (trace.groups ??= []).push([first, trace.calls.length]);
     } else if (op.do === "update") {
       const old = await call(tool + "get", { key });
       seen = old?.n ?? 0;

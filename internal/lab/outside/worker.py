@@ -2,6 +2,7 @@
 import asyncio
 import json
 import logging
+import os
 import random
 import secrets
 import sys
@@ -34,7 +35,7 @@ def post(path, **body):
     try:
         return {"n": 0} | send(path, body, sluice.idempotency_key())
     except urllib.error.HTTPError as error:
-        raise {422: sluice.Refused("no"), 503: sluice.Retry(after=0.05)}.get(error.code, error) from None
+        raise {422: sluice.Refused("refused on purpose"), 503: sluice.Retry(after=0.05)}.get(error.code, error) from None
 
 
 @app.read(**CELL)
@@ -71,6 +72,12 @@ def h_poke(key: str, n: int, memo: str) -> dict:
 @app.irreversible(dedupe="none", resources=[], never_refuses=True, timeout=3)
 def h_once(key: str, n: int, memo: str) -> dict:
     return post("/bare/h_once", key=key, n=n, memo=memo)
+
+
+if not os.environ.get("OLD_RELEASE"):
+    @app.irreversible(dedupe="key", remembers_refusals=True, decides=True, **CELL)
+    def h_pay(key: str, n: int, memo: str) -> dict:
+        return post("/host/h_pay", key=key, n=n, memo=memo)
 
 
 class Declined(Exception):
@@ -118,7 +125,7 @@ class ThroughApp:
     async def call(self, tool, args):
         if tool.startswith("h_"):
             value = await sluice.to_thread(globals()[tool], **args)
-            return sluice.Placeholder(value) if tool in ("h_set", "h_once") else value
+            return sluice.Placeholder(value) if tool in ("h_set", "h_once", "h_pay") else value
         return await use_docs(tool, args)
 
     async def think(self, given, ms, result):
@@ -165,9 +172,11 @@ async def interpret(way, job, call_id=""):
             if refused and op.get("must"):
                 raise Declined(trace)
         elif op["do"] == "together":
-            for failure in await asyncio.gather(*(call(each["tool"], **each["args"]) for each in op["ops"]), return_exceptions=True):
+            first, renamed = len(trace["calls"]), lambda each: {"memo": f"{each['args']['memo']}~{fresh}"} if each.get("fresh") else {}
+            for failure in await asyncio.gather(*(call(each["tool"], **each["args"] | renamed(each)) for each in op["ops"]), return_exceptions=True):
                 if isinstance(failure, BaseException):
                     raise failure
+            trace.setdefault("groups", []).append([first, len(trace["calls"])])
         elif op["do"] == "update":
             old = await call(tool + "get", key=key)
             seen = (old or {}).get("n", 0)

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,6 +18,7 @@ import (
 
 const (
 	firstStock   = 20
+	mostStock    = 40
 	firstBalance = 5000
 	poorBalance  = 40
 	silence      = 2 * time.Second // longer than the time-out in sluice.toml
@@ -76,6 +78,11 @@ func services(args []string) {
 	locked("/control", func(body []byte) any { return json.Unmarshal(body, &w.settings) })
 	locked("/plan", func(body []byte) any { return json.Unmarshal(body, &plan.mix) })
 	locked("/next", plan.next)
+	locked("/enter", func(body []byte) any { // another program's entry on an account
+		var entry change
+		json.Unmarshal(body, &entry)
+		return w.enter(entry.Key, entry.N)
+	})
 	locked("/settle", w.settle)
 	locked("/state", func([]byte) any {
 		w.log.Flush()
@@ -162,6 +169,14 @@ func (w *world) answer(r *http.Request, service string, body object, arrived flo
 		return reply{200, object{"n": w.counters[key]}}
 	case op == "store":
 		return w.store(body["writes"].([]any))
+	case op == "decide":
+		key = body["key"].(string)
+		if _, ok := w.answers[service+key]; !ok {
+			verdict := w.decide(body["steps"].([]any))
+			verdict["key"] = key
+			w.answers[service+key] = reply{200, verdict}
+		}
+		return w.answers[service+key]
 	case service == "fax" || service == "bare":
 		return w.apply(op, body, arrived)
 	case service == "post":
@@ -179,13 +194,13 @@ func (w *world) answer(r *http.Request, service string, body object, arrived flo
 	return w.answers[key]
 }
 
-// record gives stock (s), accounts (a) and poor accounts (p) their first values.
+// record gives stock (s and f), accounts (a) and poor accounts (p) their first values.
 func (w *world) record(key string) versioned {
 	if stored, ok := w.records[key]; ok {
 		return stored
 	}
-	if first, ok := map[byte]int{'s': firstStock, 'a': firstBalance, 'p': poorBalance}[key[0]]; ok {
-		return versioned{first, 1}
+	if first, ok := map[byte]int{'s': firstStock, 'f': firstStock, 'a': firstBalance, 'p': poorBalance}[key[0]]; ok {
+		return versioned{float64(first), 1}
 	}
 	return versioned{}
 }
@@ -211,6 +226,45 @@ func (w *world) store(writes []any) reply {
 	return reply{200, object{"ok": true}}
 }
 
+// decide applies a workflow's steps wholly or not at all, as docs/services.md asks. It refuses to hold more than mostStock.
+func (w *world) decide(steps []any) object {
+	own, written := object{}, []object{}
+	for i, each := range steps {
+		step := each.(object)
+		key := step["key"].(string)
+		found, ok := own[key]
+		if !ok {
+			found = w.record(key).Value
+		}
+		value, stale := step["value"], object{"verdict": "stale", "step": i + 1, "found": found}
+		switch step["op"] {
+		case "expect":
+			if !reflect.DeepEqual(found, value) {
+				return stale
+			}
+			continue
+		case "check", "add":
+			sum := number(found) + number(step["amount"])
+			within := (step["min"] == nil || sum >= number(step["min"])) && (step["max"] == nil || sum <= number(step["max"]))
+			if _, isObject := found.(object); (within && !isObject) != (step["granted"] == true) {
+				return stale
+			} else if step["op"] == "check" || step["granted"] != true {
+				continue
+			} else if sum > mostStock {
+				return object{"verdict": "refused", "step": i + 1, "reason": "refused on purpose"}
+			}
+			value = float64(sum)
+		}
+		own[key], written = value, append(written, object{"key": key, "value": value})
+	}
+	for _, write := range written {
+		key := write["key"].(string)
+		w.records[key] = versioned{write["value"], w.record(key).Version + 1}
+		w.note("write", write)
+	}
+	return object{"verdict": "accepted"}
+}
+
 func (w *world) enter(key string, amount int) bool {
 	old := w.record(key)
 	if number(old.Value)+amount < 0 {
@@ -231,7 +285,7 @@ func (w *world) apply(tool string, args object, arrived float64) reply {
 		return reply{504, object{}}
 	}
 	switch tool {
-	case "hold", "pay", "h_swap":
+	case "hold", "pay", "h_swap", "h_pay":
 		if n%11 == 10 {
 			return reply{422, object{"why": "no"}}
 		}

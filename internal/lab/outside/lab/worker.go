@@ -33,6 +33,8 @@ type trace struct {
 	T0    float64 `json:"t0"`    // when its first call was answered
 	T1    float64 `json:"t1"`    // when it returned
 	Calls [][]any `json:"calls"`
+	// Groups has the bounds in Calls of each set of calls that were made at once.
+	Groups [][2]int `json:"groups,omitempty"`
 }
 
 type declined struct{ trace }
@@ -83,7 +85,7 @@ func declare(app *client.App, services string) {
 		status, err := send(services+path, client.IdempotencyKey(ctx), body, &r)
 		switch status {
 		case 422:
-			err = client.Refuse("no", nil)
+			err = client.Refuse("refused on purpose", nil)
 		case 503:
 			err = client.Retry("busy", 50*time.Millisecond)
 		}
@@ -108,6 +110,9 @@ func declare(app *client.App, services string) {
 	client.Irreversible(app, client.Tool{Name: "h_set", Resources: cell, Timeout: timeout, Keyed: true, NeverRefuses: true}, doing("/host/h_set"))
 	client.Reversible(app, client.Tool{Name: "h_poke", Resources: []string{}, Timeout: timeout, Unkeyed: true}, doing("/bare/h_poke"), undoing("/bare/undo"))
 	client.Irreversible(app, client.Tool{Name: "h_once", Resources: []string{}, Timeout: timeout, Unkeyed: true, NeverRefuses: true}, doing("/bare/h_once"))
+	if os.Getenv("OLD_RELEASE") == "" {
+		client.Irreversible(app, client.Tool{Name: "h_pay", Resources: cell, Timeout: timeout, Keyed: true, RemembersRefusals: true, Decides: true}, doing("/host/h_pay"))
+	}
 	client.NewRecords[object](app, client.Collection{Name: "docs", Index: []string{"owner"}})
 }
 
@@ -182,6 +187,9 @@ func interpret(ctx context.Context, tx *client.Tx, j job, by, callID string) (t 
 			made, failures := make([][]any, len(o.Ops)), make([]error, len(o.Ops))
 			var group sync.WaitGroup
 			for i, each := range o.Ops {
+				if each.Args = maps.Clone(each.Args); each.Fresh {
+					each.Args["memo"] = fmt.Sprint(each.Args["memo"], "~", fresh)
+				}
 				group.Go(func() {
 					var value any
 					value, failures[i] = client.Call[any](ctx, tx, each.Tool, each.Args)
@@ -192,6 +200,7 @@ func interpret(ctx context.Context, tx *client.Tx, j job, by, callID string) (t 
 				})
 			}
 			group.Wait()
+			t.Groups = append(t.Groups, [2]int{len(t.Calls), len(t.Calls) + len(made)})
 			t.Calls, err = append(t.Calls, made...), cmp.Or(failures...)
 		case "update":
 			old, _ := call(o.Tool+"get", object{"key": o.Key}).(object)
