@@ -264,6 +264,7 @@ func (t *Attempt) review(ctx context.Context) (repair *api.Repair, err error) {
 func (t *Attempt) answerAgain(ctx context.Context, told []tag) (*api.Repair, error) {
 	repair := &api.Repair{Answers: make([]*api.Answer, len(t.calls))}
 	var unknown []*Call
+	alike := 0 // how many of the changes need no repair by themselves
 	t.futileRepairs.newValue = false
 	for i, c := range t.calls {
 		if told[i].kind() == failedTag {
@@ -276,16 +277,16 @@ func (t *Attempt) answerAgain(ctx context.Context, told []tag) (*api.Repair, err
 		var answer *api.Answer
 		if !slices.ContainsFunc(unknown, c.overlaps) {
 			var err error
-			if answer, err = t.resolveAgain(ctx, c, len(repair.Changes) == 0); err != nil {
+			if answer, err = t.resolveAgain(ctx, c, len(repair.Changes) == alike); err != nil {
 				return nil, err
 			}
-		}
-		if t.refusedAgain(c, told[i], answer) {
-			told[i] = tag(answer.Tag)
 		}
 		if answer == nil || tag(answer.Tag) != told[i] {
 			repair.Changes = append(repair.Changes, c.change(answer))
 			t.futileRepairs.newValue = t.futileRepairs.newValue || answer != nil
+			if t.answeredAlike(c, told[i], answer) {
+				alike++
+			}
 		}
 		if answer == nil {
 			unknown, repair.Answers[i] = append(unknown, c), &api.Answer{}
@@ -294,6 +295,9 @@ func (t *Attempt) answerAgain(ctx context.Context, told []tag) (*api.Repair, err
 		t.noteAnswer(c, answer, tag(answer.Tag) == told[i])
 		t.tell(c, tag(answer.Tag))
 		repair.Answers[i] = answer
+	}
+	if len(repair.Changes) == alike {
+		repair.Changes = nil
 	}
 	return repair, nil
 }

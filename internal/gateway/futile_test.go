@@ -121,3 +121,39 @@ func TestWhatADeciderStoredIsRememberedThoughThePutHasAFreshRequestID(t *testing
 		r.want("the value as stored", a.call("get", "x", 0), 2)
 	})
 }
+
+// numbering is a service whose answer to each swap has another id.
+type numbering struct {
+	*company
+	swaps int
+}
+
+func (n *numbering) Send(ctx context.Context, deadline time.Time, c *driver.Call) driver.Answer {
+	answer := n.company.Send(ctx, deadline, c)
+	if c.Tool.Name == "swap" {
+		n.swaps++
+		answer.Value = fmt.Appendf(nil, `{"id":%d}`, n.swaps)
+	}
+	return answer
+}
+
+// The read can be repeated only once the swap has been undone, and the swap that is made again has another id.
+func TestADeclineEndsThoughItsReadLiesUnderACallWithAFreshRequestID(t *testing.T) {
+	const tools = `swap = { service = "company", tier = "reversible", resources = ["customer/{key}"], request = { path = "/" }, undo = { path = "/" } }`
+	for _, limit := range []int64{0, 10} { // under which the charge is accepted, or refused
+		onRig(t, tools, func(r *rig) {
+			r.gateway.Relay.Reconfigure(r.gateway.Catalog(), map[string]driver.Driver{"company": &numbering{company: r.company}})
+			r.dailyLimit = limit
+			r.move("ann", 100)
+			a, end := r.begin("a"), "REPAIR"
+			for end == "REPAIR" {
+				a.call("profile", "ann", 0)
+				a.callFresh("swap", "ann", 1)
+				a.callFresh("charge", "ann", 50)
+				end = a.decline()
+			}
+			r.want("the end", end, "ABORTED REQUESTED")
+			r.want("the runs", a.run, 2)
+		})
+	}
+}

@@ -101,11 +101,12 @@ func (t *Attempt) recheck(ctx context.Context, reason string) (recheckStep, erro
 	return reviewAgain, t.withdraw(ctx, nil, func(p *wire.PendingCall) bool { return refusals[p] })
 }
 
-// refusedAgain reports whether the gateway has repeated a refused call of a declining run, and
-// got another refusal. Its words may differ, as when they hold an id that the service gives each request.
-func (t *Attempt) refusedAgain(c *Call, told tag, answer *api.Answer) bool {
-	byService := c.reversible != nil && (c.Op == nil || c.refusedByService)
-	return t.declining && t.remaking && byService && told.kind() == refusedTag && answer.GetKind() == api.Answer_REFUSED
+// answeredAlike reports whether the gateway has made a reversible call of a declining run again, and got the same yes or no.
+// The rest of the answer may differ, as when it holds an id that the service gives each request. The first answer
+// was still true when the pass began, since the call then had its resources, and the decline rests on that moment.
+func (t *Attempt) answeredAlike(c *Call, told tag, answer *api.Answer) bool {
+	remade := t.declining && t.remaking && t.rechecks.passes > 1 && c.reversible != nil
+	return remade && answer != nil && tag(answer.Tag).kind() == told.kind()
 }
 
 // readStands makes an opaque read again, and reports whether it gets the result that it had. It need not queue

@@ -1,0 +1,25 @@
+# A decline was never validated if its read lay under its own call
+
+## How it showed
+
+After the fix of [decline-never-ends](decline-never-ends.md), the outside check ran a workflow that read a resource, changed it reversibly with a fresh request id, made a debit, and gave up.
+With no fault and no rival it made some sixty calls and undos, and was parked when it should have failed.
+
+## Cause
+
+To repeat the read, the gateway undoes the later calls and makes them again. The service gave the new call another id, which counted as a changed answer. So the function ran again, and its new calls needed another pass.
+
+## Fix
+
+When the gateway makes a declining run's calls again, only each yes or no must be the same. The first answers were true when the pass began, since their calls then had their resources, and the reads are checked on both sides of that moment.
+If anything else needs a repair, the function is told of these answers too.
+
+A later call that the service refuses once its earlier id is gone still needs a repair on each pass. Such a workflow is parked after five attempts.
+
+## Tests
+
+`TestADeclineEndsThoughItsReadLiesUnderACallWithAFreshRequestID` in `internal/gateway`, and the trial `shapes` of the outside check.
+
+## Cost
+
+None.
