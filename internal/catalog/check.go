@@ -57,7 +57,7 @@ func (c *Catalog) Warnings() (warnings []string) {
 		if tool.Tier == Reversible && len(tool.CommutesWith) > 0 {
 			warn("Sluice cannot check that its calls, undos and answers commute; if they do not, an aborted workflow can change a committed one")
 		}
-		if tool.op != nil && tool.op.entry && tool.op.min == nil && !tool.Records.SoleWriter && tool.Records.undoRefusal != neverRefuses {
+		if tool.op != nil && tool.op.isCredit() && !tool.Records.SoleWriter && tool.Records.undoRefusal != neverRefuses {
 			warn("another program can spend this credit before its workflow commits, and nothing can then take it back")
 		}
 		if tool.op != nil && tool.op.entry && tool.op.min == nil && (tool.op.fee.argument != "" || tool.op.fee.constant > 0) {

@@ -71,13 +71,16 @@ func parseOperation(t *table, tool *Tool) *operation {
 // checkEntry refuses a debit without a bound, which could commit on a credit that never does.
 func (o *operation) checkEntry(t *table, tool *Tool) {
 	o.entry = true
-	negative := o.amount != nil && o.amount.constant < 0
-	if o.negate != negative && o.min == nil {
+	if o.isCredit() {
+		o.parseCeiling(t, tool)
+	} else if o.min == nil {
 		t.failf("min", "a debit needs the balance below which the service refuses it, such as 0")
 	}
-	if o.negate == negative {
-		o.parseCeiling(t, tool)
-	}
+}
+
+// isCredit reports whether it is an entry that adds to a balance. Such an entry may have a min too, for its fee.
+func (o *operation) isCredit() bool {
+	return o.entry && o.negate == (o.amount != nil && o.amount.constant < 0)
 }
 
 // parseCeiling has no default. Under an undeclared ceiling, a credit could commit on the room

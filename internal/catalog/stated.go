@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"sluice/internal/transport/wire"
 )
 
 // Silence is not taken for safety. A tool that changes something must state how it can be refused, how it
@@ -45,11 +47,16 @@ func parseRefusal(t *table, neverKey string) refusal {
 func (r *Records) HasNoHiddenBounds() bool { return r.exactBounds || r.undoRefusal == neverRefuses }
 
 // CheckStated returns one error that names all that the file leaves unstated, each line starting with name.
-// It passes over retired tools, which nobody can call, and over the functions that workers have declared.
+// It passes over the tools that nobody can call any more, and over the functions that workers have declared.
 func (c *Catalog) CheckStated(name string) error {
 	var missing []string
+	holds := map[*Tool]bool{} // a retired hold is still called for its tool
+	for _, tool := range c.Tools {
+		holds[tool.Hold] = holds[tool.Hold] || !tool.Retired
+	}
 	for _, tool := range inOrder(c.Tools) {
-		if tool.Retired || tool.Unlisted || tool.Tier == Read || tool.Service.Driver == DriverWorker {
+		isFunction := tool.Service.Name == wire.HostedService(tool.Name)
+		if tool.Retired && !holds[tool] || tool.Unlisted || tool.Tier == Read || isFunction {
 			continue
 		}
 		for _, line := range tool.unstated() {
@@ -77,7 +84,7 @@ func (t *Tool) unstated() (missing []string) {
 	tool, service := "tools."+t.Name, "services."+t.Service.Name
 	switch records := t.Records; {
 	case records != nil && records.Account:
-		if t.op.min == nil && !records.SoleWriter && records.undoRefusal == unstated {
+		if t.op.isCredit() && !records.SoleWriter && records.undoRefusal == unstated {
 			add("records."+records.Name, "must say what happens if another program spends a credit before its workflow aborts: "+
 				"sole_writer = true if no other program makes entries, or never_refuses_undo = true if the service takes every "+
 				"reversal, whatever the balance. Or pay the credit with an irreversible tool, after the commit. %s", orMayRefuse)
@@ -132,13 +139,14 @@ func (m Merge) CheckStatedFunctions() error {
 	var missing []string
 	for _, f := range m.Functions {
 		name := describeTool(f).Path()
-		if f.NeverRefuses && f.MayRefuse || (f.NeverRefuses || f.MayRefuse) && f.Tier != Irreversible.String() {
+		held := f.Tier == Irreversible.String() || f.Tier == Bufferable.String()
+		if f.NeverRefuses && f.MayRefuse || (f.NeverRefuses || f.MayRefuse) && !held {
 			missing = append(missing, name+": an irreversible function has one of decides, never_refuses and may_refuse, and any other has none")
 		}
 		if f.Tier == Read.String() {
 			continue
 		}
-		if f.Tier == Irreversible.String() && !f.NeverRefuses && !f.MayRefuse {
+		if held && !f.NeverRefuses && !f.MayRefuse {
 			missing = append(missing, name+": must say how it can be refused: decides, so that its workflow commits only if it "+
 				"succeeds, or never_refuses if it takes every call. Or make it reversible. If none of these is possible, may_refuse "+
 				"accepts that a refusal is parked while the rest of its workflow stands")

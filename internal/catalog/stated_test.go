@@ -48,6 +48,8 @@ func TestEachStatementIsAskedFor(t *testing.T) {
 		{keyedService, heldTool + none + "never_refuses = true", nil},
 		{keyedService, heldTool + none + "decides = true", nil},
 		{keyedService, heldTool + none + "hold = 'h'\n" + holdTool, nil},
+		{plainService, heldTool + none + "dedupe = 'none'\nhold = 'h'\n" + holdTool + "retired = true", []string{dedupes}}, // it is still called
+		{plainService, heldTool + "retired = true\nhold = 'h'\n" + holdTool + "retired = true", nil},
 		{keyedService, heldTool + none + "tier = 'bufferable'", []string{refused}},
 		{keyedService + "never_refuses = true", heldTool + none + "tier = 'bufferable'", nil},
 		{keyedService + "never_refuses = true", heldTool + none, []string{refused}},
@@ -55,6 +57,8 @@ func TestEachStatementIsAskedFor(t *testing.T) {
 		{plainService + "may_refuse = true", storeTool + "store.path = '/'", nil},
 		{plainService + "decide.path = '/'", storeTool, nil},
 		{keyedService, creditTool + "exact_bounds = true", []string{"records.r: must say what happens if another program spends a credit"}},
+		{keyedService, strings.Replace(creditTool, "max =", "min = 0\nmax =", 1), []string{"records.r: must say what happens if another program spends a credit"}},
+		{keyedService, strings.Replace(creditTool, "max = inf", "min = 0\nnegate = true", 1), nil},
 		{keyedService, creditTool + "sole_writer = true", nil},
 		{keyedService, creditTool + "never_refuses_undo = true", nil},
 		{smtpService, smtpTool, []string{refused, dedupes}},
@@ -122,5 +126,29 @@ func TestContraryStatementsThatAnOldGatewayStoredStillLoad(t *testing.T) {
 		if MergeDeclarations(nil, declarations, true).CheckStatedFunctions() == nil {
 			t.Errorf("a worker may declare %v", function)
 		}
+	}
+}
+
+// No SDK declares this tier, but the API has it.
+func TestABufferableFunctionMustSayHowItCanBeRefused(t *testing.T) {
+	function := &api.ToolDeclaration{Name: "f", Tier: "bufferable", Keyed: true, NoResources: true}
+	check := MergeDeclarations(nil, []*api.Declaration{{Kind: &api.Declaration_Tool{Tool: function}}}, true).CheckStatedFunctions
+	if err := check(); !strings.Contains(fmt.Sprint(err), "must say how it can be refused") {
+		t.Errorf("got %v", err)
+	}
+	function.NeverRefuses = true
+	if err := check(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFilesToolOnAFunctionsServiceMustBeStated(t *testing.T) {
+	declarations := []*api.Declaration{{Kind: &api.Declaration_Tool{Tool: &api.ToolDeclaration{Name: "f", Tier: "irreversible"}}}}
+	c, err := ParseWith("f", []byte("[tools.t]\nservice = 'hosted:f'"), declarations)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := fmt.Sprint(c.CheckStated("f")); !strings.Contains(err, "tools.t: must say how it can be refused") || strings.Contains(err, "tools.f") {
+		t.Errorf("got %v", err)
 	}
 }

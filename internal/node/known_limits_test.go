@@ -15,19 +15,13 @@ import (
 
 	"sluice/api"
 	"sluice/client"
-	"sluice/internal/catalog"
 	"sluice/internal/replica"
 )
 
-// startUnlessRefused launches a cluster with changes to its configuration. It returns nil if that is refused,
-// which is one way to keep a promise.
-func startUnlessRefused(t *testing.T, changes ...string) *cluster {
+// startWithBriefHold launches a cluster whose hold lasts 6 s.
+func startWithBriefHold(t *testing.T) *cluster {
 	c := prepare(t)
-	var err error
-	if c.config.Catalog, err = catalog.Parse("sluice.toml", []byte(strings.NewReplacer(changes...).Replace(c.text))); err != nil {
-		t.Logf("the configuration is refused: %v", err)
-		return nil
-	}
+	c.configure(`lifetime = "forever"`, "lifetime = '6s'")
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	return c
 }
@@ -42,20 +36,17 @@ func eventually(within time.Duration, done func() bool) bool {
 	return done()
 }
 
-// allOrNothing makes calls, as pairs of tool and arguments, and commits. If a call fails, it aborts.
+// allOrNothing makes calls, as pairs of tool and arguments, and commits. A call may not fail.
 // afterCommit may be nil. In the end the shop must have all of want, or nothing that has not been undone.
 func (c *cluster) allOrNothing(calls, want []string, afterCommit func()) {
 	c.t.Helper()
-	w, state := c.begin("order"), ""
+	w := c.begin("order")
 	for call := range slices.Chunk(calls, 2) {
-		if r := w.call(call[0], call[1]); state == "" && !r.Get("answer").Exists() {
-			state = w.send("Abort", "").Get("state").Str
-			break
+		if r := w.call(call[0], call[1]); !r.Get("answer").Exists() {
+			c.t.Fatalf("%s: %s", call[0], r.Raw)
 		}
 	}
-	if state == "" {
-		state = w.commit().Get("outcome.state").Str
-	}
+	state := w.commit().Get("outcome.state").Str
 	if afterCommit != nil {
 		afterCommit()
 	}
@@ -148,15 +139,10 @@ func TestKnownLimitAFunctionThatRefusesLeavesTheChargeStanding(t *testing.T) {
 	}
 }
 
-const briefHold = "lifetime = '6s'"
-
 // The seat is still free when the service is back, and the purchase would be accepted.
 func TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresInAnOutage(t *testing.T) {
 	t.Parallel()
-	c := startUnlessRefused(t, `lifetime = "forever"`, briefHold)
-	if c == nil {
-		t.Fatal("a hold that expires must be allowed")
-	}
+	c := startWithBriefHold(t)
 	c.shop.fail("/book", http.StatusTooManyRequests)
 	time.AfterFunc(8*time.Second, func() { c.shop.fail("/book", 0) })
 	c.allOrNothing([]string{"charge", "{'key':'ann','n':5}", "book", "{'key':'7'}"}, []string{"ann-5", "book 7"}, func() { time.Sleep(8 * time.Second) })
@@ -167,10 +153,7 @@ func TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresInAnOutage(t *testing.T) 
 // The customer is charged and is sent a confirmation of a booking that is never made.
 func TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresBehindAnotherEffect(t *testing.T) {
 	t.Parallel()
-	c := startUnlessRefused(t, `lifetime = "forever"`, briefHold)
-	if c == nil {
-		t.Fatal("a hold that expires must be allowed")
-	}
+	c := startWithBriefHold(t)
 	c.shop.fail("/mail", http.StatusTooManyRequests)
 	time.AfterFunc(8*time.Second, func() { c.shop.fail("/mail", 0) })
 	c.allOrNothing([]string{"charge", "{'key':'ann','n':5}", "mail", "{'key':'confirmed'}", "book", "{'key':'7'}"},

@@ -25,3 +25,8 @@ They test entries that run side by side, and their expectations are unchanged.
 
 On an account that has neither word, a debit waits for other workflows' unsettled credits and the reverse, and two transfers in opposite directions can end in `DEADLOCK`, which the SDKs try again.
 That begins at `sluice upgrade finish`, also for a stored configuration. Entries of one sign still run side by side. `PendingCall` has a new field.
+
+## The attempt to break it
+
+It was read, and not run with new cases. The rule is gated on level 3, and an entry that an older gateway logged has no flag, so it takes turns, which is the safe side.
+The tests that gained `exact_bounds` have ledgers whose bounds are the declared ones.

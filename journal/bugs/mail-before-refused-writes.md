@@ -20,3 +20,8 @@ Replicas of either release take the seal's order as it comes, and no digest cove
 ## Cost
 
 Such a mail waits for the writes' answers. Runs with no write that may be refused are not reordered.
+
+## The attempt to break it
+
+It was read, and not run with new cases. No replica depends on the order of a seal's held calls except to chain them, so a seal of either release means the same to both.
+A mail still goes before a write that uses the result of a later irreversible call, because irreversible calls keep their order. That needs `may_refuse`.

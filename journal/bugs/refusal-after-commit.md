@@ -38,3 +38,9 @@ Existing tests that changed: fixtures gained their statements, mostly the weakes
 Most files, and every function that changes something, need a few more words before they are applied again. A draft from `sluice tools import` is no longer accepted as it is.
 Adding `resources` changes a tool's terms, so that edit waits until nothing is owed through the tool. The example's booking takes one more request, for its hold.
 A configuration that an older release stored keeps the bug until it is replaced.
+
+## The attempt to break it
+
+Four ways were found, by tests, to have a silent tool accepted: a credit that has a `min`, a retired hold that a live tool still calls, a function that is declared `bufferable` through the API,
+and a file's tool on a function's service. All four are now refused (`internal/catalog/stated_test.go`). `TestAFunctionDecidesHoweverItsWorkflowRuns` runs a deciding Go function directly and submitted, with an approval and a pause, and found nothing.
+The examples' and the lab's words were read against the stubs, and are true. The ported cases take the safe choice and are stricter than they were. The two cases of a hold that expires no longer pass on a refused set-up or a failed call.

@@ -28,7 +28,7 @@ What remains cannot be prevented, because two executions look the same:
 - A refund under a finite `max`, where another program's entry does or does not come after Sluice's last look.
 - Under `may_refuse`, "our write landed" and "their equal write landed", in a store that keeps no key.
 
-One thing was left as it is. The loss of a gateway aborts a workflow that is in a reversible function with `dedupe="none"`, although its worker lives. The worker's answer still settles the call, so the abort is whole.
+The loss of a gateway also aborted a workflow that was in a reversible function with `dedupe="none"`. That is [unkeyed-function-loses-gateway](unkeyed-function-loses-gateway.md).
 
 ## Tests
 
@@ -38,3 +38,9 @@ and `TestAnAddReadsItsRecordUnlessThatIsDeclaredToBeAnInteger` in `internal/gate
 ## Cost
 
 An unbounded add in a stored configuration waits for its record's load until the file says `always_integer`.
+
+## The attempt to break it
+
+A credit with a `min` was taken for a debit, and so was asked for nothing. That was shown by a test, and is fixed: see [refusal-after-commit](refusal-after-commit.md).
+The two changes that apply at level 2 were read. Neither enters the settings or a tool's terms, and replicas take an add and a call's resources as the gateway sends them, so no two replicas can disagree.
+Two gateways can name one call differently, if it overlaps a hold that its run called itself. A run that moves between releases then makes that call again and undoes the first, as a repair does. A level would only move that moment to the switch.
