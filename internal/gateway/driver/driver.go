@@ -121,6 +121,8 @@ type Answer struct {
 	// ServiceClock is, for NotSeen, a time that the service's clock had reached
 	// when it answered. It is zero if the service did not say.
 	ServiceClock time.Time
+	// MayComeLater says of NoAnswer that the gateway of a worker was lost. The worker may answer through another.
+	MayComeLater bool
 }
 
 type callerKey struct{}

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,8 @@ const (
 	firstSlack = 250 * time.Millisecond
 	// maxSlack is the most that is ever allowed for that.
 	maxSlack = 16 * time.Second
+	// lookAgainAfter is how often a relay looks for the answer of a worker that has lost its gateway.
+	lookAgainAfter = 250 * time.Millisecond
 )
 
 // delivery is one opaque call or account entry, or its undo, on its way. Its times are the log's time of day.
@@ -300,6 +303,9 @@ func (d *delivery) tooEarlyBy(answer driver.Answer, asked time.Time) time.Durati
 func (d *delivery) atMostOnce(ctx context.Context, harmlessSends uint32) (*wire.Result, error) {
 	d.uncertain = d.sends > harmlessSends
 	if d.uncertain {
+		if err := d.awaitWorker(ctx); err != nil {
+			return nil, err
+		}
 		return ended(wire.Result_IN_DOUBT, "an earlier relay may have sent it, and service %s cannot deduplicate", d.service.Name), nil
 	}
 	for {
@@ -315,9 +321,37 @@ func (d *delivery) atMostOnce(ctx context.Context, harmlessSends uint32) (*wire.
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case answer.Kind == driver.NoAnswer:
+			if answer.MayComeLater {
+				if err := d.awaitWorker(ctx); err != nil {
+					return nil, err
+				}
+			}
 			return ended(wire.Result_IN_DOUBT, "service %s cannot deduplicate, and: %s", d.service.Name, answer.Reason), nil
 		}
 	}
+}
+
+// awaitWorker hands back a reversible function's call while a worker that has lost its gateway may still answer it.
+// That answer goes to the log through any gateway (F3), so the call's workflow need not abort.
+// It returns nil once the call has timed out, or its workflow has not asked for it for as long as a lost worker's lease lasts.
+func (d *delivery) awaitWorker(ctx context.Context) error {
+	now := d.TimeOfDay(d.now())
+	if d.service.Driver != catalog.DriverWorker || !d.reversible || !now.Before(d.logged) {
+		return nil
+	}
+	f, runtime := &d.failing, d.config.Catalog.Runtime
+	if d.waiter == caller || f.LastWallMs == 0 {
+		f.FirstWallMs, f.LastWallMs = cmp.Or(f.FirstWallMs, now.UnixMilli()), now.UnixMilli()
+	}
+	if now.Sub(time.UnixMilli(f.LastWallMs)) > max(runtime.Lease-runtime.RelayLease, time.Second) {
+		return nil
+	}
+	if d.waiter == caller { // which logs the call again at once
+		if err := d.sleep(ctx, lookAgainAfter); err != nil {
+			return err
+		}
+	}
+	return postponed(lookAgainAfter)
 }
 
 // logAndSend logs a send and makes it once. If logging was so slow that the

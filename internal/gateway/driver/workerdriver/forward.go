@@ -33,7 +33,10 @@ type served struct {
 	answer             *api.Return // nil while it runs
 }
 
-var forgotten = &api.Return{Message: "its answer was lost on the way from another gateway"}
+var (
+	forgotten   = &api.Return{Message: "its answer was lost on the way from another gateway"}
+	gatewayLost = &api.Return{Message: "the gateway of its worker did not answer"}
+)
 
 // forward is like run, but uses a worker of another gateway (F4).
 func (w *Workers) forward(ctx context.Context, deadline time.Time, r *request) (*api.Return, error) {
@@ -61,7 +64,7 @@ func (w *Workers) forward(ctx context.Context, deadline time.Time, r *request) (
 		case <-time.After(forwardEvery):
 		}
 	}
-	return &api.Return{Message: "the gateway of its worker did not answer"}, nil
+	return gatewayLost, nil
 }
 
 func (w *Workers) timeOfDay(t time.Time) time.Time {

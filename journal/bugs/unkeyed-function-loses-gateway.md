@@ -1,0 +1,25 @@
+# unkeyed-function-loses-gateway: the loss of a gateway aborted a healthy workflow
+
+## How it showed
+
+A workflow was in a reversible function with `dedupe="none"` when a gateway was killed. Its worker lived, and the function returned. The workflow had aborted by then, and was not retried.
+
+## Cause
+
+The next relay found a logged send that it could not repeat, and parked the call at once. It did not wait for the worker, whose answer counts through any gateway (F3).
+A gateway that had forwarded a call did the same when the other gateway was lost.
+
+## Fix
+
+Such a relay hands the job back four times a second (`awaitWorker`), until the worker's answer has settled it or its send has timed out. After a refusal the call is made again, since that run had no effect.
+If the workflow stops asking for the call, as when its worker died with the gateway, the call is parked about a second later. Every level has these commands, so the fix needs none.
+
+A gateway that sees a worker's connection break still parks the call at once. The worker is then most likely dead, and to wait would hold up all that its caller has touched.
+
+## Tests
+
+`TestAWorkflowInAFunctionWithNoKeyOutlivesAGateway` in `sdk/scenarios`, with real processes.
+
+## Cost
+
+If the function's worker died with its gateway, and the caller is another worker, that caller hears of the doubt after the function's `timeout` and not at once.

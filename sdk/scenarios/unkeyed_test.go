@@ -1,0 +1,132 @@
+package scenarios
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"sluice/api"
+	"sluice/client"
+)
+
+type unkeyedOrder struct {
+	Order string `json:"order"`
+}
+
+// unkeyedCall is a workflow that is in a reversible function with no key, which runs until it is told how to end.
+type unkeyedCall struct {
+	rig          *Rig
+	timeout      time.Duration
+	runs, undone atomic.Int32
+	end          chan error
+	outcome      chan error
+}
+
+// startUnkeyedCall has the function's worker on the first gateway. If forwarded, the caller is another worker, on the second.
+func startUnkeyedCall(t *testing.T, binary, config string, timeout time.Duration, forwarded bool) *unkeyedCall {
+	u := &unkeyedCall{rig: Start(t, binary, config), timeout: timeout, end: make(chan error), outcome: make(chan error, 1)}
+	host := u.startWorker(t, 0)
+	caller := host
+	if forwarded {
+		var err error
+		caller, err = client.Dial(t.Context(), client.Config{Gateways: u.rig.GatewayAddrs()[1:]})
+		must(t, err)
+		t.Cleanup(caller.Close)
+	}
+	go func() {
+		_, err := client.Run(t.Context(), caller, client.Workflow{ID: "w"}, func(ctx context.Context, tx *client.Tx) (int, error) {
+			return client.Call[int](ctx, tx, "pack", unkeyedOrder{"1"})
+		})
+		u.outcome <- err
+	}()
+	Await(t, "the function to run", func() bool { return u.runs.Load() == 1 })
+	return u
+}
+
+func (u *unkeyedCall) startWorker(t *testing.T, gateway int) *client.Client {
+	app := new(client.App)
+	client.Reversible(app, client.Tool{Name: "pack", Unkeyed: true, Timeout: u.timeout, Resources: []string{"box/{order}"}},
+		func(context.Context, unkeyedOrder) (int, error) {
+			u.runs.Add(1)
+			select {
+			case err := <-u.end:
+				return 1, err
+			case <-t.Context().Done():
+				return 0, t.Context().Err()
+			}
+		},
+		func(context.Context, int, unkeyedOrder) error {
+			u.undone.Add(1)
+			return nil
+		})
+	worker, err := app.Start(t.Context(), client.Config{Gateways: []string{u.rig.Gateways[gateway].Addr}})
+	must(t, err)
+	t.Cleanup(worker.Close)
+	return worker
+}
+
+// loseGateway kills the worker's gateway, and starts it again once the cluster has given it up.
+// The other gateway gets a worker first, so that it is given the job at that time.
+func (u *unkeyedCall) loseGateway(t *testing.T) {
+	u.startWorker(t, 1)
+	u.rig.Gateways[0].Kill()
+	Await(t, "the gateway's lease to end", func() bool {
+		status, err := u.rig.Admin.Status(t.Context())
+		return err == nil && status.Gateways == 1
+	})
+	u.rig.Restart(t, u.rig.Gateways[0])
+}
+
+func (u *unkeyedCall) parked(t *testing.T) []*api.Parked {
+	parked, _ := u.rig.Admin.Parked(t.Context())
+	return parked
+}
+
+func TestAWorkflowInAFunctionWithNoKeyOutlivesAGateway(t *testing.T) {
+	t.Parallel()
+	binary := Build(t, "sluice/cmd/sluice")
+	const longLease = "runtime.lease = '1m'"
+	for name, forwarded := range map[string]bool{"own": false, "forwarded": true} {
+		t.Run(name+"/returns", func(t *testing.T) {
+			t.Parallel()
+			u := startUnkeyedCall(t, binary, longLease, time.Hour, forwarded)
+			u.loseGateway(t)
+			u.end <- nil
+			must(t, <-u.outcome)
+			u.rig.Drain(t)
+			equal(t, "its runs and undos", []int32{u.runs.Load(), u.undone.Load()}, []int32{1, 0})
+		})
+		// A refusal shows only that this run had no effect, so the call may be made again.
+		t.Run(name+"/refuses", func(t *testing.T) {
+			t.Parallel()
+			u := startUnkeyedCall(t, binary, longLease, time.Hour, forwarded)
+			u.loseGateway(t)
+			u.end <- client.Refuse("no box is free", nil)
+			select {
+			case u.end <- nil:
+			case err := <-u.outcome:
+				t.Fatalf("the workflow has ended: %v", err)
+			}
+			must(t, <-u.outcome)
+			u.rig.Drain(t)
+		})
+		t.Run(name+"/times-out", func(t *testing.T) {
+			t.Parallel()
+			u := startUnkeyedCall(t, binary, longLease, 8*time.Second, forwarded)
+			u.loseGateway(t)
+			if <-u.outcome == nil {
+				t.Fatal("the workflow has committed")
+			}
+			Await(t, "the call to be parked", func() bool { return len(u.parked(t)) == 1 })
+			equal(t, "its runs", u.runs.Load(), int32(1))
+		})
+	}
+	t.Run("its-caller-is-lost-too", func(t *testing.T) {
+		t.Parallel()
+		u := startUnkeyedCall(t, binary, "", time.Hour, false)
+		u.startWorker(t, 1)
+		u.rig.Gateways[0].Kill()
+		Await(t, "the call to be parked", func() bool { return len(u.parked(t)) == 1 })
+	})
+}
