@@ -19,7 +19,14 @@ import (
 
 // A function hangs in one worker, which still sends its heartbeats. A call with a key
 // must then be run by the healthy worker, though that is connected to another gateway.
-func TestACallThatHangsInOneGatewaysWorkerGoesToAnother(t *testing.T) {
+func TestACallThatHangsInOneGatewaysWorkerGoesToAnother(t *testing.T) { testWedgedWorker(t, false) }
+
+// A workflow waits for this call, which goes first to its own worker.
+func TestAReversibleCallThatHangsInOneGatewaysWorkerGoesToAnother(t *testing.T) {
+	testWedgedWorker(t, true)
+}
+
+func testWedgedWorker(t *testing.T, reversible bool) {
 	tools, err := catalog.Parse("config", nil)
 	must(t, err)
 	var listeners [3]net.Listener
@@ -46,27 +53,31 @@ func TestACallThatHangsInOneGatewaysWorkerGoesToAnother(t *testing.T) {
 	var wedged, hangs atomic.Int32 // the worker that is first given the call is the one in which it hangs
 	sent := make(chan struct{}, 100)
 	var caller *client.Client
-	var send client.Function[letter, client.Placeholder]
 	for i := range int32(2) {
 		serve(func(ctx context.Context) error {
 			return node.RunGateway(ctx, node.GatewayConfig{Catalog: tools, Replicas: replicas, Listener: listeners[i]})
 		})
 		app := new(client.App)
-		send = client.Irreversible(app, client.Tool{Name: "send", Keyed: true, Timeout: time.Second, Resources: []string{}, MayRefuse: true}, func(context.Context, letter) (bool, error) {
+		send := func(context.Context, letter) (bool, error) {
 			if wedged.CompareAndSwap(0, i+1); wedged.Load() == i+1 {
 				hangs.Add(1)
 				<-t.Context().Done()
 			}
 			sent <- struct{}{}
 			return true, nil
-		})
+		}
+		if tool := (client.Tool{Name: "send", Keyed: true, Timeout: time.Second, Resources: []string{}, NeverRefuses: !reversible}); reversible {
+			client.Reversible(app, tool, send, func(context.Context, bool, letter) error { return nil })
+		} else {
+			client.Irreversible(app, tool, send)
+		}
 		worker, err := app.Start(t.Context(), client.Config{Gateways: []string{listeners[i].Addr().String()}})
 		must(t, err)
 		t.Cleanup(worker.Close)
 		caller = worker
 	}
-	_, err = client.Run(t.Context(), caller, client.Workflow{ID: "send"}, func(ctx context.Context, tx *client.Tx) (client.Placeholder, error) {
-		return send.Call(ctx, tx, letter{"ada"})
+	_, err = client.Run(t.Context(), caller, client.Workflow{ID: "send", Timeout: 45 * time.Second}, func(ctx context.Context, tx *client.Tx) (any, error) {
+		return client.Call[any](ctx, tx, "send", letter{"ada"})
 	})
 	must(t, err)
 	select {

@@ -8,6 +8,7 @@ import (
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/claims"
 	"sluice/internal/txn/dispatch"
+	"sluice/internal/txn/frontier"
 	"sluice/internal/txn/resources"
 )
 
@@ -24,15 +25,40 @@ func (m *Machine) undoAll(t *attempts.Attempt) { m.undo(t, func(*attempts.Call) 
 
 // undo compensates the chosen pending calls, the newest first.
 func (m *Machine) undo(t *attempts.Attempt, chosen func(*attempts.Call) bool) {
+	apart := m.unansweredAndApart(t)
 	for _, c := range slices.Backward(slices.Clone(t.PendingCalls)) {
 		if !chosen(c) {
 			continue
 		}
 		if c.Result == nil || c.Result.Kind == wire.Result_DONE {
-			t.LastUndo = m.compensate(t, c, t.LastUndo)
+			t.LastUndo = m.compensate(t, c, t.LastUndo, apart[c])
 		}
 		m.dropCall(c)
 	}
+}
+
+// maxCallsToCompare bounds the work of unansweredAndApart.
+const maxCallsToCompare = 256
+
+// unansweredAndApart returns the calls that have no answer, and touch nothing that another call or an undo of their attempt does.
+// Their undos need no ordering key. Otherwise a charge of card/2 that keeps failing would hold up the refund of card/1.
+func (m *Machine) unansweredAndApart(t *attempts.Attempt) (apart map[*attempts.Call]bool) {
+	if m.log.Level() < 3 || t.Undoing > 0 || len(t.PendingCalls) > maxCallsToCompare {
+		return nil
+	}
+	for _, c := range t.PendingCalls {
+		touches := func(name string) bool {
+			return slices.ContainsFunc(c.Resources, func(own string) bool { return frontier.Overlap(own, name) })
+		}
+		overlaps := func(other *attempts.Call) bool { return other != c && slices.ContainsFunc(other.Resources, touches) }
+		if c.Result == nil && !slices.ContainsFunc(t.PendingCalls, overlaps) {
+			if apart == nil {
+				apart = map[*attempts.Call]bool{}
+			}
+			apart[c] = true
+		}
+	}
+	return apart
 }
 
 // compensate puts a call's undo in the outbox. If the call is unanswered, the undo follows it there, so the call is
@@ -40,7 +66,7 @@ func (m *Machine) undo(t *attempts.Attempt, chosen func(*attempts.Call) bool) {
 //
 //	a debit times out, and its attempt aborts     the refund finds nothing to refund
 //	the debit lands                               the customer has paid for an aborted workflow
-func (m *Machine) compensate(t *attempts.Attempt, c *attempts.Call, after uint64) (effect uint64) {
+func (m *Machine) compensate(t *attempts.Attempt, c *attempts.Call, after uint64, apart bool) (effect uint64) {
 	m.handToOutbox(c)
 	e := m.newEffect(dispatch.BuiltIn, t.Id.Workflow, c.Service)
 	e.Undo, e.Payload, e.ConfigurationVersion = true, c.Payload, c.ConfigurationVersion
@@ -56,7 +82,9 @@ func (m *Machine) compensate(t *attempts.Attempt, c *attempts.Call, after uint64
 	if m.log.Level() >= 3 {
 		m.submissions.OweUndo(e)
 	}
-	e.Links.OrderingKeys = m.undoOrderingKeys(t, c)
+	if !apart {
+		e.Links.OrderingKeys = m.undoOrderingKeys(t, c)
+	}
 	m.outbox.Prefer(e, after)
 	if c.Result == nil {
 		m.dispatch.Add(e, c.Effect) // outbox.Add keeps the undo from every relay until the call has finished

@@ -73,7 +73,7 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 		return nil, answer
 	}
 	var v verdict
-	wellFormed := response.status == http.StatusOK && !response.tooLong && json.Unmarshal(response.body, &v) == nil
+	wellFormed := response.status == http.StatusOK && !response.tooLong && json.Unmarshal(response.body, &v, jsontext.AllowInvalidUTF8(true)) == nil
 	kind, known := verdictKinds[v.Verdict]
 	if !wellFormed || !known || v.Key != intent.Key {
 		answer.Kind, answer.StatusOnly, answer.Particular = driver.NoAnswer, false, isFromService(response)
@@ -84,6 +84,9 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 	decided := &wire.Verdict{Kind: kind, Number: intent.Number}
 	if kind != wire.Verdict_ACCEPTED {
 		decided.Reason = fmt.Sprintf("service %s answered %s", d.service.Name, d.secrets.Quote(v.Reason))
+	}
+	if !v.Found.IsValid() { // as with half of a surrogate pair. Mended, it would be written back altered
+		v.Found = nil
 	}
 	// A stale step is of no use to the gateway without what it found.
 	if v.Step >= 1 && v.Step <= len(steps) && (kind == wire.Verdict_REFUSED || kind == wire.Verdict_STALE && v.Found != nil) {

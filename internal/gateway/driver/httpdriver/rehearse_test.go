@@ -77,3 +77,27 @@ tools.get = { records = "rows", key = "{key}", op = "get" }
 		}
 	}
 }
+
+// A store may quote a customer's text that it has cut short. What it found must not be mended, since that would be written back.
+func TestAVerdictWithHalfAnEmojiCounts(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprintf(w, `{"key":"k","verdict":%q,"reason":"thanks \ud83d","step":1,"found":{"memo":"\ud83d"}}`, r.URL.Path[1:])
+	}))
+	t.Cleanup(server.Close)
+	for name, kind := range verdictKinds {
+		c, err := catalog.Parse("test.toml", fmt.Appendf(nil, `
+services.s = { url = %q, decide = { path = "/%s" } }
+records.rows = { service = "s", load = { path = "/{@record}", absent.status = [404] } }
+`, server.URL, name))
+		if err != nil {
+			t.Fatal(err)
+		}
+		d := New(c.Services["s"])
+		t.Cleanup(d.Close)
+		put := driver.Step{Records: c.Records["rows"], Key: "x", Op: &wire.Op{Kind: wire.Op_PUT, Value: []byte("3")}}
+		verdicts, answer := d.Decide(t.Context(), time.Now().Add(time.Minute), &driver.Batch{Intents: []driver.Intent{{Key: "k", Steps: []driver.Step{put}}}})
+		if len(verdicts) != 1 || verdicts[0].Kind != kind || verdicts[0].Found != nil || kind == wire.Verdict_STALE && verdicts[0].Step != 0 {
+			t.Errorf("%s gives %v: %s", name, verdicts, answer.Reason)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package workerdriver
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,13 +45,14 @@ func (w *Workers) forward(ctx context.Context, deadline time.Time, r *request) (
 		return nil, errNotOffered
 	}
 	reply, err := w.cluster.Log.Ask(ctx, &wire.Query{Body: &wire.Query_OfferedBy{OfferedBy: r.function.service}})
-	if err != nil || len(reply.Gateways) == 0 {
+	others := slices.DeleteFunc(slices.Clone(reply.GetGateways()), func(gateway uint64) bool { return gateway == w.cluster.Gateway })
+	if err != nil || len(others) == 0 {
 		return nil, errNotOffered
 	}
 	number, answered := w.forwarding.expect()
 	defer w.forwarding.forget(number)
 	f := &wire.Forward{
-		From: w.cluster.Gateway, To: reply.Gateways[rand.IntN(len(reply.Gateways))], Number: number,
+		From: w.cluster.Gateway, To: others[rand.IntN(len(others))], Number: number,
 		Invocation: r.invocation, Contract: r.function.contract, DeadlineWallMs: w.timeOfDay(deadline).UnixMilli(),
 	}
 	for ctx.Err() == nil {

@@ -170,14 +170,33 @@ func (w *Workers) Send(ctx context.Context, deadline time.Time, call *driver.Cal
 	r.unkeyed = call.Job != nil && call.Tool.Dedupe == catalog.DedupeNone
 	r.again = call.Job != nil && (call.Sends > 0 || call.Job.Effects[0].Grants > 1)
 	r.caller, r.awaited = driver.CallerOf(ctx)
-	returned, err := w.run(ctx, r)
-	if err == errNotOffered && r.awaited {
-		returned, err = w.forward(ctx, deadline, r)
-	}
+	returned, err := w.place(ctx, deadline, r, call.Sends)
 	if err != nil {
 		return driver.Answer{Kind: driver.Retry, Reason: err.Error(), NotSent: true, RetryAfter: retryAfter}
 	}
 	return answerOf(returned, call.Tool)
+}
+
+// place runs a request here, or forwards it if a workflow waits for it and no worker here offers it.
+// Every other resend of a call that hangs in all the workers here is forwarded too, since the outbox does not choose its gateway.
+func (w *Workers) place(ctx context.Context, deadline time.Time, r *request, sends uint32) (*api.Return, error) {
+	if r.awaited && sends%2 == 1 && w.hangsInAll(r) {
+		if returned, err := w.forward(ctx, deadline, r); err != errNotOffered {
+			return returned, err
+		}
+	}
+	returned, err := w.run(ctx, r)
+	if err == errNotOffered && r.awaited {
+		return w.forward(ctx, deadline, r)
+	}
+	return returned, err
+}
+
+func (w *Workers) hangsInAll(r *request) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	o := w.offered[r.function]
+	return o != nil && !slices.ContainsFunc(o.slots, func(s *slots) bool { return s.hung(r) == 0 })
 }
 
 func (w *Workers) invocationOf(call *driver.Call, deadline time.Time) *api.Invocation {
