@@ -22,3 +22,7 @@ The script `jobs_go_round_a_gateway_that_leaves_doubts`.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+It was read, and is gated on level 3. A detour only chooses among relays, so a doubt that was the service's own fault loses no job. Its script was seen to fail with the fix taken out.

@@ -20,3 +20,7 @@ needs it.
 ## Cost
 
 A service that answers reads in plain text, or with a bare number, must send a `Content-Length`. Without one, a whole answer and a cut one are the same bytes.
+
+## The attempt to break it
+
+It was read. A write that is done by its status alone still counts as done with such a body, and only loses its result, so services that answer with no body go on working. The added test was seen to fail with the fix taken out.

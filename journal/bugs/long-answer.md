@@ -19,3 +19,7 @@ It asks for the body only if a sign that reads the body allows this status.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+It was read against each kind of sign, and nothing was found. The added test was seen to fail with the fix taken out.

@@ -19,3 +19,7 @@ A replica that has failed waits five seconds for its goroutines, whichever is st
 ## Cost
 
 None.
+
+## The attempt to break it
+
+It was read, and not run with new cases. The wait has no limit if the replica was told to stop before its disk failed. Whoever stops it must then kill it, which loses nothing.

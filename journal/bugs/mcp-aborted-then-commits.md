@@ -21,3 +21,7 @@ the handle that withdraws the commit, or that an attempt elsewhere may still com
 ## Cost
 
 One query for each abort. If the cluster does not answer it in 10 s, the model is told `unknown`.
+
+## The attempt to break it
+
+It was read for the ways in which an attempt can end. The cluster reports an id as open while any of its attempts is, so a later abort cannot hide a commit that waits. Both added tests were seen to fail with the fix taken out.

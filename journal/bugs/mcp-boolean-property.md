@@ -19,3 +19,7 @@ The server writes `{}` for `true`, and `{"not": {}}` for `false`.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+It was read, and not run with new cases. Only the top level of `properties` is rewritten, which is all that MCP restricts.

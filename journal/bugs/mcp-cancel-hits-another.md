@@ -19,3 +19,7 @@ A cancellation with no session is ignored. Such a client cancels its own request
 ## Cost
 
 None.
+
+## The attempt to break it
+
+It was read, and not run with new cases. A cancellation can now reach only a request of its own session. The original case is unchanged.

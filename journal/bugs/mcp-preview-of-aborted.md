@@ -19,3 +19,8 @@ After `sluice abort` and the refund, `preview` said that the workflow was open, 
 ## Cost
 
 One query for each preview.
+
+## The attempt to break it
+
+Once the id had been begun again, `preview` still called the aborted attempt open, since the cluster tells of one attempt only (`TestPreviewDoesNotCallAnAbortedWorkflowOpenAfterItsIDWasBegunAgain`).
+It now says `aborted` when no attempt of the id is open. While another is, or if the cluster does not answer, it cannot know, and says that this one may have aborted.

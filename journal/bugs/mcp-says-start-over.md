@@ -20,3 +20,7 @@ is reported as that.
 ## Cost
 
 None beyond that rule's.
+
+## The attempt to break it
+
+It was read with [mcp-aborted-then-commits](mcp-aborted-then-commits.md), whose rule it shares, and nothing was found.

@@ -19,3 +19,7 @@ The server recovers, and offers that tool with a schema that has only the handle
 ## Cost
 
 None.
+
+## The attempt to break it
+
+It was read, and not run with new cases. Nothing was found, and the test is stricter than it was.

@@ -19,3 +19,7 @@ A call that is turned away with 404, or with 400 within a session, drops the ses
 ## Cost
 
 None.
+
+## The attempt to break it
+
+It was read, and not run with new cases. Only an answer that is known to have had no effect drops the session in this way, so no call is repeated by it. The original case is unchanged.

@@ -16,3 +16,8 @@ A service that keeps no version answers alike in both.
 
 **An entry that trips an assertion stops every replica.** That is the purpose of an assertion: no replica saves or answers anything of that entry, and
 `sluice recover` can leave it out. Each way to trip one from outside is a bug of its own, as [adopted-intent](adopted-intent.md) was.
+
+## The attempt to break it
+
+The five arguments were read. Those on the plain HTTP caller and on the value that changes back give two executions that look the same, and hold. The other three do not show that no fix is possible.
+They show that the behaviour is chosen by an operator, is said in the answer, or has a safe alternative, and that nothing commits wrongly.

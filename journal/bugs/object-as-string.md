@@ -20,3 +20,8 @@ MCP driver had the same fault, and uses it too. A record's value is not mended, 
 ## Cost
 
 Each answer is parsed once more.
+
+## The attempt to break it
+
+A store's verdict had the same fault, as `TestAVerdictWithHalfAnEmojiCounts` showed: with half an emoji in its reason it was no verdict, and the commit hung. It now counts, and a `found` with such text is left out and not mended.
+The test of a repeated name was seen to fail with the fix taken out.

@@ -19,3 +19,7 @@ A replica that is given no share takes the limit of its process as its share.
 ## Cost
 
 Such a replica accepts connections up to a quarter of its limit, as one beside a gateway does of its share.
+
+## The attempt to break it
+
+It was read, and not run with new cases. Nothing was found, and the original case is unchanged.

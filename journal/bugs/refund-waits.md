@@ -24,3 +24,9 @@ The script `unanswered_call_holds_up_no_refund`, and `TestRefundWaits` in `inter
 
 If such a call does take effect in the end, it is undone after older calls on other resources, and not before them. Calls that are known to have taken effect are undone
 in the same order as before. A failing call is logged again every 10 s by default, and not every 30 s.
+
+## The attempt to break it
+
+The refund still waited without limit when both calls had resources under one first segment, as two charges of different cards do. Every tool must now name its resources, so that is the usual case.
+An unanswered call that overlaps no other call of its attempt now holds up no undo once it has stalled (`unanswered_call_holds_up_no_refund_of_its_tool`, from level 3). Undos of calls that overlap keep their strict order,
+and so do those of an attempt that has over 256 calls or owes an undo already. The first script was seen to fail with the fix taken out.

@@ -20,3 +20,7 @@ The script `retried_effect_keeps_its_new_terms`, as `TestScriptsTellTheSameStory
 ## Cost
 
 The other effects of that count also keep the present terms from being changed without force, until they are settled.
+
+## The attempt to break it
+
+It was read, and is gated on level 3. Its script, played with an added home, was seen to fail with the fix taken out.

@@ -20,3 +20,7 @@ outage would otherwise leave in doubt, and so does a committed effect, for which
 ## Cost
 
 A service that is down gets the first request of each read and keyed call, which is at most its usual load. It used to get twenty a second from each gateway.
+
+## The attempt to break it
+
+It was read, and not run with new cases. Nothing that cannot be repeated passes the breaker, so no call is left in doubt by it. The added test was seen to fail with the fix taken out.

@@ -19,3 +19,7 @@ The pulls have a connection of their own.
 ## Cost
 
 Each replica of a home has one more client of the orderer.
+
+## The attempt to break it
+
+It was read, and not run with new cases. Nothing was found, and the original case is unchanged.

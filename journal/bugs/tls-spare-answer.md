@@ -20,3 +20,7 @@ the next request has left cannot be told from that request's own, in any client 
 ## Cost
 
 One more read, with no system call, for each request over TLS.
+
+## The attempt to break it
+
+It was read, and not run with new cases. A whole spare record is seen, and any other outcome of the look drops the connection. The original case is unchanged.

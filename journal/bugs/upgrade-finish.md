@@ -19,3 +19,7 @@ Old gateways cannot be changed, so the command checks. It fails, and names the o
 ## Cost
 
 None.
+
+## The attempt to break it
+
+It was read for each mix of old and new nodes. The command can succeed only when no member knows a higher level. The added test was seen to fail with the fix taken out.

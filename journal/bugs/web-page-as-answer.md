@@ -21,3 +21,7 @@ The driver keeps the label and the first kilobyte of every answer. A body is a p
 ## Cost
 
 A service that answers a plain `OK` labelled as HTML must now declare `done.contains`. The reason of the effect says so.
+
+## The attempt to break it
+
+The fix was read for each kind of request and each framing, and nothing was found. The added test was seen to fail with the fix taken out. The original cases are unchanged.

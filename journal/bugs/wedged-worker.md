@@ -22,3 +22,8 @@ it has hung least often.
 ## Cost
 
 A change of rule, behind level 3.
+
+## The attempt to break it
+
+A reversible call still went to the wedged worker until its workflow's deadline, because its own gateway runs it and the outbox does not choose (`TestAReversibleCallThatHangsInOneGatewaysWorkerGoesToAnother`).
+Every other resend of a call that hangs in all of a gateway's workers is now forwarded to another gateway. A read has no key to be known by, so it fails, retryably, and is not moved. Both added tests were seen to fail with the fix taken out.

@@ -170,3 +170,19 @@ func TestAnotherServerDoesNotSayThatAWorkflowWhoseCommitWaitsHasAborted(t *testi
 	equal(t, "after the yes", s.answer().Status, statusCommitted)
 	other.call("abort", nil, statusCommitted, "Too late")
 }
+
+// The id's outcome then speaks of the later attempt.
+func TestPreviewDoesNotCallAnAbortedWorkflowOpenAfterItsIDWasBegunAgain(t *testing.T) {
+	t.Parallel()
+	s := startAskingShop(t)
+	s.call("charge", s.text("a"), statusOK)
+	first := object{"workflow": s.handle}
+	_, err := s.rig.Operate(t, "abort", s.name)
+	must(t, err)
+	s.call("begin", object{"id": s.name}, statusOpen)
+	s.call("charge", s.text("b"), statusOK)
+	second := object{"workflow": s.handle}
+	s.call("preview", first, statusOpen, "may have aborted")
+	s.call("abort", second, statusAborted)
+	s.call("preview", first, statusAborted)
+}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -154,10 +155,13 @@ func (w *workflow) serve(ctx context.Context, cluster *client.Client, tx *client
 		case r.do == doBegin:
 			r.reply <- begun(w.handle, w.timeout)
 		case r.do == doPreview:
-			if err := w.checkOpen(r.ctx, cluster); err != nil {
+			doubt, err := w.checkOpen(r.ctx, cluster)
+			if err != nil {
 				return nil, err
 			}
-			r.reply <- previewed(w.handle, w.calls, time.Until(w.deadline))
+			preview := previewed(w.handle, w.calls, time.Until(w.deadline))
+			preview.Message += doubt
+			r.reply <- preview
 		case r.do == doCommit && !r.named.describes(w.calls):
 			r.reply <- mismatched(w.handle, r.named, w.calls)
 		case r.do == doCommit:
@@ -177,14 +181,22 @@ func (w *workflow) serve(ctx context.Context, cluster *client.Client, tx *client
 
 // checkOpen returns an error if the cluster has ended the attempt, as an operator or the idle limit may.
 // A gateway does not tell an attempt that is thinking of that.
-func (w *workflow) checkOpen(ctx context.Context, cluster *client.Client) error {
-	switch outcome, _ := outcomeOf(ctx, cluster, w.spec.ID); {
-	case outcome.GetState() == api.Outcome_COMMITTED:
-		return errors.New("another attempt has committed")
-	case outcome.GetState() == api.Outcome_ABORTED && outcome.Attempt == w.handle.attempt:
-		return outcome.Error
+// The cluster tells of only one attempt of an id. If it does not settle the question, doubt says so to the model.
+func (w *workflow) checkOpen(ctx context.Context, cluster *client.Client) (doubt string, err error) {
+	isLogged := slices.ContainsFunc(w.calls, func(c call) bool { return c.tool.Tier == tierReversible && c.answer.Kind == api.Answer_OK })
+	switch outcome, err := outcomeOf(ctx, cluster, w.spec.ID); {
+	case err != nil:
+		return " The cluster did not answer, so this attempt may have aborted meanwhile. Commit would say so.", nil
+	case outcome.State == api.Outcome_COMMITTED:
+		return "", errors.New("another attempt has committed")
+	case outcome.State == api.Outcome_ABORTED && outcome.Attempt == w.handle.attempt:
+		return "", outcome.Error
+	case outcome.State == api.Outcome_ABORTED && isLogged: // so no attempt of the id is open
+		return "", errors.New("the cluster has ended this attempt")
+	case outcome.State == api.Outcome_OPEN && outcome.Attempt != w.handle.attempt:
+		return " The id has another open attempt, so this one may have aborted meanwhile. Commit would say so.", nil
 	}
-	return nil
+	return "", nil
 }
 
 // make adds a call to the run. It returns an error only if the attempt cannot go on.
