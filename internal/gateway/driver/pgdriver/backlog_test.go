@@ -3,19 +3,16 @@
 package pgdriver_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
-	"sluice/internal/lab/knownbug"
 )
 
 // A popular row takes one overwrite for every two of the lane's transactions, so their length decides whether its queue grows.
-// An add to a plain row needs five statements: its own, two for the constraints, and two for its savepoint.
+// An add to a plain row needs four statements: its own, a reading of the clock, and two for its savepoint.
 func TestAPlainIntentCostsFewStatements(t *testing.T) {
-	if knownbug.Open(t, "postgres-backlog") {
-		return
-	}
 	l := newLab(t, pgtest.Start(t))
 	l.start(stockSchema, stockConfig)
 	l.one("accepted", l.add("stock/a", -1))
@@ -24,4 +21,46 @@ func TestAPlainIntentCostsFewStatements(t *testing.T) {
 	if _, after := l.driver.LaneTraffic(); after-before > 50*6 {
 		t.Errorf("50 adds took %d statements", after-before)
 	}
+}
+
+const enterSQL = "set_config('app.tenant', 'acme', false) || pg_advisory_lock_shared(7)::text <> ''"
+
+// Each change gives a plain table a way to run code, after the driver has described it.
+func TestATableThatStopsBeingPlain(t *testing.T) {
+	checks := map[string]func(*lab){}
+	for name, change := range map[string]string{
+		"a default of built-in functions": "ALTER TABLE plain ADD note bool; ALTER TABLE plain ALTER note SET DEFAULT " + enterSQL,
+		"a check of built-in functions":   "ALTER TABLE plain ADD CHECK (" + enterSQL + ") NOT VALID",
+		"a check with a function":         "ALTER TABLE plain ADD CHECK (enters(n))",
+		"a check with an operator":        "CREATE OPERATOR ### (RIGHTARG = int, FUNCTION = enters); ALTER TABLE plain ADD CHECK (### n)",
+		"an index":                        "CREATE INDEX ON plain (enters(n))",
+		"a partial index":                 "CREATE INDEX ON plain (n) WHERE enters(n)",
+		"an exclusion constraint":         "ALTER TABLE plain ADD EXCLUDE (n WITH =) WHERE (enters(n))",
+		"a generated column":              "ALTER TABLE plain ADD note bool GENERATED ALWAYS AS (enters(n)) STORED",
+		"a domain":                        "CREATE DOMAIN amount int CHECK (enters(VALUE)); ALTER TABLE plain ALTER n TYPE amount",
+		"a parent's partition key": `CREATE TABLE parent (k text, n int) PARTITION BY LIST (enters(n));
+			ALTER TABLE parent ATTACH PARTITION plain FOR VALUES IN (true)`,
+	} {
+		checks[name] = func(l *lab) {
+			l.start(seenSchema+`CREATE TABLE plain (k text PRIMARY KEY, n int);
+				CREATE FUNCTION enters(int) RETURNS bool LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN RETURN `+enterSQL+`; END $$`,
+				collection("plain", "n"), collection("seen", "n"))
+			l.one("accepted", l.put("plain/first", `{"n":0}`))
+			l.db.Run(l, change)
+			for i := 1; i <= 2; i++ { // with the old description, and with the new
+				key, value := fmt.Sprint("/", i), fmt.Sprintf(`{"n":%d}`, i)
+				l.decide("accepted accepted", steps{l.saw("plain"+key, ""), l.put("plain"+key, value)}, steps{l.saw("seen"+key, ""), l.put("seen"+key, value)})
+				l.want("SELECT string_agg(k, ' ') FROM seen WHERE tenant <> ''", "")
+				l.want(`SELECT count(*) FROM pg_locks JOIN pg_stat_activity USING (pid)
+					WHERE locktype = 'advisory' AND datname = current_database() AND application_name LIKE 'sluice lane%'`, "0")
+			}
+		}
+	}
+	checks["a deferred constraint"] = func(l *lab) {
+		l.start(stockSchema, stockConfig)
+		l.one("accepted", l.add("stock/a", 1))
+		l.db.Run(l, "ALTER TABLE stock ADD UNIQUE (n) DEFERRABLE INITIALLY DEFERRED")
+		l.decide("refused accepted", steps{l.add("stock/b", 1)}, steps{l.add("stock/b", 1), l.add("stock/b", 1)})
+	}
+	runAll(t, checks)
 }

@@ -71,7 +71,7 @@ func (d *Driver) checkTable(ctx context.Context, conn *pgconn.PgConn, c *catalog
 	}
 	var writable string
 	_, err = exchange(ctx, conn,
-		query{sql: "SELECT " + t.values + " FROM " + t.name + " t WHERE " + t.hasKey, params: make([][]byte, len(t.key))},
+		query{sql: "SELECT " + t.values + " FROM " + t.Qualified + " t WHERE " + t.hasKey, params: make([][]byte, len(t.key))},
 		query{sql: writableSQL, params: texts(t.name), onRow: scan(&writable)})
 	if err != nil || writable == "t" {
 		return err

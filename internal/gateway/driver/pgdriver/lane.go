@@ -96,7 +96,9 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 			answer.Reason = d.explainDelay(ctx, session.conn, time.Since(began), len(batch.Intents)-len(verdicts))
 		}
 		if session.conn.TxStatus() != 'I' && !session.conn.IsClosed() {
-			if _, rollbackErr := exchange(ctx, session.conn, query{sql: "ROLLBACK"}); rollbackErr != nil {
+			// A table that was taken for plain may have run the user's code, and a rollback does not undo all of that.
+			rollBack := append([]query{{sql: "ROLLBACK"}}, resetSession()...)
+			if _, rollbackErr := exchange(ctx, session.conn, rollBack...); rollbackErr != nil {
 				err = rollbackErr
 			}
 		}

@@ -204,16 +204,16 @@ func (d *Driver) probe(name lockName, records *catalog.Records) (locked bool) {
 func (t *table) lockQuery(name lockName) (query, error) {
 	switch {
 	case name.wholeTable && t.MayLockTable:
-		return query{sql: "LOCK TABLE " + t.name + " IN ROW EXCLUSIVE MODE"}, nil
+		return query{sql: "LOCK TABLE " + t.Qualified + " IN ROW EXCLUSIVE MODE"}, nil
 	case name.wholeTable:
-		return query{sql: "SELECT FROM " + t.name + " LIMIT 0"}, nil
+		return query{sql: "SELECT FROM " + t.Qualified + " LIMIT 0"}, nil
 	}
 	r, err := t.row(name.key)
 	if err != nil {
 		return query{}, err
 	}
 	u := usage{row: r, writes: true}
-	return query{sql: "SELECT FROM " + t.name + " t WHERE " + t.hasKey + u.lock(), params: r.segments}, nil
+	return query{sql: "SELECT FROM " + t.Qualified + " t WHERE " + t.hasKey + u.lock(), params: r.segments}, nil
 }
 
 // AwaitUnlocked implements driver.Decider.

@@ -117,7 +117,7 @@ func (p *planner) queue(q query) {
 
 // require locks a row, and fails unless it exists and meets the conditions.
 func (p *planner) require(u *usage, b *builder, conditions string) {
-	p.queue(b.query("SELECT sluice_unexpected() WHERE NOT EXISTS (SELECT FROM " + u.name + " t WHERE " + u.hasKey +
+	p.queue(b.query("SELECT sluice_unexpected() WHERE NOT EXISTS (SELECT FROM " + u.Qualified + " t WHERE " + u.hasKey +
 		conditions + u.lock() + ")"))
 }
 
@@ -125,7 +125,7 @@ func (p *planner) expect(u *usage, v value) {
 	p.expected[u] = v
 	b := u.build()
 	if v == nil {
-		p.queue(b.query("SELECT sluice_unexpected() FROM " + u.name + " t WHERE " + u.hasKey))
+		p.queue(b.query("SELECT sluice_unexpected() FROM " + u.Qualified + " t WHERE " + u.hasKey))
 		return
 	}
 	p.require(u, b, b.holds(v, nil))
@@ -156,7 +156,7 @@ func (p *planner) number(u *usage, op *wire.Op) (ok bool) {
 		p.require(u, b, conditions)
 		return true
 	}
-	update := "UPDATE " + u.name + " t SET " + c.quoted + " = " + n + " + " + b.integer(op.Delta) + " WHERE " + u.hasKey
+	update := "UPDATE " + u.Qualified + " t SET " + c.quoted + " = " + n + " + " + b.integer(op.Delta) + " WHERE " + u.hasKey
 	p.write(u, b, update+conditions, []int{i})
 	delete(p.expected, u)
 	return true
@@ -230,7 +230,7 @@ func (p *planner) write(u *usage, b *builder, sql string, mustChange []int) {
 			name := "c" + strconv.Itoa(i)
 			differences = append(differences, "w."+name+" IS DISTINCT FROM old."+name)
 		}
-		guard += " AND (SELECT " + strings.Join(differences, " OR ") + " FROM (SELECT " + u.values + " FROM " + u.name +
+		guard += " AND (SELECT " + strings.Join(differences, " OR ") + " FROM (SELECT " + u.values + " FROM " + u.Qualified +
 			" t WHERE " + u.hasKey + ") old)"
 	}
 	q := b.query("WITH w AS (" + sql + " RETURNING " + u.hasKey + " AS keyed, " + u.values + ") SELECT CASE WHEN " + guard +

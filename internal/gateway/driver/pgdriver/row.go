@@ -85,7 +85,7 @@ type stored struct {
 // read returns a query that fills into, whether or not there is such a row.
 func (r row) read(lock string, into *stored) query {
 	sql := "SELECT " + r.spelling + ", found.* FROM (SELECT) one LEFT JOIN (SELECT t.ctid::text, " + r.values +
-		" FROM " + r.name + " t WHERE " + r.hasKey + lock + ") found ON true"
+		" FROM " + r.Qualified + " t WHERE " + r.hasKey + lock + ") found ON true"
 	return query{sql: sql, params: r.segments, onRow: func(_ []pgconn.FieldDescription, columns [][]byte) {
 		*into = stored{spelling: string(columns[0]), address: string(columns[1])}
 		if columns[1] != nil {
@@ -169,7 +169,7 @@ func (b *builder) insertSQL(v value) string {
 			names, values = append(names, c.quoted), append(values, b.assigned(c, v[i]))
 		}
 	}
-	return "INSERT INTO " + b.name + " AS t (" + strings.Join(names, ", ") + ") OVERRIDING SYSTEM VALUE VALUES (" +
+	return "INSERT INTO " + b.Qualified + " AS t (" + strings.Join(names, ", ") + ") OVERRIDING SYSTEM VALUE VALUES (" +
 		strings.Join(values, ", ") + ")"
 }
 
@@ -178,10 +178,10 @@ func (b *builder) updateSQL(v value, columns []int) string {
 	for n, i := range columns {
 		assignments[n] = b.columns[i].quoted + " = " + b.assigned(b.columns[i], v[i])
 	}
-	return "UPDATE " + b.name + " t SET " + strings.Join(assignments, ", ") + " WHERE " + b.hasKey
+	return "UPDATE " + b.Qualified + " t SET " + strings.Join(assignments, ", ") + " WHERE " + b.hasKey
 }
 
-func (r row) deleteSQL() string { return "DELETE FROM " + r.name + " t WHERE " + r.hasKey }
+func (r row) deleteSQL() string { return "DELETE FROM " + r.Qualified + " t WHERE " + r.hasKey }
 
 // convert returns a query that gives some of v's members their columns' types, as storing them would, and
 // reports the results in the same order. It touches no table.

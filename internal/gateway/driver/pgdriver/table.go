@@ -27,24 +27,27 @@ const triggersSQL = `(EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal AND 
 	EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal AND tgrelid = ANY (ARRAY` + partitionsSQL + `)))`
 
 // fingerprintSQL is an expression that changes whenever the description of the table named $1 does.
-const fingerprintSQL = `(SELECT concat_ws(' ', c.oid, c.relrowsecurity, c.relhassubclass,
+const fingerprintSQL = `(SELECT concat_ws(' ', c.oid, c.relnamespace::regnamespace, c.relrowsecurity, c.relhassubclass,
 		` + unloggedSQL + `, ` + triggersSQL + `,
 		has_any_column_privilege(c.oid, 'UPDATE'), has_table_privilege(c.oid, 'DELETE'),
 		ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum),
 		ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = c.oid AND indisvalid ORDER BY 1),
 		ARRAY(SELECT oid FROM pg_trigger WHERE tgrelid = c.oid ORDER BY tgname),
-		ARRAY(SELECT oid FROM pg_rewrite WHERE ev_class = c.oid ORDER BY rulename))
+		ARRAY(SELECT oid FROM pg_rewrite WHERE ev_class = c.oid ORDER BY rulename),
+		ARRAY(SELECT objid ` + partsSQL + ` AND c.relkind = 'r' ORDER BY 1), c.relispartition)
 	FROM pg_class c WHERE c.oid = to_regclass($1))`
 
 // describeSQL describes the table named $1, as a table struct in JSON. $2 lists its key's columns,
 // and $3 has the tables of the service's other collections. It takes no lock on the table.
 const describeSQL = `SELECT json_build_object(
 	'Fingerprint', ` + fingerprintSQL + `,
+	'Qualified', format('%s.%I', c.relnamespace::regnamespace, c.relname),
 	'Ordinary', c.relkind = 'p' OR c.relkind = 'r' AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
 	'Unlogged', ` + unloggedSQL + `,
 	'Rules', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid),
 	'RowSecurity', c.relrowsecurity,
 	'Triggers', ` + triggersSQL + `,
+	'Plain', ` + plainSQL + `,
 	'MayLockRows', has_any_column_privilege(c.oid, 'UPDATE'),
 	'MayLockTable', has_table_privilege(c.oid, 'UPDATE, DELETE'),
 	'MayDelete', has_table_privilege(c.oid, 'DELETE'),
@@ -73,15 +76,17 @@ const describeSQL = `SELECT json_build_object(
 // a transaction that relies on it compares Fingerprint before it commits.
 type table struct {
 	Fingerprint                          string
+	Qualified                            string // its name in statements, which a workflow's own search path must not lead elsewhere
 	Ordinary, Unique                     bool
 	Unlogged                             string // the table itself or one of its partitions, if a crash would empty it
 	Rules, RowSecurity, Triggers         bool
+	Plain                                bool // see plain.go
 	MayLockRows, MayLockTable, MayDelete bool
 	Alias                                string // another collection that has some of the same rows
 	All                                  []*column
 
 	records      *catalog.Records
-	name         string // quoted
+	name         string // as configured, and quoted
 	key, columns []*column
 	described    time.Time
 	fragments

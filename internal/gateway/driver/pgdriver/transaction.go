@@ -87,9 +87,17 @@ func (t *transaction) send(ctx context.Context, queries ...query) (int, error) {
 	return succeeded - control, err
 }
 
+// afterPlan returns the statements that follow an intent's plan in its pipeline.
+func (t *transaction) afterPlan(a *attempt) []query {
+	if a.isPlain() {
+		return []query{{sql: "RELEASE intent"}, {sql: "SAVEPOINT intent"}}
+	}
+	return append([]query{{sql: checkConstraintsSQL}}, t.keep()...)
+}
+
 // keep returns the statements that follow an accepted intent.
 //
-// It always resets the session. Even a plain row can run the user's code, through a default, a check, a domain,
+// It resets the session. Even a row with no trigger can run the user's code, through a default, a check, a domain,
 // an index, a policy or a foreign key's action, and that code could set the next intent's tenant.
 func (t *transaction) keep() []query {
 	queries := append([]query{{sql: "RELEASE intent"}}, t.reset()...)
@@ -260,8 +268,7 @@ func (t *transaction) advance(ctx context.Context, attempts []*attempt) error {
 		}
 		starts = append(starts, len(queries))
 		if a.foregone == nil {
-			queries = append(append(queries, a.plan.queries...), query{sql: checkConstraintsSQL})
-			queries = append(queries, t.keep()...)
+			queries = append(append(queries, a.plan.queries...), t.afterPlan(a)...)
 		}
 		ends = append(ends, len(queries))
 		if a.foregone == nil && slow {
@@ -288,7 +295,7 @@ func (t *transaction) advance(ctx context.Context, attempts []*attempt) error {
 		case done < 0 && hasCode(err, guardFailed): // the stopwatch stopped the pipeline before this intent
 			t.rollBack()
 			return nil
-		case done < 0 || done > len(a.plan.queries):
+		case done < 0 || done > len(a.plan.queries) || done == len(a.plan.queries) && a.isPlain():
 			return controlError{err}
 		case hasCode(err, guardFailed) || hasCode(err, uniqueViolation) || causeOf(err) == causeIntent && (a.plan.guessed || a.plan.indirect):
 			// The error may be the plan's own. It may insert a row that an earlier intent has inserted since, and be turned

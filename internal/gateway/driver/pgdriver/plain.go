@@ -1,0 +1,35 @@
+package pgdriver
+
+import "slices"
+
+// A popular row takes one overwrite for about every two of the lane's transactions, so their length decides whether its
+// queue grows. To reset the session and check the deferred constraints after every intent would double that length.
+//
+// So an intent goes without both if it uses only plain tables, which cannot run the user's code or change the session.
+// The test lists what is known to be harmless, and any other table is not plain. A table that has stopped being
+// plain since it was described has another fingerprint, so that transaction is rolled back and the session reset.
+
+// partsSQL finds the defaults, constraints, indexes, policies and statistics of the table c.
+const partsSQL = `FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = c.oid AND deptype IN ('a', 'i')`
+
+// plainSQL is true if the table c is plain. PostgreSQL records what a table and its parts use, except for its
+// own types and functions. So the functions are taken from the parsed expressions, where set_config and nextval would be.
+// A foreign key and a deferrable constraint both have triggers.
+const plainSQL = `(c.relkind = 'r' AND NOT c.relispartition AND NOT c.relrowsecurity
+	AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid)
+	AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid)
+	AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attidentity <> '')
+	AND NOT EXISTS (SELECT FROM (SELECT classid, objid ` + partsSQL + `
+			UNION ALL SELECT c.tableoid, c.oid UNION ALL SELECT c.tableoid, indexrelid FROM pg_index WHERE indrelid = c.oid) part
+		JOIN pg_depend USING (classid, objid)
+		WHERE refclassid <> ALL ('{pg_class, pg_constraint, pg_namespace, pg_collation, pg_publication}'::regclass[]))
+	AND NOT EXISTS (SELECT FROM (SELECT adbin::text FROM pg_attrdef WHERE adrelid = c.oid
+			UNION ALL SELECT conbin::text FROM pg_constraint WHERE conrelid = c.oid
+			UNION ALL SELECT concat(indexprs, indpred) FROM pg_index WHERE indrelid = c.oid) expressions (tree),
+		regexp_matches(tree, 'funcid (\d+)', 'g') id JOIN pg_proc p ON p.oid = id[1]::oid
+		WHERE provolatile <> 'i' AND p.oid <> 'pg_catalog.now'::regproc))`
+
+// isPlain reports whether all the attempt's steps are on records of plain tables.
+func (a *attempt) isPlain() bool {
+	return !slices.ContainsFunc(a.uses, func(u *usage) bool { return u == nil || !u.Plain })
+}
