@@ -33,6 +33,28 @@ func expand(t *table, key string, service *Service) (text string, complete bool)
 	return text, complete
 }
 
+var (
+	pastHost   = regexp.MustCompile(`://[^/?]*[/?]`)
+	namingHost = regexp.MustCompile(`[?&](user|host|hostaddr|port)=[^&]*$`)
+)
+
+// variablesAfterHost returns the values of the variables in the path and the query of a PostgreSQL URL, apart from those
+// that name its user or its host there. It goes by their places, since a user and a database often have one name.
+func variablesAfterHost(address string, public []string) (values []string) {
+	valueOf := func(variable string) string { return os.Getenv(variable[2 : len(variable)-1]) }
+	for _, at := range variablePattern.FindAllStringIndex(address, -1) {
+		before, variable := variablePattern.ReplaceAllStringFunc(address[:at[0]], valueOf), address[at[0]:at[1]]
+		if !pastHost.MatchString(before) || namingHost.MatchString(before) || slices.Contains(public, variable[2:len(variable)-1]) {
+			continue
+		}
+		values = append(values, valueOf(variable))
+		if unescaped, err := url.QueryUnescape(valueOf(variable)); err == nil {
+			values = append(values, unescaped)
+		}
+	}
+	return slices.Compact(values)
+}
+
 func parseURL(t *table, service *Service, schemes ...string) *url.URL {
 	text, complete := expand(t, "url", service)
 	parsed, err := url.Parse(text)

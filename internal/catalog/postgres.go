@@ -41,6 +41,7 @@ func parsePostgres(t *table, service *Service) {
 	if complete && !strings.HasPrefix(url, "postgres://") && !strings.HasPrefix(url, "postgresql://") {
 		t.failf("url", "must be a postgres:// URL")
 	}
+	service.Credentials = append(service.Credentials, variablesAfterHost(t.text("url", ""), service.public)...)
 	service.Postgres = Postgres{URL: url, Connections: t.integer("connections", 16, 1, 10_000)}
 }
 
@@ -149,6 +150,14 @@ func (s *Statement) Bind(values *template.Values) ([]any, error) {
 		}
 	}
 	return params, checkStorable(rendered)
+}
+
+// notification matches a statement that does nothing but notify, with a payload that its parameters determine.
+var notification = regexp.MustCompile(`(?is)^\s*(NOTIFY\s.*|SELECT\s+(pg_catalog\.)?pg_notify\s*\([^()]*\)[\s;]*)$`)
+
+// OnlyNotifies reports whether a workflow's second call of the tool, with the same parameters, would certainly do nothing.
+func (t *Tool) OnlyNotifies() bool {
+	return t.InLane() && t.Hold == nil && t.Request != nil && t.Request.Statement != nil && notification.MatchString(t.Request.Statement.SQL)
 }
 
 // Params counts the statement's parameters.

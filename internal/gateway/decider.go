@@ -10,6 +10,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/catalog"
+	"sluice/internal/catalog/template"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/record"
 )
@@ -68,6 +69,10 @@ func (t *Attempt) checkDecider(c *Call) *api.Error {
 		return api.Errorf(api.Error_INVALID, "%s is applied at the commit, so it would overtake call %d, %s, which has the same order "+
 			"and is sent afterwards: call it first, or give the two tools the same tier", c.Tool.Name, earlier.index, earlier.Tool.Name)
 	}
+	if earlier := t.sameNotification(c); earlier != nil {
+		return api.Errorf(api.Error_INVALID, "%s would repeat the notification of call %d, and PostgreSQL sends only one of those: "+
+			"give each its own payload, or make the tool irreversible", c.Tool.Name, earlier.index)
+	}
 	for _, earlier := range t.calls[:c.index] {
 		if !earlier.counts() {
 			continue
@@ -94,6 +99,24 @@ func (t *Attempt) overtaken(c *Call) *Call {
 	}
 	for _, earlier := range t.calls[:c.index] {
 		if earlier.stands() && earlier.OrderingKey == c.OrderingKey && !earlier.Tool.InLane() {
+			return earlier
+		}
+	}
+	return nil
+}
+
+// sameNotification returns an earlier call with which the database would merge c, or nil.
+func (t *Attempt) sameNotification(c *Call) *Call {
+	if !c.Tool.OnlyNotifies() {
+		return nil
+	}
+	params := func(of *Call) []any {
+		params, _ := c.Tool.Request.Statement.Bind(&template.Values{Arguments: of.Arguments}) // Vet reports an error
+		return params
+	}
+	own := params(c)
+	for _, earlier := range t.calls[:c.index] {
+		if earlier.Tool.Name == c.Tool.Name && earlier.stands() && slices.Equal(params(earlier), own) {
 			return earlier
 		}
 	}

@@ -23,3 +23,7 @@ the row later comes after it, and waits for the workflow's writes if it reads th
 ## Cost
 
 A workflow that finds a row absent and runs the user's code is applied stepwise, with one more round trip. One with a SQL read and any write now starts a SQL transaction, which costs a `COMMIT`.
+
+## The attempt to break it
+
+Deletes, deferred keys and an earlier intent's writes were read, and the tests were run. The original test only lost its mark. Nothing was found.

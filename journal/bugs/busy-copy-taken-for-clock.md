@@ -23,3 +23,7 @@ changed columns leaves the same row as one that normalises that column. In each 
 ## Cost
 
 One short-lived connection and two rehearsals before such a refusal.
+
+## The attempt to break it
+
+`TestPGEdgeCopyOfABusyRowIsNotTakenForTheClock` failed with the two rehearsals taken out. By reading, every failure of the comparison leads to another repair and never to the final refusal. Nothing was found.

@@ -19,3 +19,7 @@ It names the operator of the type's own schema. Every other type that a key may 
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A domain over `citext`, composite keys and the probes for locks were read, and all use the qualified operator. The test only lost its mark. Nothing was found.

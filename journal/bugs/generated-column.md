@@ -20,3 +20,7 @@ The errors say what to do instead: add to a column that it is computed from, or 
 ## Cost
 
 An insert that gives a generated member is applied stepwise.
+
+## The attempt to break it
+
+Both ways of applying an intent were read, for inserts, updates and adds to an absent row, and the tests were run. They only lost their marks. Nothing was found.

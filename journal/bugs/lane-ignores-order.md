@@ -23,3 +23,8 @@ The error names the two safe ways: call the statement first, or give both tools 
 ## Cost
 
 Such a workflow commits later, and if the earlier effect is parked it waits until its deadline. Workflows with the same key wait behind it.
+
+## The attempt to break it
+
+With the rule switched off, the script and `TestPGEdgeLaneKeepsAnOrderingKey` both failed, and the script does so with an added home too. The port is stricter than the original, which accepted a refused file.
+Deciding calls, two lanes, and intents from before the switch to level 3 were only read. Nothing was found.

@@ -19,3 +19,7 @@ From level 3, `routesAfterVerdict` includes the embedded collections that an int
 ## Cost
 
 None.
+
+## The attempt to break it
+
+This was only read. The new rule is gated on level 3, and the test only lost its mark. Nothing was found.

@@ -21,3 +21,7 @@ relay that is paused after the answer sends nothing. An operator who resolves wi
 ## Cost
 
 One entry in the log for each request of a keyed job that is older than `relay_lease`. Such a retry waits while the log has no leader. First requests, and prompt retries, cost nothing more.
+
+## The attempt to break it
+
+`TestARelayThatWakesDoesNotSendUnderAnOldKey` failed with the question to the log taken out. A pause before and after that question was only read. Nothing was found.

@@ -29,3 +29,8 @@ And a restore of Sluice does not close the lanes of the history that it abandons
 ## Cost
 
 An intent of a stopped lane cannot be resolved while its database is unreachable, unless the database is dropped from the configuration by force. Each resolution takes one more query. The lane's row has a new field.
+
+## The attempt to break it
+
+The tests failed when the lane was not closed before a resolution, and when its row kept an ordinary grant. The test of a frozen relay passed without the ending of its session, because a time limit freed the lane, so that limit is now out of reach.
+A restore was only read. Its procedure stops every gateway first, so no relay of the abandoned history is left, and resolving its parked intents sends nothing. A gateway that is left running against that instruction is not fenced.

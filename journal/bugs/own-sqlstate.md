@@ -11,6 +11,7 @@ Outside the lane, only a list of known classes counted as refusals. The lane has
 ## Fix
 
 Both now refuse unless the error is known to pass. Whatever `RAISE` raises is a refusal, except for `40001`, `40P01` and `55P03`, with which an application asks for another try.
+A read, a rehearsal or a reversible call gets such tries for half of its time, and is then refused.
 
 ## Tests
 
@@ -18,4 +19,10 @@ Both now refuse unless the error is known to pass. Whatever `RAISE` raises is a 
 
 ## Cost
 
-None.
+A request that the application keeps putting off is refused after 5 s, with the default `timeout`.
+
+## The attempt to break it
+
+A trigger that always raises `40001`, as a check of a row's version does, still had a reversible call sent until its key expired, with its resource blocked. That is fixed in `pgdriver/again.go`,
+and `askedAgainForEver` in `TestEdgesOutsideTheLane` was seen to fail without it. An irreversible effect or an undo is still retried for as long as its service allows, since it is owed.
+`raisedCodes` no longer expects `Retry` for a read with those codes, because the driver now makes the tries itself.

@@ -19,3 +19,7 @@ A rehearsal overwrites nothing, so it does not ask. It also takes a share of the
 ## Cost
 
 At most half of the pool rehearses at once.
+
+## The attempt to break it
+
+Every path of a rehearsal was read for a second use of the pool, and none has one. The test only lost its mark, and was run.

@@ -20,3 +20,8 @@ The lane then stops, and its intents are parked. That also frees a lane that an 
 ## Cost
 
 A database can be renamed without force only while no commit is waiting for it.
+
+## The attempt to break it
+
+`TestForcedRenamingOfADatabaseParksItsIntents` failed when the relay took a missing database for a passing failure, as it used to, and when the lane was not closed.
+The port is stricter than the original: it demands the refusal and then a commit. Nothing was found.

@@ -19,3 +19,7 @@ After two verdicts that only corrected a read of the run's own writes, the gatew
 ## Cost
 
 A rehearsal for each of those reads, in place of a repair.
+
+## The attempt to break it
+
+This was read, and its test was run. It has a case of 50 rows now, and is otherwise unchanged. Nothing was found.

@@ -20,3 +20,7 @@ A rehearsal had the same fault: it went by a description of its table that could
 ## Cost
 
 One more round trip and one parse for each statement outside the lane, and one round trip for each table of a rehearsal.
+
+## The attempt to break it
+
+The other caches of types were read: a call is refused only from a fresh description, and the lane compares its tables' fingerprints before it commits. The ported tests only gained the statements that every tool must now make. Nothing was found.

@@ -19,3 +19,8 @@ The driver releases the statement's savepoint and resets the session before it r
 ## Cost
 
 Ten small statements, in a round trip that was made anyway.
+
+## The attempt to break it
+
+The same setting was tried within the lane, followed by a write of a record in the same workflow. That found a new bug, [search-path-moves-records](search-path-moves-records.md).
+The ported test only gained the statements that every tool must now make, and is as strict.

@@ -19,3 +19,7 @@ It looks at the partitions on every level, and the error names the one to alter.
 ## Cost
 
 For a partitioned table, two walks of its partitions in the catalog for each transaction.
+
+## The attempt to break it
+
+This was read, and its test, which only lost its mark, was run. A foreign partition is no way round, since it rules out the unique index that a collection needs.

@@ -10,7 +10,7 @@ The driver took every value from the environment out of results, as it must out 
 
 ## Fix
 
-Results lose only the passwords of `url`. Errors still quote nothing from the environment. The name of the database and the settings in the query are left alone too, since they would be altered in the same way.
+Results lose the passwords of `url`, and the variables in its path and query, but not those that name the user or the host. Errors still quote nothing from the environment.
 
 ## Tests
 
@@ -19,3 +19,9 @@ Results lose only the passwords of `url`. Errors still quote nothing from the en
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The first fix took only passwords out of results. That broke the promise that a value in the path or the query stays in the gateway: with `?app.key=${KEY}`, a read of `current_setting('app.key')` returned the key.
+Those variables are credentials again, and are told by their place in the URL, since a user and a database often share a name. `TestAVariableInTheQueryIsTakenOutOfAResult` was seen to fail without that.
+A database's name that rows also hold must be listed under `public`, as before.

@@ -19,3 +19,7 @@ The relay cuts its report into commands of about 1 MiB. That covers fresh and re
 ## Cost
 
 None.
+
+## The attempt to break it
+
+This was only read. The parts of a report go in order, and the log takes a verdict only for the next number, so a lost part is fetched again. Nothing was found.

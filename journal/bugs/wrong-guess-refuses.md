@@ -19,3 +19,7 @@ After an error, a plan that rests on a guess or runs the user's code is dropped,
 ## Cost
 
 Such a workflow, if it is refused, is tried twice, which takes a few more round trips in the lane.
+
+## The attempt to break it
+
+This was read, and its test, which only lost its mark, was run. Nothing was found.

@@ -315,3 +315,16 @@ func TestPGEdgeCopyOfABusyRowIsNotTakenForTheClock(t *testing.T) {
 		t.Errorf("got %s and %v", got, err)
 	}
 }
+
+// PostgreSQL would send one notification for the two calls, so the second must fail. Other payloads are not affected.
+func TestPGEdgeWorkflowNotifiesTwice(t *testing.T) {
+	c := pgEdgeShop(t, "SELECT", `[tools]
+		print = { service = "s", request = { sql = "SELECT pg_notify('labels', $1)", params = ["{sku}"] } }`).start()
+	c.commit(call{"print", client.Args{"sku": "a"}}, call{"print", client.Args{"sku": "b"}})
+	_, err := pgEdgeRun(c, maxWait, func(ctx context.Context, tx *client.Tx) (string, error) {
+		return pgEdgeCalls(call{"print", client.Args{"sku": "a"}}, call{"print", client.Args{"sku": "a"}})(client.Repeat(ctx), tx)
+	})
+	if err == nil || !strings.Contains(err.Error(), "make the tool irreversible") {
+		t.Errorf("got %v, want a refusal of the second call", err)
+	}
+}

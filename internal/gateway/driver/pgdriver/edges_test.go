@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/driver/pgdriver/pgtest"
 	"sluice/internal/transport/wire"
 )
 
@@ -23,6 +25,8 @@ func TestEdgesOfTheLane(t *testing.T) {
 		"a generated column takes only its own values":       generatedValues,
 		"a partition that becomes unlogged is noticed":       partitionBecomesUnlogged,
 		"a citext key outside the search path finds its row": citextElsewhere,
+		"a workflow's search path does not move its records": pathWithinAnIntent,
+		"a table is followed into another schema":            tableChangesSchema,
 	})
 }
 
@@ -33,7 +37,9 @@ func TestEdgesOutsideTheLane(t *testing.T) {
 		"a rehearsal follows a change of type":         rehearsalAfterWidening,
 		"a rehearsal needs only one connection":        rehearsalOnOneConnection,
 		"a statement may make itself read-only":        readOnlyStatement,
-		"only a password is taken out of a result":     passwordInResult,
+		"a password is taken out of a result":          passwordInResult,
+		"another try is not granted for ever":          askedAgainForEver,
+		"but it is granted":                            askedAgainThrice,
 		"the clock is told from a row that is changed": clockOrBusyRow,
 		"a closed lane takes no intent":                closedLane,
 		"a frozen relay does not keep its lane open":   closedUnderFrozenRelay,
@@ -145,11 +151,74 @@ func raisedCodes(l *lab) {
 		"40001": driver.Retry, "55P03": driver.Retry,
 	} {
 		for _, tool := range []string{"look", "act"} {
+			if tool == "look" && want == driver.Retry {
+				continue // the driver itself tries a read again: see askedAgainForEver
+			}
 			if got := l.send(tool, fmt.Sprintf(`{"code":%q}`, code)); got.Kind != want {
 				l.Errorf("%s with %s: got %+v, want kind %d", tool, code, got, want)
 			}
 		}
 	}
+}
+
+const takeConfig = `[tools.take]
+	service = 's'
+	tier = 'reversible'
+	request.sql = "UPDATE stock SET n = n - 1 WHERE k = 'a'"
+	undo.sql = "UPDATE stock SET n = n + 1 WHERE k = 'a'"
+`
+
+func askedAgainForEver(l *lab) {
+	l.start(stockSchema+trigger("stale", "BEFORE UPDATE ON stock", "RAISE 'old version' USING ERRCODE = '40001'")+
+		"CREATE FUNCTION busy() RETURNS void LANGUAGE plpgsql AS $$ BEGIN RAISE 'old version' USING ERRCODE = '55P03'; END $$",
+		stockConfig, takeConfig, statement("look", "read", "SELECT busy()", ""))
+	take := l.call("take", "{}").Call
+	take.Key = "key"
+	for _, request := range []func(time.Time) driver.Answer{
+		func(by time.Time) driver.Answer { return l.driver.Send(l.Context(), by, take) },
+		func(by time.Time) driver.Answer { return l.driver.Send(l.Context(), by, l.call("look", "{}").Call) },
+		func(by time.Time) driver.Answer {
+			return l.driver.Rehearse(l.Context(), by, steps{l.add("stock/a", 1), l.ask("stock/a")})
+		},
+	} {
+		var answer driver.Answer
+		l.await(func() bool { // a request that runs out of time is made again, as by a relay
+			answer = request(time.Now().Add(2 * time.Second))
+			return answer.Kind == driver.Refused
+		})
+		l.wantIn(answer.Reason, "old version")
+	}
+	l.db.Run(l, "DROP TRIGGER stale ON stock")
+	if again := l.driver.Send(l.Context(), soon(), take); again.Kind != driver.Refused {
+		l.Errorf("a copy of the refused call got %+v", again)
+	}
+}
+
+func askedAgainThrice(l *lab) {
+	l.start(stockSchema+"CREATE SEQUENCE tries;"+
+		trigger("stale", "BEFORE UPDATE ON stock", "IF nextval('tries') <= 3 THEN RAISE 'again' USING ERRCODE = '40001'; END IF"), takeConfig)
+	if got := l.send("take", "{}"); got.Kind != driver.Done {
+		l.Fatal(got)
+	}
+	l.want("SELECT n FROM stock WHERE k = 'a'", "99")
+}
+
+func pathWithinAnIntent(l *lab) {
+	l.start(stockSchema+"CREATE SCHEMA tenant; CREATE TABLE tenant.stock (LIKE stock INCLUDING ALL); INSERT INTO tenant.stock TABLE stock",
+		stockConfig, statement("enter", "bufferable", "SELECT set_config('search_path', $1, true)", "params = ['{path}']"))
+	for _, path := range []string{`{"path":"tenant, public"}`, `{"path":"tenant"}`} {
+		l.one("accepted", l.call("enter", path), l.add("stock/a", 1))
+	}
+	l.want("SELECT n FROM public.stock WHERE k = 'a' UNION ALL SELECT n FROM tenant.stock WHERE k = 'a'", "102;100")
+}
+
+func tableChangesSchema(l *lab) {
+	l.start(stockSchema+"CREATE SCHEMA postgres", stockConfig) // the user's own schema is in the path
+	l.one("accepted", l.add("stock/a", 1))
+	l.db.Run(l, "ALTER TABLE stock SET SCHEMA postgres")
+	l.one("accepted", l.add("stock/a", 1))
+	l.db.Run(l, "ALTER TABLE stock SET SCHEMA public")
+	l.wantRecord("stock/a", `{"n":102}`)
 }
 
 // onOneConnection starts a driver whose statements all meet the same session.
@@ -203,6 +272,16 @@ func passwordInResult(l *lab) {
 	l.wantIn(string(l.send("echo", "{}").Value), `"said":"postgres {{sluice:secret}}"`)
 }
 
+// The user has the name of the database, which is no variable. A key in the query must stay in the gateway.
+func TestAVariableInTheQueryIsTakenOutOfAResult(t *testing.T) {
+	l := newLab(t, pgtest.Start(t))
+	t.Setenv("EDGE_USER", "postgres")
+	t.Setenv("EDGE_KEY", "open%2Bsesame")
+	l.url = "postgres://${EDGE_USER}@" + l.db.Address + "/postgres?sslmode=disable&user=${EDGE_USER}&app.key=${EDGE_KEY}"
+	l.start("", statement("echo", "read", "SELECT current_user || ' ' || current_setting('app.key') AS said", ""))
+	l.wantIn(string(l.send("echo", "{}").Value), `"said":"postgres {{sluice:secret}}"`)
+}
+
 func clockOrBusyRow(l *lab) {
 	l.start(stockSchema+`CREATE TABLE copies (k text PRIMARY KEY, n int);
 		CREATE TABLE stamps (k text PRIMARY KEY, at timestamptz DEFAULT now()); CREATE TABLE tickets (k text PRIMARY KEY, n serial);`+
@@ -246,6 +325,7 @@ func closedLane(l *lab) {
 
 // The relay is in the lane's first transaction, so the lane has no row yet.
 func closedUnderFrozenRelay(l *lab) {
+	l.timeout = "10m" // or the statement's own limit would free the lane
 	l.start(stockSchema+gateSchema, stockConfig, gateConfig)
 	batch := l.batch(steps{l.add("stock/a", 1), l.call("wait", "{}")})
 	answer := l.inBackground(batch)

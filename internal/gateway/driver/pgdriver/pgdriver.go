@@ -41,7 +41,7 @@ type Driver struct {
 	exporting chan struct{} // limits the sessions that Varies opens
 
 	secrets     *driver.Redactor // for errors: all that came from the environment
-	credentials *driver.Redactor // for results: only passwords, since rows may well hold the name of a user, a host or a database
+	credentials *driver.Redactor // for results, which may well hold the name of the user or the host
 
 	tables     sync.Map // *catalog.Records to *table
 	parameters sync.Map // a statement's SQL to parameterTypes
@@ -74,7 +74,8 @@ func New(service *catalog.Service) (*Driver, error) {
 	if address, err := url.Parse(service.Postgres.URL); err == nil {
 		passwords = append(passwords, address.Query()["sslpassword"]...)
 	}
-	d.secrets, d.credentials = driver.NewRedactor(slices.Concat(passwords, service.Secrets)), driver.NewRedactor(passwords)
+	d.secrets = driver.NewRedactor(slices.Concat(passwords, service.Secrets, service.Credentials))
+	d.credentials = driver.NewRedactor(slices.Concat(passwords, service.Credentials))
 	for name, value := range config.ConnConfig.RuntimeParams {
 		if strings.EqualFold(name, "timezone") {
 			d.timeZone = value
@@ -147,7 +148,7 @@ func (d *Driver) resetAndRelease(ctx context.Context, conn *pgxpool.Conn) {
 
 // attempt runs the user's part of a transaction. If the database turns that down
 // it is rolled back, and the transaction lives on to record the refusal.
-func (d *Driver) attempt(ctx context.Context, tx pgx.Tx, body work) (driver.Answer, error) {
+func (d *Driver) attempt(ctx context.Context, tx pgx.Tx, body work, judge judge) (driver.Answer, error) {
 	if _, err := tx.Exec(ctx, "SAVEPOINT attempt"); err != nil {
 		return driver.Answer{}, err
 	}
@@ -161,7 +162,7 @@ func (d *Driver) attempt(ctx context.Context, tx pgx.Tx, body work) (driver.Answ
 	}
 	if err != nil {
 		var refused bool
-		if answer, refused = d.refusal(err, pgx.ReadWrite); !refused {
+		if answer, refused = d.refusal(judge(err), pgx.ReadWrite); !refused {
 			return answer, err
 		}
 	}
@@ -206,8 +207,8 @@ func (d *Driver) refusal(err error, mode pgx.TxAccessMode) (answer driver.Answer
 	switch {
 	case !ok:
 		refused = errors.Is(err, errMisfit)
-	case failure.Routine == raiseRoutine: // these codes are how an application asks for another try
-		refused = !slices.Contains([]string{serializationFailure, deadlockDetected, lockNotAvailable}, failure.Code)
+	case failure.Routine == raiseRoutine:
+		refused = !asksAgain(err)
 	case failure.Routine == "RevalidateCachedQuery": // a table was altered; the next attempt prepares anew
 	case failure.Code == readOnlyTransaction: // a read that writes, or else a standby
 		refused = mode == pgx.ReadOnly

@@ -18,6 +18,10 @@ import (
 func (d *Driver) Rehearse(ctx context.Context, deadline time.Time, steps []driver.Step) driver.Answer {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
+	return d.insist(ctx, deadline, func(judge judge) driver.Answer { return d.rehearseOnce(ctx, deadline, steps, judge) })
+}
+
+func (d *Driver) rehearseOnce(ctx context.Context, deadline time.Time, steps []driver.Step, judge judge) driver.Answer {
 	a := &attempt{}
 	err := d.borrow(ctx, func(conn *pgconn.PgConn) error { return d.prepareRehearsal(ctx, conn, a, steps) })
 	if err == nil && len(a.Steps) == 1 {
@@ -30,7 +34,7 @@ func (d *Driver) Rehearse(ctx context.Context, deadline time.Time, steps []drive
 	if err == nil {
 		return driver.Answer{Kind: driver.Done, Value: value}
 	}
-	if refusal, refused := d.refusal(err, pgx.ReadWrite); refused {
+	if refusal, refused := d.refusal(judge(err), pgx.ReadWrite); refused {
 		return refusal
 	}
 	answer := d.failed(driver.Retry, err)

@@ -31,13 +31,21 @@ const (
 func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
+	if call.Undo || call.Tool.Held() {
+		return d.sendOnce(ctx, deadline, call, asItIs)
+	}
+	return d.insist(ctx, deadline, func(judge judge) driver.Answer { return d.sendOnce(ctx, deadline, call, judge) })
+}
+
+func (d *Driver) sendOnce(ctx context.Context, deadline time.Time, call *driver.Call, judge judge) driver.Answer {
 	release, err := d.shares.acquire(ctx, call.Tool.Name)
 	if err != nil {
 		return driver.Answer{Kind: driver.Retry, Reason: "other statements are using all the connections that " + call.Tool.Name + " may have"}
 	}
 	defer release()
 	run := func(ctx context.Context, tx pgx.Tx) (driver.Answer, error) {
-		return d.run(ctx, tx.Conn().PgConn(), call)
+		answer, err := d.run(ctx, tx.Conn().PgConn(), call)
+		return answer, judge(err)
 	}
 	if call.Tool.Tier == catalog.Read {
 		return d.transact(ctx, deadline, pgx.ReadOnly, run)
@@ -50,7 +58,7 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 		if first != nil {
 			return decodeAnswer(*first)
 		}
-		answer, err := d.attempt(ctx, tx, run)
+		answer, err := d.attempt(ctx, tx, run, judge)
 		if err != nil {
 			return answer, err
 		}
