@@ -4559,16 +4559,18 @@ func (x *RecordSteps) GetSteps() []*RecordedStep {
 
 // Release ends a grant. Send it until it is answered.
 type Release struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
-	Grant         uint64                 `protobuf:"varint,2,opt,name=grant,proto3" json:"grant,omitempty"`
-	Kind          Release_Kind           `protobuf:"varint,3,opt,name=kind,proto3,enum=sluice.v1.Release_Kind" json:"kind,omitempty"`
-	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	Question      *Question              `protobuf:"bytes,5,opt,name=question,proto3" json:"question,omitempty"` // for PAUSE
-	RetryAfterMs  uint32                 `protobuf:"varint,6,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	Attempt       uint32                 `protobuf:"varint,7,opt,name=attempt,proto3" json:"attempt,omitempty"` // the one that it ran, which the gateway can then forget
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Workflow     string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Grant        uint64                 `protobuf:"varint,2,opt,name=grant,proto3" json:"grant,omitempty"`
+	Kind         Release_Kind           `protobuf:"varint,3,opt,name=kind,proto3,enum=sluice.v1.Release_Kind" json:"kind,omitempty"`
+	Reason       string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Question     *Question              `protobuf:"bytes,5,opt,name=question,proto3" json:"question,omitempty"` // for PAUSE
+	RetryAfterMs uint32                 `protobuf:"varint,6,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	Attempt      uint32                 `protobuf:"varint,7,opt,name=attempt,proto3" json:"attempt,omitempty"` // the one that it ran, which the gateway can then forget
+	// For PAUSE, how many questions the run has come to, with this one. It shows whether the last answer got the workflow any further.
+	QuestionNumber uint32 `protobuf:"varint,8,opt,name=question_number,json=questionNumber,proto3" json:"question_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Release) Reset() {
@@ -4646,6 +4648,13 @@ func (x *Release) GetRetryAfterMs() uint32 {
 func (x *Release) GetAttempt() uint32 {
 	if x != nil {
 		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Release) GetQuestionNumber() uint32 {
+	if x != nil {
+		return x.QuestionNumber
 	}
 	return 0
 }
@@ -9017,7 +9026,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\vRecordSteps\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\x04R\x05grant\x12-\n" +
-	"\x05steps\x18\x03 \x03(\v2\x17.sluice.v1.RecordedStepR\x05steps\"\xa3\x02\n" +
+	"\x05steps\x18\x03 \x03(\v2\x17.sluice.v1.RecordedStepR\x05steps\"\xcc\x02\n" +
 	"\aRelease\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\x04R\x05grant\x12+\n" +
@@ -9025,7 +9034,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12/\n" +
 	"\bquestion\x18\x05 \x01(\v2\x13.sluice.v1.QuestionR\bquestion\x12$\n" +
 	"\x0eretry_after_ms\x18\x06 \x01(\rR\fretryAfterMs\x12\x18\n" +
-	"\aattempt\x18\a \x01(\rR\aattempt\"0\n" +
+	"\aattempt\x18\a \x01(\rR\aattempt\x12'\n" +
+	"\x0fquestion_number\x18\b \x01(\rR\x0equestionNumber\"0\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05RETRY\x10\x00\x12\b\n" +
 	"\x04HUNG\x10\x01\x12\b\n" +

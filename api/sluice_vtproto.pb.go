@@ -3560,6 +3560,11 @@ func (m *Release) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QuestionNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuestionNumber))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Attempt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Attempt))
 		i--
@@ -8800,6 +8805,9 @@ func (m *Release) SizeVT() (n int) {
 	}
 	if m.Attempt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Attempt))
+	}
+	if m.QuestionNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuestionNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19195,6 +19203,25 @@ func (m *Release) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Attempt |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuestionNumber", wireType)
+			}
+			m.QuestionNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuestionNumber |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

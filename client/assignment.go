@@ -27,6 +27,7 @@ type assignment struct {
 	mu       sync.Mutex
 	unsaved  map[*api.RecordedStep]*stream // where each was last sent
 	question *api.Question
+	number   uint32 // of the question in its run
 }
 
 func digestOf(parts ...string) []byte {
@@ -115,7 +116,7 @@ func Pause[T any](ctx context.Context, tx *Tx, question any) (answer T, err erro
 		a := t.workflow.assignment
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.question = &api.Question{Key: key, ValueJson: string(text)}
+		a.question, a.number = &api.Question{Key: key, ValueJson: string(text)}, uint32(tx.pauses)
 	}
 	return answer, t.aborted()
 }
@@ -138,7 +139,7 @@ func (a *assignment) release(failure error) *api.Release {
 	after, retryable := Retryable(failure)
 	switch code := codeOf(failure); {
 	case a.question != nil:
-		r.Kind, r.Question = api.Release_PAUSE, a.question
+		r.Kind, r.Question, r.QuestionNumber = api.Release_PAUSE, a.question, a.number
 	case retryable || code == api.Error_SUSPENDED || interrupted(failure):
 		r.RetryAfterMs = milliseconds(after)
 	case code == api.Error_DEADLINE:

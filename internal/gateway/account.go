@@ -123,8 +123,11 @@ func forWantOfFunds(debit *wire.Op, refusal *wire.Result) bool {
 // doubtful reports whether a call was refused while it may have shared its resources with calls that
 // will never commit. It must be made again with the resources to itself: see txn/accounts/refusal.go.
 func doubtful(c *Call, p *wire.PendingCall) bool {
-	shares := c.Op != nil || len(c.reversible.Tool.CommutesWith) > 0 && len(c.reversible.Resources) > 0
-	return shares && p.GetResult().GetKind() == wire.Result_REFUSED && !p.Exclusive
+	return c.sharesResources() && p.GetResult().GetKind() == wire.Result_REFUSED && !p.Exclusive
+}
+
+func (c *Call) sharesResources() bool {
+	return c.Op != nil || len(c.reversible.Tool.CommutesWith) > 0 && len(c.reversible.Resources) > 0
 }
 
 // result returns the service's answer to a reversible call, or nil if there is none to believe.

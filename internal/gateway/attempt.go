@@ -38,7 +38,7 @@ type Attempt struct {
 	mustLoad        []string // the records on which the log has refused to defer blind writes
 	opaqueReads     map[callName]*opaqueRead
 	buriedReads     map[callName]*wire.BuriedRead // from before it was adopted, until the run makes them
-	refusedBefore   [][]byte                      // the names of the calls whose refusals were dropped when it was adopted
+	refusedBefore   map[callName]*refusedCall     // the calls whose refusals were dropped when it was adopted
 	listings        map[listingName]*listing
 	pendingCalls    pendingCalls
 	approvalRequest string // the digest of the approval request that was open when the attempt came here, until its first commit

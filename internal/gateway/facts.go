@@ -204,7 +204,8 @@ func (t *Attempt) confirmOpaqueRead(ctx context.Context, c *Call) error {
 
 // logCall logs a reversible call, and then makes it.
 func (t *Attempt) logCall(ctx context.Context, c *Call) error {
-	if err := t.undoConflicting(ctx, c); err != nil {
+	name, err := t.makeRoom(ctx, c)
+	if err != nil {
 		return err
 	}
 	refused := t.pendingCall(c)
@@ -221,14 +222,18 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 	if nonIdempotent && t.gateway.leaving.Load() {
 		return t.awaitMove(ctx)
 	}
-	p := t.newPendingCall(c)
-	p.Exclusive = exclusive
+	p := newPendingCall(c, name)
+	inPlace := name != t.name(c)
+	p.Exclusive = exclusive || inPlace && c.sharesResources() // or its refusal would be doubted
 	logCall := &wire.Command{Body: &wire.Command_LogCall{LogCall: &wire.LogCall{PendingCall: p, Informed: t.informed(p)}}}
 	reply, err := t.log(t.gateway.life, logCall)
 	if err != nil {
 		return err
 	}
 	if len(reply.Bases) > 0 {
+		if inPlace {
+			t.refusedBefore[name].inPlace = false // the balance may be short only by the run's later debits
+		}
 		return t.takeShortBalance(ctx, c, reply.Bases[0])
 	}
 	made := &wire.PendingCall{
@@ -291,8 +296,8 @@ func (t *Attempt) deliver(c *Call, job *wire.Job) (result *wire.Result, err erro
 	return result, nil
 }
 
-func (t *Attempt) newPendingCall(c *Call) *wire.PendingCall {
-	call, name := c.reversible, t.name(c)
+func newPendingCall(c *Call, name callName) *wire.PendingCall {
+	call := c.reversible
 	p := &wire.PendingCall{Name: name[:], Service: call.Tool.Service.Name, Resources: call.Resources}
 	p.ConfigurationVersion = c.version
 	p.Payload = encode(&wire.Payload{Tool: call.Tool.Name, Arguments: call.Arguments})

@@ -128,7 +128,7 @@ func (t *Attempt) readInPlace(ctx context.Context, c *Call) (result *wire.Result
 
 // takeWhatWasKept takes the reply to the Begin of an attempt that may have been adopted.
 func (t *Attempt) takeWhatWasKept(reply *wire.Reply) {
-	t.refusedBefore = reply.RefusedBefore
+	t.takeRefusals(reply)
 	for _, read := range reply.BuriedReads {
 		if t.buriedReads == nil {
 			t.buriedReads = map[callName]*wire.BuriedRead{}
@@ -162,11 +162,6 @@ func (t *Attempt) buriedReadStands(ctx context.Context, c *Call) (bool, error) {
 	}
 	t.keepOpaqueRead(name, &opaqueRead{OpaqueRead: read.OpaqueRead, result: cmp.Or(read.Result, result)})
 	return true, nil
-}
-
-// wasRefusedBefore reports whether the run before the wait made a call too, and was refused.
-func (t *Attempt) wasRefusedBefore(c *Call) bool {
-	return c.reversible != nil && slices.ContainsFunc(t.refusedBefore, func(name []byte) bool { return callName(name) == t.name(c) })
 }
 
 // returnAfterYes has the log send a seal back once it is approved, as it does one with reads to repeat. A submitted

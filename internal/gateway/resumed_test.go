@@ -2,13 +2,17 @@ package gateway
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"sluice/api"
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -190,5 +194,82 @@ func TestASubmissionWhoseEffectsChangeAfterEveryYesIsParked(t *testing.T) {
 			r.approve()
 		}
 		r.want("the yeses before it is parked", yeses, 20)
+	})
+}
+
+// Nothing changes while a person thinks, and each question quotes all that the run has been told. Whatever the run has read,
+// been refused and opened before its questions, it must commit, with two wasted answers for each question at most. The second is
+// because the profile counts an order that was undone.
+func TestEveryMixOfCallsAndQuestionsCommitsIfNothingChanges(t *testing.T) {
+	steps := []struct {
+		tool, key string
+		n         int
+	}{{"profile", "ann", 0}, {"open_order", "ann", 0}, {"pin", "full", 0}, {"charge", "ann", 1}, {"charge", "ann", 1e6}, {"charge", "ann", 50}, {tool: "pause"}}
+	pins := []string{`["customer/ann/orders"]`, `["customer/ann/orders"], commutes_with = ["pin"]`}
+	const length = 4
+	for mix := range int(math.Pow(float64(len(steps)), length)) {
+		onRig(t, strings.Replace(resumedTools, `["board/{key}"]`, pins[mix%2], 1), func(r *rig) {
+			r.lines["full"], r.dailyLimit, r.balances["ann"], r.versions["ann"] = 2, 10, 100, 1
+			answered, story := map[string]bool{}, []string{}
+			for len(answered) <= 3*(length+1) {
+				a, told, number := r.take(), "", uint32(0)
+				pauses := func() bool {
+					number++
+					key := sha256.Sum256(fmt.Append(nil, number, told))
+					if answered[string(key[:16])] {
+						return false
+					}
+					answered[string(key[:16])] = true
+					synctest.Wait()
+					r.must(r.gateway.Release(r.Context(), &api.Release{Workflow: "a", Grant: a.request.Grant, Kind: api.Release_PAUSE,
+						Question: &api.Question{Key: key[:16], ValueJson: "1"}, QuestionNumber: number}, a.attempt))
+					_, err := r.gateway.Steer(r.Context(), &api.SteerRequest{Workflow: "a", Action: api.SteerRequest_ANSWER, Key: key[:16], AnswerJson: "1"})
+					if err != nil {
+						r.Fatalf("mix %d, after %q: %v", mix, story, err)
+					}
+					return true
+				}
+				paused := false
+				for i, rest := 0, mix; i < length && !paused; i, rest = i+1, rest/len(steps) {
+					if step := steps[rest%len(steps)]; step.tool == "pause" {
+						paused = pauses()
+					} else {
+						told += fmt.Sprint(step) + a.call(step.tool, step.key, step.n) + " "
+					}
+				}
+				if story = append(story, told); paused || pauses() {
+					continue
+				}
+				if end := a.commit(); end != "COMMITTED" || len(answered) > int(3*number) {
+					t.Errorf("mix %d ends as %s, after %q", mix, end, story)
+				}
+				return
+			}
+			t.Errorf("mix %d does not end: %q", mix, story)
+		})
+	}
+}
+
+// Each mail quotes a record that is sold from while the person reads. A person says yes to all, so one should go out.
+func TestAWorkflowThatIsApprovedEveryTimeCommitsOnABusyRecord(t *testing.T) {
+	if knownbug.Open(t, "approved-on-a-busy-record") {
+		return
+	}
+	onRig(t, "", func(r *rig) {
+		a := r.begin("a")
+		for sales := 0; ; sales++ {
+			a.call("ship", a.call("get", "stock", 0), 1)
+			end := a.startCommit()
+			if end.waits() {
+				sale := r.begin(fmt.Sprint("sale", sales))
+				sale.call("put", "stock", sales+1)
+				sale.startCommit() // it may be made to wait
+				r.approve()
+			}
+			if how := end.result(); how != "REPAIR" {
+				r.want("the end", how, "COMMITTED")
+				return
+			}
+		}
 	})
 }

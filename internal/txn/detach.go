@@ -79,10 +79,11 @@ func (m *Machine) adopt(t *attempts.Attempt, id *wire.Attempt) {
 // A call that is refused later, but was sent before now, is left to validation: see approvals.Stale.
 func (m *Machine) forgetRefusals(t *attempts.Attempt) {
 	refused := func(c *attempts.Call) bool { return c.Result != nil && c.Result.Kind != wire.Result_DONE }
-	t.RefusedBefore = nil
+	t.RefusedBefore, t.RefusalDigests = nil, nil
 	for _, c := range t.PendingCalls {
 		if refused(c) {
 			t.RefusedBefore = append(t.RefusedBefore, bytes.Clone(c.Name))
+			t.RefusalDigests = append(t.RefusalDigests, submissions.RefusalDigest(c.Result))
 		}
 	}
 	m.undo(t, refused)
@@ -92,6 +93,9 @@ func (m *Machine) forgetRefusals(t *attempts.Attempt) {
 func (m *Machine) withWhatWasKept(t *attempts.Attempt, reply *wire.Reply) *wire.Reply {
 	if row := m.submissions.Get(t.Id.Workflow); row != nil && row.Attempt == t.Id.Attempt && m.log.Level() >= 3 {
 		reply.BuriedReads, reply.RefusedBefore, reply.ApprovedAt = m.submissions.BuriedReads(row), t.RefusedBefore, m.approvals.ApprovedAt(t)
+		if t.RepeatsInPlace {
+			reply.RefusalDigests = t.RefusalDigests
+		}
 	}
 	return reply
 }
@@ -137,6 +141,27 @@ func (m *Machine) pause(row *submissions.Row, t *attempts.Attempt, question *api
 		m.submissions.KeepBuriedReads(row, buried)
 		m.approvals.NoteBuriedReads(t, buried)
 	}
+}
+
+// askedInVain counts a question that comes no later in its run than the one that was last answered, so that the answer
+// was of no use. If that keeps happening, it parks the submission and reports true. t is as in pause.
+func (m *Machine) askedInVain(row *submissions.Row, t *attempts.Attempt, number uint32) bool {
+	if m.log.Level() < 3 || t != nil && t.Seal() != nil || !m.submissions.CountQuestion(row, number) {
+		return false
+	}
+	reason := submissions.NeverGetsFurther(row)
+	if reason == "" {
+		if t != nil && len(t.RefusedBefore) > 0 {
+			t.Edit()
+			t.RepeatsInPlace = true
+		}
+		return false
+	}
+	if t != nil {
+		m.abort(t, api.Errorf(api.Error_REQUESTED, "%s", reason))
+	}
+	m.submissions.Park(row, reason)
+	return true
 }
 
 // detachWithoutSeal leaves an attempt with no worker, no claim and no command. Its pending calls stand

@@ -101,6 +101,9 @@ func Load(store table.Store) *Machine {
 // Apply takes the next entry of the log, which a wire.Decoder may have lent. A reply is valid
 // only while reply runs, which may be nil.
 func (m *Machine) Apply(e *wire.Entry, reply func(gateway uint64, r *wire.Reply)) {
+	if damage := m.intents.Damage(); damage != nil {
+		panic(damage)
+	}
 	m.log.StartEntry(e.WallMs)
 	m.dispatch.StartEntry()
 	m.reply = reply

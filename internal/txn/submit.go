@@ -108,7 +108,9 @@ func (m *Machine) releaseGrant(r *api.Release, buried []*wire.BuriedRead) {
 	}
 	t := m.attemptUnder(row)
 	if r.Kind == api.Release_PAUSE {
-		m.pause(row, t, r.Question, buried)
+		if !m.askedInVain(row, t, r.QuestionNumber) {
+			m.pause(row, t, r.Question, buried)
+		}
 		return
 	}
 	if t != nil {

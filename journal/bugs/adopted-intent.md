@@ -15,7 +15,8 @@ A command that would adopt an attempt with an intent is deferred until the verdi
 From level 3 a grant also adopts only the attempt that its assignment names, so it cannot take over a direct run at all.
 The other callers of `endWaits` were read: each is behind the deferral, or requires that the attempt has no seal.
 
-A checkpoint that an older build took between the adoption and the verdict has lost the seal, and still cannot be loaded.
+A checkpoint that an older build took between the adoption and the verdict has lost the seal. It loads, but takes no entry, since a replica with an older checkpoint would commit the intent.
+The error says to start that replica empty, or else to use `sluice recover`. A recovery or a restore parks the intent in doubt, and loses what follows the checkpoint.
 
 ## Tests
 
@@ -25,3 +26,8 @@ A checkpoint that an older build took between the adoption and the verdict has l
 ## Cost
 
 None.
+
+## The attempt to break it
+
+Run: a checkpoint whose intent has lost its seal, with a deciding call and with a lane. It could not even be recovered, which is fixed: `TestACheckpointThatHasLostAnIntentsSealCanBeRecovered`.
+The deferral was only read, and its mutant is caught. The four tests lost their marks, one gained `resources = []`, and all are as strict.

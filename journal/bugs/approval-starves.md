@@ -13,7 +13,7 @@ The limit of four yeses applied only to runs with opaque reads or refusals, and 
 - **2791911519112** has added homes and a `record_memory` of 100 ms. The orderer forgot a lost deadlock's retry state with its outcome, before the caller was back. So no attempt took its turn, and one id lost 40 attempts.
 - **988493584132** has 24 workflows that each need one resource to themselves for 2 to 3 s, and a person who takes up to 3 s over requests that expire after 1 s. 33 requests expired, and each had cost a turn.
   The queue moved all the time, and the work did not fit in two minutes. Some attempts also lost a deadlock after their yes, and had to ask again.
-  **This cause is not fixed.** The seed now settles, after 110 s, only because other changes have sent it another way.
+  **This cause is not fixed:** see [approvals-in-series](approvals-in-series.md). The seed now settles, after 110 s, only because other changes have sent it another way.
 
 ## Fix
 
@@ -22,7 +22,7 @@ A direct run ends with it after its last attempt. A submitted workflow loses an 
 
 The orderer keeps a retry state for a minute, whether or not it still has the outcome.
 
-**Such a workflow now ends visibly, but it does not commit.** No runtime can make it commit under the present promises. A yes covers only the effects that were shown, a commit needs its reads to be current,
+**Such a workflow now ends visibly, but it does not commit** ([approved-on-a-busy-record](approved-on-a-busy-record.md)). No runtime can make it commit under the present promises. A yes covers only the effects that were shown, a commit needs its reads to be current,
 and a workflow that waits for a person blocks nobody. If a rival changes the record during every wait, one of those three must give way. To keep claims after some yeses would give up the third.
 So a seed like the first can still be late, and so can one like the last, where nothing starves.
 
@@ -38,3 +38,8 @@ of a later attempt, whose grant had ended and which had never asked. The check n
 ## Cost
 
 A workflow whose effects hold a request id is now asked about 20 times before it ends, and not 4. One that would have committed at its fifth yes starts another attempt first.
+
+## The attempt to break it
+
+Run: the plan of the third seed with 40 other dice, and a build that keeps claims after a yes. What stays open has its own two entries and marked tests. A pause had the same loop, and now ends visibly too.
+The simulator's person is again as before 322f07e, which is stricter. `checkLapse` passes over only later attempts that never asked, and so cannot have expired. It still fails a request that expires early.

@@ -21,3 +21,8 @@ The answer to an entry from before that position no longer counts as a reading, 
 ## Cost
 
 One more request to the ledger for each account that a resumed run reads.
+
+## The attempt to break it
+
+Run: charges that are accepted, refused by the balance and refused by the ledger, before and after pauses, on an account that does not change. The ledger's refusal showed [asked-again-after-a-refusal](asked-again-after-a-refusal.md).
+The two tests lost only their marks, and the mutant is caught.

@@ -23,3 +23,7 @@ The script `submission_by_a_commit_is_not_dropped`, and `TestACommitDoesNotDropA
 ## Cost
 
 A commit that chooses its children's ids logs one query for each, and waits while such an id's home is down.
+
+## The attempt to break it
+
+The fix was only read, and nothing was found in the checks at the seal and at an intent, and how an intent's children are counted again after a checkpoint. No existing test was changed.

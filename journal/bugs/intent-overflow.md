@@ -20,3 +20,7 @@ The script `intent_add_does_not_overflow`.
 ## Cost
 
 A very large add beside an intent waits for its verdict if the record is not loaded.
+
+## The attempt to break it
+
+The fix was only read, and nothing was found in the bounds on small adds, and a record that is not loaded. No existing test was changed.

@@ -23,3 +23,7 @@ An answer that was given at level 2 has no digest, so its repeat after the end i
 ## Cost
 
 `Outcome` has a new field, of 8 bytes for each answer. HTTP does not show it.
+
+## The attempt to break it
+
+The fix was only read, and nothing was found in the digests of a commit, a failure and a cancellation. The changed tests lost their marks, and those of Python and TypeScript gained a check.

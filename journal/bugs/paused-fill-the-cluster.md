@@ -20,3 +20,7 @@ To abort such attempts when there are many would have undone calls that are prom
 ## Cost
 
 The orderer may hold up to a million more attempts than `max_cluster_open`.
+
+## The attempt to break it
+
+The fix was only read, and nothing was found in how detached attempts are counted as they pause, park and end. The test lost only its mark.

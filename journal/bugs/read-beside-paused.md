@@ -21,3 +21,7 @@ The first of the three measures time, which the race detector makes seventy time
 ## Cost
 
 The reader waits 100 ms for each 1,024 paused workflows in its way, beside the time that their undos take.
+
+## The attempt to break it
+
+The fix was only read, and nothing was found. The mutant `paused-attempt-does-not-yield` is caught. The timed test is unchanged, and `make test` runs it without the race detector in `test-stalls`, so it is as strict.

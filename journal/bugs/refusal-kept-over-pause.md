@@ -24,6 +24,9 @@ and the mutant `refusal-outlives-a-pause`.
 
 Each answer costs one request for each refused call. A later call on the refused call's own resources must be undone first, as after a yes, or it could be the reason for the new refusal.
 
-That can cost more. If the later call gets a new id each time, and the question quotes that id, the person is asked again after each answer, until the first call succeeds or the workflow is cancelled.
-Two executions look the same while the later call stands: in one the first call would still be refused without it, and in the other it would now succeed. Only the undo tells them apart, and it changes the id.
-A wrong answer is worse than another question, so the undo is made. docs/durable.md says not to quote such an id.
+That gives the later call a new id, which at first had a person [asked for ever](asked-again-after-a-refusal.md).
+
+## The attempt to break it
+
+Run: all 2,401 mixes of four reads, orders, refused calls, charges and pauses, with questions that quote every answer, and a service at which the workflow's own booking hides a change.
+That showed [asked-again-after-a-refusal](asked-again-after-a-refusal.md), also on accounts. The original test lost only its mark, and the mutant is caught.

@@ -23,3 +23,8 @@ A call in doubt has its undo behind it, so it counts too. The next grant waits f
 ## Cost
 
 A submission with a parked call or undo stays `WAITING` until an operator has resolved that. Its row and each of its undos have one more field.
+
+## The attempt to break it
+
+The count of undos was only read, with yields, reissues and cancellations in mind, and nothing was found. Its mutant is caught. The ported tests only state what their functions touch, and keep `charge_card` without a key.
+The storm test has all the checks of the trial from which it came, and one more. It runs 20 people for 8 s instead of 40 for 25 s, so it is as strict but tries fewer cases.

@@ -19,3 +19,7 @@ The script `call_that_waits_outlasts_a_refused_one`.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The fix was only read, and nothing was found in the order of a resend, a wait and a refusal. No existing test was changed.

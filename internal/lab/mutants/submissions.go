@@ -15,6 +15,7 @@ func init() {
 		one("other-input-ends-a-submission", "internal/txn/attempt.go", "if m.submittedWithOtherInput(id) {", "if false {"),
 		one("resumed-before-its-refund", submit, "row.OwedUndos == 0 &&", ""),
 		one("refusal-outlives-a-pause", detach, "\tm.forgetRefusals(t)\n", ""),
+		one("refusal-always-undoes-later-calls", detach, "t.RepeatsInPlace = true", "t.RepeatsInPlace = false"),
 		one("balance-outlives-a-pause", detach, "\tm.endWaitForPerson(t)\n", ""),
 		one("any-grant-holds", table+"submissions.go", " && row.Grant == grant", ""),
 		one("lost-grant-is-not-told-again", table+"grants.go", "if taker.LastGrant <= after {", "if true {"),

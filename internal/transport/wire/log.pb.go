@@ -1461,13 +1461,14 @@ type Reply struct {
 	PendingCalls         []*PendingCall               `protobuf:"bytes,7,rep,name=pending_calls,json=pendingCalls,proto3" json:"pending_calls,omitempty"`
 	Jobs                 []*Job                       `protobuf:"bytes,8,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	Stale                *Stale                       `protobuf:"bytes,9,opt,name=stale,proto3" json:"stale,omitempty"`
-	ApprovalRequest      string                       `protobuf:"bytes,60,opt,name=approval_request,json=approvalRequest,proto3" json:"approval_request,omitempty"` // to a Begin, the digest of the attempt's open approval request
-	WorkflowName         string                       `protobuf:"bytes,700,opt,name=workflow_name,json=workflowName,proto3" json:"workflow_name,omitempty"`         // to a Begin or a peek of a submitted workflow
-	BuriedReads          []*BuriedRead                `protobuf:"bytes,410,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`            // to a Begin under a grant, as are the next two
-	RefusedBefore        [][]byte                     `protobuf:"bytes,411,rep,name=refused_before,json=refusedBefore,proto3" json:"refused_before,omitempty"`      // as in AttemptRow
-	ApprovedAt           uint64                       `protobuf:"varint,412,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`              // the position of the attempt's latest yes
-	HasCalls             bool                         `protobuf:"varint,810,opt,name=has_calls,json=hasCalls,proto3" json:"has_calls,omitempty"`                    // to a peek: the attempt has pending calls or compensations, of which only a Begin tells
-	Undoing              bool                         `protobuf:"varint,130,opt,name=undoing,proto3" json:"undoing,omitempty"`                                      // to a Begin: some of the attempt's compensations are not delivered yet
+	ApprovalRequest      string                       `protobuf:"bytes,60,opt,name=approval_request,json=approvalRequest,proto3" json:"approval_request,omitempty"`        // to a Begin, the digest of the attempt's open approval request
+	WorkflowName         string                       `protobuf:"bytes,700,opt,name=workflow_name,json=workflowName,proto3" json:"workflow_name,omitempty"`                // to a Begin or a peek of a submitted workflow
+	BuriedReads          []*BuriedRead                `protobuf:"bytes,410,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`                   // to a Begin under a grant, as are the next three
+	RefusedBefore        [][]byte                     `protobuf:"bytes,411,rep,name=refused_before,json=refusedBefore,proto3" json:"refused_before,omitempty"`             // as in AttemptRow
+	RefusalDigests       []uint64                     `protobuf:"fixed64,413,rep,packed,name=refusal_digests,json=refusalDigests,proto3" json:"refusal_digests,omitempty"` // as in AttemptRow, if that has repeats_in_place
+	ApprovedAt           uint64                       `protobuf:"varint,412,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`                     // the position of the attempt's latest yes
+	HasCalls             bool                         `protobuf:"varint,810,opt,name=has_calls,json=hasCalls,proto3" json:"has_calls,omitempty"`                           // to a peek: the attempt has pending calls or compensations, of which only a Begin tells
+	Undoing              bool                         `protobuf:"varint,130,opt,name=undoing,proto3" json:"undoing,omitempty"`                                             // to a Begin: some of the attempt's compensations are not delivered yet
 	LostLeases           []uint64                     `protobuf:"varint,10,rep,packed,name=lost_leases,json=lostLeases,proto3" json:"lost_leases,omitempty"`
 	Strangers            []uint32                     `protobuf:"varint,30,rep,packed,name=strangers,proto3" json:"strangers,omitempty"` // the heartbeats of a HeartbeatBatch, by index, that are not from their lease's owner
 	Lease                uint64                       `protobuf:"varint,11,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -1633,6 +1634,13 @@ func (x *Reply) GetBuriedReads() []*BuriedRead {
 func (x *Reply) GetRefusedBefore() [][]byte {
 	if x != nil {
 		return x.RefusedBefore
+	}
+	return nil
+}
+
+func (x *Reply) GetRefusalDigests() []uint64 {
+	if x != nil {
+		return x.RefusalDigests
 	}
 	return nil
 }
@@ -7896,7 +7904,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xd6\x0f\n" +
+	"\x04body\"\x80\x10\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -7912,7 +7920,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x10approval_request\x18< \x01(\tR\x0fapprovalRequest\x12$\n" +
 	"\rworkflow_name\x18\xbc\x05 \x01(\tR\fworkflowName\x12;\n" +
 	"\fburied_reads\x18\x9a\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\x12&\n" +
-	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x12 \n" +
+	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x12(\n" +
+	"\x0frefusal_digests\x18\x9d\x03 \x03(\x06R\x0erefusalDigests\x12 \n" +
 	"\vapproved_at\x18\x9c\x03 \x01(\x04R\n" +
 	"approvedAt\x12\x1c\n" +
 	"\thas_calls\x18\xaa\x06 \x01(\bR\bhasCalls\x12\x19\n" +

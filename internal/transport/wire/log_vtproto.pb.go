@@ -1612,6 +1612,17 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if len(m.RefusalDigests) > 0 {
+		for iNdEx := len(m.RefusalDigests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RefusalDigests[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusalDigests)*8))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.ApprovedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApprovedAt))
 		i--
@@ -9233,6 +9244,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.ApprovedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ApprovedAt))
 	}
+	if len(m.RefusalDigests) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RefusalDigests)*8)) + len(m.RefusalDigests)*8
+	}
 	l = len(m.WorkflowName)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -16018,6 +16032,58 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 413:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.RefusalDigests = append(m.RefusalDigests, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.RefusalDigests) == 0 {
+					m.RefusalDigests = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.RefusalDigests = append(m.RefusalDigests, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusalDigests", wireType)
 			}
 		case 700:
 			if wireType != 2 {

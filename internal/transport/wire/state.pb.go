@@ -432,20 +432,22 @@ type AttemptRow struct {
 	Waits          []*Wait                `protobuf:"bytes,6,rep,name=waits,proto3" json:"waits,omitempty"`
 	Incarnation    uint32                 `protobuf:"varint,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // the latest
 	Repairs        uint32                 `protobuf:"varint,8,opt,name=repairs,proto3" json:"repairs,omitempty"`
-	NextSeal       uint32                 `protobuf:"varint,9,opt,name=next_seal,json=nextSeal,proto3" json:"next_seal,omitempty"`                     // a lower one has been sent for repair, and must not commit
-	Undoing        uint32                 `protobuf:"varint,10,opt,name=undoing,proto3" json:"undoing,omitempty"`                                      // its compensations in the outbox
-	LastUndo       uint64                 `protobuf:"varint,11,opt,name=last_undo,json=lastUndo,proto3" json:"last_undo,omitempty"`                    // the compensation that its next one must follow
-	RefusedGateway uint64                 `protobuf:"fixed64,12,opt,name=refused_gateway,json=refusedGateway,proto3" json:"refused_gateway,omitempty"` // the last LogCall that was turned down, by its gateway and
-	RefusedCommand uint64                 `protobuf:"varint,13,opt,name=refused_command,json=refusedCommand,proto3" json:"refused_command,omitempty"`  // its id
-	BegunOn        uint64                 `protobuf:"fixed64,14,opt,name=begun_on,json=begunOn,proto3" json:"begun_on,omitempty"`                      // the gateway of its last Begin at this incarnation, or 0
-	MultiGateway   bool                   `protobuf:"varint,15,opt,name=multi_gateway,json=multiGateway,proto3" json:"multi_gateway,omitempty"`        // another gateway has begun it at this incarnation too, so it is never absent
-	Absent         bool                   `protobuf:"varint,16,opt,name=absent,proto3" json:"absent,omitempty"`                                        // as the last KeepAlive said
-	HasIntent      bool                   `protobuf:"varint,17,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`                 // from its intent until the verdict
-	SnapshotAt     uint64                 `protobuf:"varint,18,opt,name=snapshot_at,json=snapshotAt,proto3" json:"snapshot_at,omitempty"`              // the position of the values with which its last decline was sent back
-	Since          uint64                 `protobuf:"varint,19,opt,name=since,proto3" json:"since,omitempty"`                                          // the birth of an earlier attempt whose seniority in a deadlock it has, or 0
-	Contested      string                 `protobuf:"bytes,20,opt,name=contested,proto3" json:"contested,omitempty"`                                   // a resource that it needs to itself, as a deadlock or a run of its id has shown, or empty
-	ResumedAt      uint64                 `protobuf:"varint,410,opt,name=resumed_at,json=resumedAt,proto3" json:"resumed_at,omitempty"`                // the position at which its last wait for a person ended
-	RefusedBefore  [][]byte               `protobuf:"bytes,411,rep,name=refused_before,json=refusedBefore,proto3" json:"refused_before,omitempty"`     // the names of the refused calls that were dropped when it was last adopted
+	NextSeal       uint32                 `protobuf:"varint,9,opt,name=next_seal,json=nextSeal,proto3" json:"next_seal,omitempty"`                             // a lower one has been sent for repair, and must not commit
+	Undoing        uint32                 `protobuf:"varint,10,opt,name=undoing,proto3" json:"undoing,omitempty"`                                              // its compensations in the outbox
+	LastUndo       uint64                 `protobuf:"varint,11,opt,name=last_undo,json=lastUndo,proto3" json:"last_undo,omitempty"`                            // the compensation that its next one must follow
+	RefusedGateway uint64                 `protobuf:"fixed64,12,opt,name=refused_gateway,json=refusedGateway,proto3" json:"refused_gateway,omitempty"`         // the last LogCall that was turned down, by its gateway and
+	RefusedCommand uint64                 `protobuf:"varint,13,opt,name=refused_command,json=refusedCommand,proto3" json:"refused_command,omitempty"`          // its id
+	BegunOn        uint64                 `protobuf:"fixed64,14,opt,name=begun_on,json=begunOn,proto3" json:"begun_on,omitempty"`                              // the gateway of its last Begin at this incarnation, or 0
+	MultiGateway   bool                   `protobuf:"varint,15,opt,name=multi_gateway,json=multiGateway,proto3" json:"multi_gateway,omitempty"`                // another gateway has begun it at this incarnation too, so it is never absent
+	Absent         bool                   `protobuf:"varint,16,opt,name=absent,proto3" json:"absent,omitempty"`                                                // as the last KeepAlive said
+	HasIntent      bool                   `protobuf:"varint,17,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`                         // from its intent until the verdict
+	SnapshotAt     uint64                 `protobuf:"varint,18,opt,name=snapshot_at,json=snapshotAt,proto3" json:"snapshot_at,omitempty"`                      // the position of the values with which its last decline was sent back
+	Since          uint64                 `protobuf:"varint,19,opt,name=since,proto3" json:"since,omitempty"`                                                  // the birth of an earlier attempt whose seniority in a deadlock it has, or 0
+	Contested      string                 `protobuf:"bytes,20,opt,name=contested,proto3" json:"contested,omitempty"`                                           // a resource that it needs to itself, as a deadlock or a run of its id has shown, or empty
+	ResumedAt      uint64                 `protobuf:"varint,410,opt,name=resumed_at,json=resumedAt,proto3" json:"resumed_at,omitempty"`                        // the position at which its last wait for a person ended
+	RefusedBefore  [][]byte               `protobuf:"bytes,411,rep,name=refused_before,json=refusedBefore,proto3" json:"refused_before,omitempty"`             // the names of the refused calls that were dropped when it was last adopted
+	RefusalDigests []uint64               `protobuf:"fixed64,412,rep,packed,name=refusal_digests,json=refusalDigests,proto3" json:"refusal_digests,omitempty"` // of those calls' results
+	RepeatsInPlace bool                   `protobuf:"varint,413,opt,name=repeats_in_place,json=repeatsInPlace,proto3" json:"repeats_in_place,omitempty"`       // an answer was wasted after its refused calls had been made again: see gateway/refusals.go
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -634,38 +636,55 @@ func (x *AttemptRow) GetRefusedBefore() [][]byte {
 	return nil
 }
 
+func (x *AttemptRow) GetRefusalDigests() []uint64 {
+	if x != nil {
+		return x.RefusalDigests
+	}
+	return nil
+}
+
+func (x *AttemptRow) GetRepeatsInPlace() bool {
+	if x != nil {
+		return x.RepeatsInPlace
+	}
+	return false
+}
+
 // SubmissionRow is a submitted workflow that has not ended. Its input and its steps are in BlobRows.
 type SubmissionRow struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Workflow       string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
-	DueSetMs       int64                  `protobuf:"varint,840,opt,name=due_set_ms,json=dueSetMs,proto3" json:"due_set_ms,omitempty"` // the time of day from which due_ms was counted; 0 below level 3
-	AtMs           int64                  `protobuf:"varint,841,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`               // as in its request, from level 3
-	Name           string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Digest         uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	Born           uint64                 `protobuf:"varint,4,opt,name=born,proto3" json:"born,omitempty"`
-	State          api.Submission_State   `protobuf:"varint,5,opt,name=state,proto3,enum=sluice.v1.Submission_State" json:"state,omitempty"`
-	DueMs          int64                  `protobuf:"varint,6,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"` // by the leader's time of day, which goes on during an outage
-	Grant          uint64                 `protobuf:"varint,7,opt,name=grant,proto3" json:"grant,omitempty"`              // while it is RUNNING, with
-	Lease          uint64                 `protobuf:"varint,8,opt,name=lease,proto3" json:"lease,omitempty"`
-	Attempt        uint32                 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`                                            // an open attempt that has left its worker, or 0
-	LastUndo       uint64                 `protobuf:"varint,10,opt,name=last_undo,json=lastUndo,proto3" json:"last_undo,omitempty"`                         // before level 3, the compensation that its next attempt waits for
-	OwedUndos      uint32                 `protobuf:"varint,410,opt,name=owed_undos,json=owedUndos,proto3" json:"owed_undos,omitempty"`                     // the compensations of its attempts that are in the outbox
-	AnswerDigests  []uint64               `protobuf:"fixed64,411,rep,packed,name=answer_digests,json=answerDigests,proto3" json:"answer_digests,omitempty"` // as in Outcome
-	HasBuriedReads bool                   `protobuf:"varint,412,opt,name=has_buried_reads,json=hasBuriedReads,proto3" json:"has_buried_reads,omitempty"`    // a BlobRow has those of `attempt`
-	Outrun         uint32                 `protobuf:"varint,413,opt,name=outrun,proto3" json:"outrun,omitempty"`                                            // its attempts that ended because their effects changed after every yes
-	Compensated    uint32                 `protobuf:"varint,810,opt,name=compensated,proto3" json:"compensated,omitempty"`                                  // its attempts whose reversible calls had to be undone at their end
-	Starts         uint32                 `protobuf:"varint,11,opt,name=starts,proto3" json:"starts,omitempty"`
-	Lost           uint32                 `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
-	Retries        uint32                 `protobuf:"varint,13,opt,name=retries,proto3" json:"retries,omitempty"` // in a row
-	Reason         string                 `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
-	Question       *api.Question          `protobuf:"bytes,15,opt,name=question,proto3" json:"question,omitempty"`
-	StepKeys       []byte                 `protobuf:"bytes,16,opt,name=step_keys,json=stepKeys,proto3" json:"step_keys,omitempty"` // one after another
-	StepBytes      uint64                 `protobuf:"varint,17,opt,name=step_bytes,json=stepBytes,proto3" json:"step_bytes,omitempty"`
-	Watchers       []*Waiter              `protobuf:"bytes,18,rep,name=watchers,proto3" json:"watchers,omitempty"`
-	ExpiresUs      int64                  `protobuf:"varint,19,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"` // when its grant ends unless it has an open attempt, and
-	Attempted      bool                   `protobuf:"varint,20,opt,name=attempted,proto3" json:"attempted,omitempty"`                  // whether it has had one
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Workflow         string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	DueSetMs         int64                  `protobuf:"varint,840,opt,name=due_set_ms,json=dueSetMs,proto3" json:"due_set_ms,omitempty"` // the time of day from which due_ms was counted; 0 below level 3
+	AtMs             int64                  `protobuf:"varint,841,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`               // as in its request, from level 3
+	Name             string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Digest           uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Born             uint64                 `protobuf:"varint,4,opt,name=born,proto3" json:"born,omitempty"`
+	State            api.Submission_State   `protobuf:"varint,5,opt,name=state,proto3,enum=sluice.v1.Submission_State" json:"state,omitempty"`
+	DueMs            int64                  `protobuf:"varint,6,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"` // by the leader's time of day, which goes on during an outage
+	Grant            uint64                 `protobuf:"varint,7,opt,name=grant,proto3" json:"grant,omitempty"`              // while it is RUNNING, with
+	Lease            uint64                 `protobuf:"varint,8,opt,name=lease,proto3" json:"lease,omitempty"`
+	Attempt          uint32                 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`                                             // an open attempt that has left its worker, or 0
+	LastUndo         uint64                 `protobuf:"varint,10,opt,name=last_undo,json=lastUndo,proto3" json:"last_undo,omitempty"`                          // before level 3, the compensation that its next attempt waits for
+	OwedUndos        uint32                 `protobuf:"varint,410,opt,name=owed_undos,json=owedUndos,proto3" json:"owed_undos,omitempty"`                      // the compensations of its attempts that are in the outbox
+	AnswerDigests    []uint64               `protobuf:"fixed64,411,rep,packed,name=answer_digests,json=answerDigests,proto3" json:"answer_digests,omitempty"`  // as in Outcome
+	HasBuriedReads   bool                   `protobuf:"varint,412,opt,name=has_buried_reads,json=hasBuriedReads,proto3" json:"has_buried_reads,omitempty"`     // a BlobRow has those of `attempt`
+	Outrun           uint32                 `protobuf:"varint,413,opt,name=outrun,proto3" json:"outrun,omitempty"`                                             // its attempts that ended because their effects changed after every yes
+	QuestionNumber   uint32                 `protobuf:"varint,414,opt,name=question_number,json=questionNumber,proto3" json:"question_number,omitempty"`       // as in its last Release that paused it, and
+	FurthestQuestion uint32                 `protobuf:"varint,415,opt,name=furthest_question,json=furthestQuestion,proto3" json:"furthest_question,omitempty"` // the highest in any
+	WastedAnswers    uint32                 `protobuf:"varint,416,opt,name=wasted_answers,json=wastedAnswers,proto3" json:"wasted_answers,omitempty"`          // the answers since that one after which it got no further
+	Compensated      uint32                 `protobuf:"varint,810,opt,name=compensated,proto3" json:"compensated,omitempty"`                                   // its attempts whose reversible calls had to be undone at their end
+	Starts           uint32                 `protobuf:"varint,11,opt,name=starts,proto3" json:"starts,omitempty"`
+	Lost             uint32                 `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
+	Retries          uint32                 `protobuf:"varint,13,opt,name=retries,proto3" json:"retries,omitempty"` // in a row
+	Reason           string                 `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
+	Question         *api.Question          `protobuf:"bytes,15,opt,name=question,proto3" json:"question,omitempty"`
+	StepKeys         []byte                 `protobuf:"bytes,16,opt,name=step_keys,json=stepKeys,proto3" json:"step_keys,omitempty"` // one after another
+	StepBytes        uint64                 `protobuf:"varint,17,opt,name=step_bytes,json=stepBytes,proto3" json:"step_bytes,omitempty"`
+	Watchers         []*Waiter              `protobuf:"bytes,18,rep,name=watchers,proto3" json:"watchers,omitempty"`
+	ExpiresUs        int64                  `protobuf:"varint,19,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"` // when its grant ends unless it has an open attempt, and
+	Attempted        bool                   `protobuf:"varint,20,opt,name=attempted,proto3" json:"attempted,omitempty"`                  // whether it has had one
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SubmissionRow) Reset() {
@@ -806,6 +825,27 @@ func (x *SubmissionRow) GetHasBuriedReads() bool {
 func (x *SubmissionRow) GetOutrun() uint32 {
 	if x != nil {
 		return x.Outrun
+	}
+	return 0
+}
+
+func (x *SubmissionRow) GetQuestionNumber() uint32 {
+	if x != nil {
+		return x.QuestionNumber
+	}
+	return 0
+}
+
+func (x *SubmissionRow) GetFurthestQuestion() uint32 {
+	if x != nil {
+		return x.FurthestQuestion
+	}
+	return 0
+}
+
+func (x *SubmissionRow) GetWastedAnswers() uint32 {
+	if x != nil {
+		return x.WastedAnswers
 	}
 	return 0
 }
@@ -3517,7 +3557,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xb9\x05\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\"\x8e\x06\n" +
 	"\n" +
 	"AttemptRow\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.sluice.wire.AttemptR\x02id\x12\x12\n" +
@@ -3545,7 +3585,9 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\tcontested\x18\x14 \x01(\tR\tcontested\x12\x1e\n" +
 	"\n" +
 	"resumed_at\x18\x9a\x03 \x01(\x04R\tresumedAt\x12&\n" +
-	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\"\xb5\x06\n" +
+	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x12(\n" +
+	"\x0frefusal_digests\x18\x9c\x03 \x03(\x06R\x0erefusalDigests\x12)\n" +
+	"\x10repeats_in_place\x18\x9d\x03 \x01(\bR\x0erepeatsInPlace\"\xb5\a\n" +
 	"\rSubmissionRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1d\n" +
 	"\n" +
@@ -3565,7 +3607,10 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"owed_undos\x18\x9a\x03 \x01(\rR\towedUndos\x12&\n" +
 	"\x0eanswer_digests\x18\x9b\x03 \x03(\x06R\ranswerDigests\x12)\n" +
 	"\x10has_buried_reads\x18\x9c\x03 \x01(\bR\x0ehasBuriedReads\x12\x17\n" +
-	"\x06outrun\x18\x9d\x03 \x01(\rR\x06outrun\x12!\n" +
+	"\x06outrun\x18\x9d\x03 \x01(\rR\x06outrun\x12(\n" +
+	"\x0fquestion_number\x18\x9e\x03 \x01(\rR\x0equestionNumber\x12,\n" +
+	"\x11furthest_question\x18\x9f\x03 \x01(\rR\x10furthestQuestion\x12&\n" +
+	"\x0ewasted_answers\x18\xa0\x03 \x01(\rR\rwastedAnswers\x12!\n" +
 	"\vcompensated\x18\xaa\x06 \x01(\rR\vcompensated\x12\x16\n" +
 	"\x06starts\x18\v \x01(\rR\x06starts\x12\x12\n" +
 	"\x04lost\x18\f \x01(\rR\x04lost\x12\x18\n" +

@@ -428,6 +428,29 @@ func (m *AttemptRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RepeatsInPlace {
+		i--
+		if m.RepeatsInPlace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xe8
+	}
+	if len(m.RefusalDigests) > 0 {
+		for iNdEx := len(m.RefusalDigests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RefusalDigests[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusalDigests)*8))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xe2
+	}
 	if len(m.RefusedBefore) > 0 {
 		for iNdEx := len(m.RefusedBefore) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RefusedBefore[iNdEx])
@@ -640,6 +663,27 @@ func (m *SubmissionRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x32
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.WastedAnswers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WastedAnswers))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.FurthestQuestion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FurthestQuestion))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.QuestionNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuestionNumber))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Outrun != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outrun))
@@ -3441,6 +3485,12 @@ func (m *AttemptRow) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.RefusalDigests) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RefusalDigests)*8)) + len(m.RefusalDigests)*8
+	}
+	if m.RepeatsInPlace {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3536,6 +3586,15 @@ func (m *SubmissionRow) SizeVT() (n int) {
 	}
 	if m.Outrun != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Outrun))
+	}
+	if m.QuestionNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuestionNumber))
+	}
+	if m.FurthestQuestion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FurthestQuestion))
+	}
+	if m.WastedAnswers != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WastedAnswers))
 	}
 	if m.Compensated != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Compensated))
@@ -5930,6 +5989,78 @@ func (m *AttemptRow) UnmarshalVT(dAtA []byte) error {
 			m.RefusedBefore = append(m.RefusedBefore, make([]byte, postIndex-iNdEx))
 			copy(m.RefusedBefore[len(m.RefusedBefore)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 412:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.RefusalDigests = append(m.RefusalDigests, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.RefusalDigests) == 0 {
+					m.RefusalDigests = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.RefusalDigests = append(m.RefusalDigests, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusalDigests", wireType)
+			}
+		case 413:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsInPlace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RepeatsInPlace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6553,6 +6684,63 @@ func (m *SubmissionRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Outrun |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 414:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuestionNumber", wireType)
+			}
+			m.QuestionNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuestionNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 415:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FurthestQuestion", wireType)
+			}
+			m.FurthestQuestion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FurthestQuestion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 416:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WastedAnswers", wireType)
+			}
+			m.WastedAnswers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WastedAnswers |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

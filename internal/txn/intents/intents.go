@@ -2,6 +2,7 @@ package intents
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -61,6 +62,8 @@ type Table struct {
 	byLaneKey   map[string][]*attempts.Attempt // by the ordering keys of their statements in a lane
 	// embeddedVersions counts the intents that use embedded records, by the version of their configuration.
 	embeddedVersions map[uint64]int
+	// unsealed is the attempts whose intents have lost their seals, oldest first: see Damage.
+	unsealed []*attempts.Attempt
 }
 
 // Load opens the tables, whose prefixes are 'i' and 'n'.
@@ -76,12 +79,30 @@ func Load(set *table.Set, log *cluster.State, owner Owner, parts Parts) *Table {
 	byNumber := func(a, b *wire.PendingIntent) int { return cmp.Compare(a.Number, b.Number) }
 	for _, intent := range slices.SortedFunc(in.rows.All(), byNumber) {
 		t := in.attempts.BornAt(intent.Attempt)
+		if t.Seal().GetDecider() == nil {
+			in.unsealed = append(in.unsealed, t)
+			continue
+		}
 		in.lock(t, t.Seal())
 		if intent.Number != 0 {
 			in.lanes.Get(t.Seal().Decider.Service).add(t)
 		}
 	}
+	slices.SortFunc(in.unsealed, attempts.ByBirth)
 	return in
+}
+
+// Damage says why no entry may be applied before Discard, or returns nil.
+//
+// Builds of protocol level 2 let a grant adopt an attempt that had an intent, which dropped its seal. A checkpoint from then
+// cannot take the verdict. Nor may it end the intent in any other way, since a replica with an older checkpoint would commit it.
+func (in *Table) Damage() error {
+	if len(in.unsealed) == 0 {
+		return nil
+	}
+	return fmt.Errorf("this replica's checkpoint has lost the seal of workflow %q, which awaits a verdict. If a majority of the "+
+		"replicas run, start this one with an empty directory. Otherwise use sluice recover, which loses all that follows "+
+		"the checkpoint, confirmed commits too", in.unsealed[0].Id.Workflow)
 }
 
 // Start turns an attempt's valid seal into an intent, and keeps parts of the seal. A database's lane must have room.
@@ -218,15 +239,47 @@ func (in *Table) Answered(e *wire.Effect, result *wire.Result) {
 // Discard forgets every intent, so that a restore can abort its attempt. The lanes start afresh.
 // The decider may have applied an intent, and nothing else would show that, so each leaves a parked effect.
 func (in *Table) Discard() {
+	for _, t := range in.unsealed {
+		in.discardUnsealed(t)
+	}
+	in.unsealed = nil
 	for _, t := range slices.SortedFunc(maps.Values(in.byTimestamp), attempts.ByBirth) {
 		intent := in.End(t)
 		in.Unpin(intent)
 		in.outbox.Cancel(intent.Effect)
-		in.outbox.Park(in.newEffect(t), &wire.Result{Kind: wire.Result_IN_DOUBT, Reason: "its commit was with this service, which may " +
-			"have applied it; look before the workflow is run again, and resolve this in any way, as nothing will be sent"})
+		in.parkInDoubt(in.newEffect(t))
 	}
 	for _, l := range in.allLanes() {
 		in.restartLane(l)
+	}
+}
+
+func (in *Table) parkInDoubt(e *wire.Effect) {
+	in.outbox.Park(e, &wire.Result{Kind: wire.Result_IN_DOUBT, Reason: "its commit was with this service, which may " +
+		"have applied it; look before the workflow is run again, and resolve this in any way, as nothing will be sent"})
+}
+
+// discardUnsealed is Discard for an intent that has no locks. Only its seal named its lane, so each that may have had it gets a parked effect.
+func (in *Table) discardUnsealed(t *attempts.Attempt) {
+	intent := in.rows.Get(t.Born)
+	in.rows.Delete(t.Born)
+	t.Edit()
+	t.HasIntent = false
+	in.Unpin(intent)
+	var services []string
+	if in.outbox.Has(intent.Effect) {
+		services = append(services, in.outbox.Edit(intent.Effect).Service)
+		in.outbox.Cancel(intent.Effect)
+	}
+	for _, l := range in.allLanes() {
+		if intent.Effect == 0 && l.Decided < intent.Number {
+			services = append(services, l.Service)
+		}
+	}
+	for _, service := range services {
+		e := in.owner.NewEffect(t.Id.Workflow, service)
+		e.Links.Intent = t.Born
+		in.parkInDoubt(e)
 	}
 }
 

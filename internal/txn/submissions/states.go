@@ -72,20 +72,54 @@ func (s *Table) lose(row *Row, reason, suspicion string) {
 func (s *Table) Outrun(row *Row, reason string) {
 	s.rows.Edit(row.Workflow).Outrun++
 	if row.Outrun >= parkAfter {
-		s.move(row, api.Submission_PARKED, func() { row.Reason = fmt.Sprintf("it has lost %d attempts. The last: %s", row.Outrun, reason) })
+		s.Park(row, fmt.Sprintf("it has lost %d attempts. The last: %s", row.Outrun, reason))
 	}
+}
+
+// maxWastedAnswers is how often a person is asked in vain before the submission is parked.
+const maxWastedAnswers = 8
+
+// CountQuestion takes the place of a new question in its run, or 0 from a worker that does not say. It reports whether
+// the last answer was wasted: the run has asked something else in that question's place, or before it.
+func (s *Table) CountQuestion(row *Row, number uint32) (wasted bool) {
+	s.rows.Edit(row.Workflow)
+	wasted = number != 0 && number <= row.QuestionNumber
+	switch row.QuestionNumber = number; {
+	case wasted:
+		row.WastedAnswers++
+	case number > row.FurthestQuestion:
+		row.FurthestQuestion, row.WastedAnswers = number, 0
+	}
+	return wasted
+}
+
+// NeverGetsFurther says why a submission must be parked instead of asking once more, or returns "".
+func NeverGetsFurther(row *Row) string {
+	if row.WastedAnswers < maxWastedAnswers {
+		return ""
+	}
+	return fmt.Sprintf("its question changed after each of %d answers, so none could be used. Keep a busy record's value, the time and "+
+		"request ids out of its questions, or commit the value to a record of its own first, and quote that", row.WastedAnswers)
+}
+
+// Park has a submission wait for an operator.
+func (s *Table) Park(row *Row, reason string) {
+	s.move(row, api.Submission_PARKED, func() { row.Reason = reason })
 }
 
 // Unpark takes an operator's word that a parked submission may run.
 func (s *Table) Unpark(row *Row) {
-	s.requeue(row, 0, func() { row.Lost, row.Retries, row.Outrun, row.Compensated = 0, 0, 0, 0 })
+	s.requeue(row, 0, func() {
+		row.Lost, row.Retries, row.Outrun, row.Compensated = 0, 0, 0, 0
+		row.QuestionNumber, row.WastedAnswers = 0, 0
+	})
 }
 
 // ParkDue parks every submission whose time has come.
 func (s *Table) ParkDue(reason string) {
 	for _, row := range slices.SortedFunc(s.rows.All(), byBirth) {
 		if row.DueMs <= s.log.WallMs || row.Starts > 0 {
-			s.move(row, api.Submission_PARKED, func() { row.Reason = reason })
+			s.Park(row, reason)
 		}
 	}
 }

@@ -20,6 +20,7 @@ export class Assignment {
   /** The requests that record its steps and have no answer yet, with where each was last sent. */
   readonly unsaved = new Map<Body, Stream | undefined>();
   question?: { key: Uint8Array; valueJson: string }; // set once it pauses
+  questionNumber = 0; // its place in its run
 
   constructor(readonly given: pb.Assignment) {
     this.attempt = given.attempt || randomInt(1, 2 ** 32);

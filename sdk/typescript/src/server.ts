@@ -128,9 +128,9 @@ export class Server {
 
   /** Sends the steps that the cluster lacks, and then ends the grant. */
   async #release(assignment: Assignment, failure: unknown): Promise<void> {
-    const { given, attempt, question, unsaved } = assignment;
+    const { given, attempt, question, questionNumber, unsaved } = assignment;
     const send = (kind: pb.Release_Kind, reason: string) => {
-      const value = { workflow: given.workflow, grant: given.grant, attempt, kind, reason, question, retryAfterMs: causeOf(failure)?.retryAfterMs };
+      const value = { workflow: given.workflow, grant: given.grant, attempt, kind, reason, question, questionNumber, retryAfterMs: causeOf(failure)?.retryAfterMs };
       return this.#link.ask("Release", () => ({ case: "release", value }));
     };
     const reason = (failure instanceof Error ? `${failure.name}: ${failure.message}` : describe(failure)).slice(0, maxReasonLength);

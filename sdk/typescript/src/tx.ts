@@ -255,6 +255,7 @@ export class Run implements Tx {
       return decode(answer || "null");
     }
     assignment.question = { key: Buffer.from(key, "hex"), valueJson };
+    assignment.questionNumber = [...this.#questionCounts.values()].reduce((sum, count) => sum + count);
     this.#owner.life.cancel(new SluiceError("SUSPENDED", "it is paused until its question is answered"));
     throw this.#owner.aborted();
   }

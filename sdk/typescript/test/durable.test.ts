@@ -38,6 +38,17 @@ test("steps are reused after a pause, unless JSON would change their results", a
   assert.deepEqual(paid, ["now", "plan", "nothing", "date", "date"]);
 });
 
+test("a workflow whose question is new each time is parked", async (t) => {
+  const app = makeApp();
+  t.after(() => app.stop());
+  const ask = app.workflow(unique(), z.number(), async (steady) => {
+    for (let n = 0; n <= steady; n++) pause(n < steady ? n : unique());
+  });
+  const handle = await ask.start(10);
+  for (let n = 0; n < 10 + 8; n++) await app.answer(await paused(handle), true);
+  assert.match((await handle.status(maxWaitMs)).reason, /changed after each of 8 answers/);
+});
+
 test("a child starts after its parent, which cannot wait for it", async (t) => {
   const app = makeApp();
   t.after(() => app.stop());

@@ -62,6 +62,7 @@ class Assignment:
         self.recorded = {step.key: step.result_json for step in given.steps}
         self.unsaved: dict[bytes, tuple[pb.RecordedStep, Stream | None]] = {}  # with where each was last sent
         self.question: pb.Question | None = None  # set once it pauses
+        self.question_number = 0  # its place in its run
 
     def recall(self, step: StepKey, codec: StepCodec) -> tuple[Any, str] | None:
         """Returns the result that an earlier worker recorded, and its JSON, if it still fits the step's type."""

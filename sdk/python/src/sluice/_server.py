@@ -217,6 +217,7 @@ def _release_for(assignment: Assignment, failure: Exception) -> pb.Release:
     if assignment.question is not None:
         release.kind = pb.Release.PAUSE
         release.question.CopyFrom(assignment.question)
+        release.question_number = assignment.question_number
     elif after is not None or interrupted or code == Code.SUSPENDED:
         release.retry_after_ms = int((after or 0) * 1000)
     else:

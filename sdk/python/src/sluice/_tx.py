@@ -182,6 +182,7 @@ class BaseTx:
                 self._run.given.add(f"question {text}", assignment.recorded[key])
                 return decode(assignment.recorded[key])
             assignment.question = pb.Question(key=key, value_json=text)
+            assignment.question_number = self._run.question_counts.total()
             self._state.cancel(SluiceError("it is paused until its question is answered", Code.SUSPENDED))
         raise self._state.aborted()
 

@@ -701,7 +701,7 @@ class RecordSteps(_message.Message):
     def __init__(self, workflow: _Optional[str] = ..., grant: _Optional[int] = ..., steps: _Optional[_Iterable[_Union[RecordedStep, _Mapping]]] = ...) -> None: ...
 
 class Release(_message.Message):
-    __slots__ = ("workflow", "grant", "kind", "reason", "question", "retry_after_ms", "attempt")
+    __slots__ = ("workflow", "grant", "kind", "reason", "question", "retry_after_ms", "attempt", "question_number")
     class Kind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         RETRY: _ClassVar[Release.Kind]
@@ -719,6 +719,7 @@ class Release(_message.Message):
     QUESTION_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    QUESTION_NUMBER_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     grant: int
     kind: Release.Kind
@@ -726,7 +727,8 @@ class Release(_message.Message):
     question: Question
     retry_after_ms: int
     attempt: int
-    def __init__(self, workflow: _Optional[str] = ..., grant: _Optional[int] = ..., kind: _Optional[_Union[Release.Kind, str]] = ..., reason: _Optional[str] = ..., question: _Optional[_Union[Question, _Mapping]] = ..., retry_after_ms: _Optional[int] = ..., attempt: _Optional[int] = ...) -> None: ...
+    question_number: int
+    def __init__(self, workflow: _Optional[str] = ..., grant: _Optional[int] = ..., kind: _Optional[_Union[Release.Kind, str]] = ..., reason: _Optional[str] = ..., question: _Optional[_Union[Question, _Mapping]] = ..., retry_after_ms: _Optional[int] = ..., attempt: _Optional[int] = ..., question_number: _Optional[int] = ...) -> None: ...
 
 class Acknowledgement(_message.Message):
     __slots__ = ()

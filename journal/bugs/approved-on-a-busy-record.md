@@ -1,0 +1,23 @@
+# A workflow that quotes a busy record is approved, and does not commit
+
+## How it showed
+
+**Open.** A mail quotes a record that is written during every wait. Each yes is for a value that has gone. Since [approval-starves](approval-starves.md) was fixed, the workflow ends with an error that names a way out, but it does not commit.
+
+## Cause
+
+Three promises meet. A yes covers only the effects that were shown, a run is validated after its yes, and a workflow that waits for a person blocks nobody.
+If a rival asks to write the record during every wait, either the rival waits for the person, or the mail is stale, or it is another mail than the one that was approved.
+
+## Fix
+
+None is possible while all three stand. A build was tried in which an attempt keeps its repair's claims when it asks a second time. The test below passes with it.
+But the rival then waits for the person, and the simulator fails at seed 7 with "claims [cell/t/a/1] while it waits for a person". So it was not kept.
+
+## Tests
+
+`TestAWorkflowThatIsApprovedEveryTimeCommitsOnABusyRecord` in `internal/gateway`, which is expected to fail.
+
+## Cost
+
+None.
