@@ -11,8 +11,8 @@ import (
 // After a wait for a person, a refused call is made again. The run's later calls on its resources are undone first, since they
 // could be the reason for another refusal. But they then get new ids, and a question may quote one:
 //
-//	a room is refused, so the workflow books a smaller one, and asks "keep booking 1?"     a person says yes
-//	booking 1 is undone, the room is refused again, and it asks "keep booking 2?"          and so on, for ever
+//	an order is refused, so the workflow opens a smaller one, and asks "keep order 1?"     a person says yes
+//	order 1 is undone, the large one is refused again, and it asks "keep order 2?"         and so on, for ever
 //
 // So once an answer has been wasted in that way, the attempt's refused calls are first repeated **in place**, with the later
 // calls standing, as a buried read is. If the service gives the very same refusal, that is the call's answer and nothing is undone.

@@ -157,3 +157,21 @@ func TestAWorkflowWhoseQuestionChangesAfterEveryAnswerIsParked(t *testing.T) {
 		t.Fatalf("after %d answers it is %v", answers, status)
 	}
 }
+
+// Each question is its run's first, but no answer is wasted: each time, one more room is added and booked.
+func TestAPersonMayMendOneRefusalAfterAnother(t *testing.T) {
+	t.Parallel()
+	h := startHotel(t, false, func(ctx context.Context, tx *client.Tx, _ error, _ int) error {
+		for room := range 12 {
+			if _, refusal := client.Call[int](ctx, tx, "book", client.Args{"n": 1, "room": room}); refusal != nil {
+				_, err := client.Pause[bool](ctx, tx, room)
+				return err
+			}
+		}
+		return nil
+	})
+	status, answers := h.answerAll(func(int) { h.add(1) })
+	if status.State != api.Submission_COMMITTED {
+		t.Fatalf("after %d answers it is %v", answers, status)
+	}
+}

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"slices"
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
@@ -79,11 +80,16 @@ func (m *Machine) adopt(t *attempts.Attempt, id *wire.Attempt) {
 // A call that is refused later, but was sent before now, is left to validation: see approvals.Stale.
 func (m *Machine) forgetRefusals(t *attempts.Attempt) {
 	refused := func(c *attempts.Call) bool { return c.Result != nil && c.Result.Kind != wire.Result_DONE }
+	earlier, wasted := t.RefusalDigests, m.submissions.Get(t.Id.Workflow).WastedAnswers > 0
 	t.RefusedBefore, t.RefusalDigests = nil, nil
 	for _, c := range t.PendingCalls {
 		if refused(c) {
 			t.RefusedBefore = append(t.RefusedBefore, bytes.Clone(c.Name))
-			t.RefusalDigests = append(t.RefusalDigests, submissions.RefusalDigest(c.Result))
+			digest := submissions.RefusalDigest(c.Result)
+			t.RefusalDigests = append(t.RefusalDigests, digest)
+			if wasted && slices.Contains(earlier, digest) {
+				t.RepeatsInPlace = true
+			}
 		}
 	}
 	m.undo(t, refused)
@@ -143,25 +149,19 @@ func (m *Machine) pause(row *submissions.Row, t *attempts.Attempt, question *api
 	}
 }
 
-// askedInVain counts a question that comes no later in its run than the one that was last answered, so that the answer
-// was of no use. If that keeps happening, it parks the submission and reports true. t is as in pause.
+// askedInVain counts the last answer as wasted if its run has made refused calls again, and has then paused with no more
+// calls and questions than the run before. If that keeps happening, it parks the submission and reports true.
+// t is as in pause, and number is the question's place in its run, or 0 from a worker that does not say.
 func (m *Machine) askedInVain(row *submissions.Row, t *attempts.Attempt, number uint32) bool {
-	if m.log.Level() < 3 || t != nil && t.Seal() != nil || !m.submissions.CountQuestion(row, number) {
+	if m.log.Level() < 3 || t == nil || t.Seal() != nil || number == 0 {
 		return false
 	}
-	reason := submissions.NeverGetsFurther(row)
-	if reason == "" {
-		if t != nil && len(t.RefusedBefore) > 0 {
-			t.Edit()
-			t.RepeatsInPlace = true
-		}
-		return false
-	}
-	if t != nil {
+	reason := m.submissions.CountPause(row, number+uint32(len(t.PendingCalls)), len(t.RefusedBefore) > 0)
+	if reason != "" {
 		m.abort(t, api.Errorf(api.Error_REQUESTED, "%s", reason))
+		m.submissions.Park(row, reason)
 	}
-	m.submissions.Park(row, reason)
-	return true
+	return reason != ""
 }
 
 // detachWithoutSeal leaves an attempt with no worker, no claim and no command. Its pending calls stand

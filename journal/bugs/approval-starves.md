@@ -41,5 +41,5 @@ A workflow whose effects hold a request id is now asked about 20 times before it
 
 ## The attempt to break it
 
-Run: the plan of the third seed with 40 other dice, and a build that keeps claims after a yes. What stays open has its own two entries and marked tests. A pause had the same loop, and now ends visibly too.
+Run: the plan of the third seed with 40 other dice, and a build that keeps claims after a yes. What stays open has its own two entries and marked tests.
 The simulator's person is again as before 322f07e, which is stricter. `checkLapse` passes over only later attempts that never asked, and so cannot have expired. It still fails a request that expires early.

@@ -21,4 +21,4 @@ A person who may be late any number of times can outlast any limit. The remedy i
 
 ## Cost
 
-A fresh seed that draws such a plan may fail.
+A fresh seed that draws such a plan may fail, but few do. Of 158,741 fresh seeds, the 4,054 with such a person were run, and all settled. Only one took over 90 s.

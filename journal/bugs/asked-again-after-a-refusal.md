@@ -12,15 +12,17 @@ Nothing noticed that an answer had been of no use.
 
 ## Fix
 
-Each SDK says which question of its run it asks. One that comes no later than the last shows a wasted answer. From then on the attempt's refused calls are repeated with the later calls in place.
+Each SDK says which question of its run it asks. A run that has made refused calls again, and pauses with no more calls and questions than the last, has wasted an answer.
+If it also got a refusal as before, then from there on the attempt's refused calls are repeated with the later calls in place.
 If the service gives the very same refusal, nothing is undone, so the workflow commits. Otherwise all is undone and made again, as before.
 
-A workflow whose question keeps changing for any other reason, such as a request id or a busy record, is parked after eight wasted answers. The reason says what to change. Both rules are from level 3.
+A workflow that still gets no further, as when it quotes a request id, is parked after eight wasted answers. The reason says what to change. Both rules are from level 3.
+A workflow with no refused call is never parked for this: a person may be mending one thing after another.
 
 ## Tests
 
 `TestAQuestionMayQuoteTheBookingThatTookARefusedCallsPlace`, `TestAWorkflowWhoseQuestionChangesAfterEveryAnswerIsParked` and its counterparts in Python and TypeScript,
-`TestEveryMixOfCallsAndQuestionsCommitsIfNothingChanges`, and the mutant `refusal-always-undoes-later-calls`.
+`TestAPersonMayMendOneRefusalAfterAnother`, `TestEveryMixOfCallsAndQuestionsCommitsIfNothingChanges`, and the mutant `refusal-always-undoes-later-calls`.
 
 ## Cost
 

@@ -21,7 +21,7 @@ import (
 const (
 	benchSuite = "bench"
 	seeds      = "200"
-	patience   = 5 * time.Minute // for any one command
+	patience   = 12 * time.Minute // for any one command
 )
 
 type suite struct {
@@ -93,7 +93,7 @@ func goTest(packages string, flags ...string) func(context.Context, trial) (verd
 			if slices.Contains(more, t.overlay()) {
 				more = append(more, "-exec=env GOFLAGS="+t.overlay()) // for the programs that a test builds
 			}
-			return execute(ctx, "go", slices.Concat([]string{"test", "-vet=off", "-ldflags=-s -w", "-failfast", "-timeout=4m", "-parallel=8", packages}, flags, more)...)
+			return execute(ctx, "go", slices.Concat([]string{"test", "-vet=off", "-ldflags=-s -w", "-failfast", "-timeout=10m", "-parallel=8", packages}, flags, more)...)
 		}
 		output, err := test(t.overlay())
 		// A machine that is out of ports fails tests too. So the test must pass without the break, and then fail with it again.

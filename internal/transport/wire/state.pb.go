@@ -447,7 +447,7 @@ type AttemptRow struct {
 	ResumedAt      uint64                 `protobuf:"varint,410,opt,name=resumed_at,json=resumedAt,proto3" json:"resumed_at,omitempty"`                        // the position at which its last wait for a person ended
 	RefusedBefore  [][]byte               `protobuf:"bytes,411,rep,name=refused_before,json=refusedBefore,proto3" json:"refused_before,omitempty"`             // the names of the refused calls that were dropped when it was last adopted
 	RefusalDigests []uint64               `protobuf:"fixed64,412,rep,packed,name=refusal_digests,json=refusalDigests,proto3" json:"refusal_digests,omitempty"` // of those calls' results
-	RepeatsInPlace bool                   `protobuf:"varint,413,opt,name=repeats_in_place,json=repeatsInPlace,proto3" json:"repeats_in_place,omitempty"`       // an answer was wasted after its refused calls had been made again: see gateway/refusals.go
+	RepeatsInPlace bool                   `protobuf:"varint,413,opt,name=repeats_in_place,json=repeatsInPlace,proto3" json:"repeats_in_place,omitempty"`       // an answer was wasted, and a call was refused as before: see gateway/refusals.go
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -669,9 +669,9 @@ type SubmissionRow struct {
 	AnswerDigests    []uint64               `protobuf:"fixed64,411,rep,packed,name=answer_digests,json=answerDigests,proto3" json:"answer_digests,omitempty"`  // as in Outcome
 	HasBuriedReads   bool                   `protobuf:"varint,412,opt,name=has_buried_reads,json=hasBuriedReads,proto3" json:"has_buried_reads,omitempty"`     // a BlobRow has those of `attempt`
 	Outrun           uint32                 `protobuf:"varint,413,opt,name=outrun,proto3" json:"outrun,omitempty"`                                             // its attempts that ended because their effects changed after every yes
-	QuestionNumber   uint32                 `protobuf:"varint,414,opt,name=question_number,json=questionNumber,proto3" json:"question_number,omitempty"`       // as in its last Release that paused it, and
-	FurthestQuestion uint32                 `protobuf:"varint,415,opt,name=furthest_question,json=furthestQuestion,proto3" json:"furthest_question,omitempty"` // the highest in any
-	WastedAnswers    uint32                 `protobuf:"varint,416,opt,name=wasted_answers,json=wastedAnswers,proto3" json:"wasted_answers,omitempty"`          // the answers since that one after which it got no further
+	Progress         uint32                 `protobuf:"varint,414,opt,name=progress,proto3" json:"progress,omitempty"`                                         // the pending calls and questions of its run when it last paused, and
+	FurthestProgress uint32                 `protobuf:"varint,415,opt,name=furthest_progress,json=furthestProgress,proto3" json:"furthest_progress,omitempty"` // the most at any pause
+	WastedAnswers    uint32                 `protobuf:"varint,416,opt,name=wasted_answers,json=wastedAnswers,proto3" json:"wasted_answers,omitempty"`          // the answers since then after which it made refused calls again, and got no further
 	Compensated      uint32                 `protobuf:"varint,810,opt,name=compensated,proto3" json:"compensated,omitempty"`                                   // its attempts whose reversible calls had to be undone at their end
 	Starts           uint32                 `protobuf:"varint,11,opt,name=starts,proto3" json:"starts,omitempty"`
 	Lost             uint32                 `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
@@ -829,16 +829,16 @@ func (x *SubmissionRow) GetOutrun() uint32 {
 	return 0
 }
 
-func (x *SubmissionRow) GetQuestionNumber() uint32 {
+func (x *SubmissionRow) GetProgress() uint32 {
 	if x != nil {
-		return x.QuestionNumber
+		return x.Progress
 	}
 	return 0
 }
 
-func (x *SubmissionRow) GetFurthestQuestion() uint32 {
+func (x *SubmissionRow) GetFurthestProgress() uint32 {
 	if x != nil {
-		return x.FurthestQuestion
+		return x.FurthestProgress
 	}
 	return 0
 }
@@ -3587,7 +3587,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"resumed_at\x18\x9a\x03 \x01(\x04R\tresumedAt\x12&\n" +
 	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x12(\n" +
 	"\x0frefusal_digests\x18\x9c\x03 \x03(\x06R\x0erefusalDigests\x12)\n" +
-	"\x10repeats_in_place\x18\x9d\x03 \x01(\bR\x0erepeatsInPlace\"\xb5\a\n" +
+	"\x10repeats_in_place\x18\x9d\x03 \x01(\bR\x0erepeatsInPlace\"\xa8\a\n" +
 	"\rSubmissionRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1d\n" +
 	"\n" +
@@ -3607,9 +3607,9 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"owed_undos\x18\x9a\x03 \x01(\rR\towedUndos\x12&\n" +
 	"\x0eanswer_digests\x18\x9b\x03 \x03(\x06R\ranswerDigests\x12)\n" +
 	"\x10has_buried_reads\x18\x9c\x03 \x01(\bR\x0ehasBuriedReads\x12\x17\n" +
-	"\x06outrun\x18\x9d\x03 \x01(\rR\x06outrun\x12(\n" +
-	"\x0fquestion_number\x18\x9e\x03 \x01(\rR\x0equestionNumber\x12,\n" +
-	"\x11furthest_question\x18\x9f\x03 \x01(\rR\x10furthestQuestion\x12&\n" +
+	"\x06outrun\x18\x9d\x03 \x01(\rR\x06outrun\x12\x1b\n" +
+	"\bprogress\x18\x9e\x03 \x01(\rR\bprogress\x12,\n" +
+	"\x11furthest_progress\x18\x9f\x03 \x01(\rR\x10furthestProgress\x12&\n" +
 	"\x0ewasted_answers\x18\xa0\x03 \x01(\rR\rwastedAnswers\x12!\n" +
 	"\vcompensated\x18\xaa\x06 \x01(\rR\vcompensated\x12\x16\n" +
 	"\x06starts\x18\v \x01(\rR\x06starts\x12\x12\n" +

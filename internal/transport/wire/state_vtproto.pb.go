@@ -671,15 +671,15 @@ func (m *SubmissionRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if m.FurthestQuestion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FurthestQuestion))
+	if m.FurthestProgress != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FurthestProgress))
 		i--
 		dAtA[i] = 0x19
 		i--
 		dAtA[i] = 0xf8
 	}
-	if m.QuestionNumber != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuestionNumber))
+	if m.Progress != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Progress))
 		i--
 		dAtA[i] = 0x19
 		i--
@@ -3587,11 +3587,11 @@ func (m *SubmissionRow) SizeVT() (n int) {
 	if m.Outrun != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Outrun))
 	}
-	if m.QuestionNumber != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuestionNumber))
+	if m.Progress != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Progress))
 	}
-	if m.FurthestQuestion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.FurthestQuestion))
+	if m.FurthestProgress != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FurthestProgress))
 	}
 	if m.WastedAnswers != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WastedAnswers))
@@ -6690,9 +6690,9 @@ func (m *SubmissionRow) UnmarshalVT(dAtA []byte) error {
 			}
 		case 414:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuestionNumber", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Progress", wireType)
 			}
-			m.QuestionNumber = 0
+			m.Progress = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6702,16 +6702,16 @@ func (m *SubmissionRow) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.QuestionNumber |= uint32(b&0x7F) << shift
+				m.Progress |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 415:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FurthestQuestion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FurthestProgress", wireType)
 			}
-			m.FurthestQuestion = 0
+			m.FurthestProgress = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6721,7 +6721,7 @@ func (m *SubmissionRow) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FurthestQuestion |= uint32(b&0x7F) << shift
+				m.FurthestProgress |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -79,27 +79,21 @@ func (s *Table) Outrun(row *Row, reason string) {
 // maxWastedAnswers is how often a person is asked in vain before the submission is parked.
 const maxWastedAnswers = 8
 
-// CountQuestion takes the place of a new question in its run, or 0 from a worker that does not say. It reports whether
-// the last answer was wasted: the run has asked something else in that question's place, or before it.
-func (s *Table) CountQuestion(row *Row, number uint32) (wasted bool) {
+// CountPause takes how far a run has got before its question, and whether it has made refused calls again.
+// It says why the submission must be parked instead of asking once more, or returns "".
+func (s *Table) CountPause(row *Row, progress uint32, refusedBefore bool) string {
 	s.rows.Edit(row.Workflow)
-	wasted = number != 0 && number <= row.QuestionNumber
-	switch row.QuestionNumber = number; {
-	case wasted:
+	switch {
+	case !refusedBefore || progress > row.FurthestProgress:
+		row.FurthestProgress, row.WastedAnswers = progress, 0
+	case progress <= row.Progress:
 		row.WastedAnswers++
-	case number > row.FurthestQuestion:
-		row.FurthestQuestion, row.WastedAnswers = number, 0
 	}
-	return wasted
-}
-
-// NeverGetsFurther says why a submission must be parked instead of asking once more, or returns "".
-func NeverGetsFurther(row *Row) string {
-	if row.WastedAnswers < maxWastedAnswers {
+	if row.Progress = progress; row.WastedAnswers < maxWastedAnswers {
 		return ""
 	}
-	return fmt.Sprintf("its question changed after each of %d answers, so none could be used. Keep a busy record's value, the time and "+
-		"request ids out of its questions, or commit the value to a record of its own first, and quote that", row.WastedAnswers)
+	return fmt.Sprintf("its question changed after each of %d answers, when its refused calls were made again. "+
+		"Keep what differs each time, such as request ids or the time, out of its questions", row.WastedAnswers)
 }
 
 // Park has a submission wait for an operator.
@@ -109,10 +103,7 @@ func (s *Table) Park(row *Row, reason string) {
 
 // Unpark takes an operator's word that a parked submission may run.
 func (s *Table) Unpark(row *Row) {
-	s.requeue(row, 0, func() {
-		row.Lost, row.Retries, row.Outrun, row.Compensated = 0, 0, 0, 0
-		row.QuestionNumber, row.WastedAnswers = 0, 0
-	})
+	s.requeue(row, 0, func() { row.Lost, row.Retries, row.Outrun, row.Compensated, row.WastedAnswers = 0, 0, 0, 0, 0 })
 }
 
 // ParkDue parks every submission whose time has come.

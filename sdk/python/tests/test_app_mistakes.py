@@ -323,11 +323,25 @@ def test_an_answer_that_comes_after_the_end_is_refused(app, submit):
     app.answer(status, 7)  # a repeat of the answer that counted
 
 
-def test_a_workflow_whose_question_is_new_each_time_is_parked(app, submit):
-    handle = submit(lambda: [sluice.pause(n if n < 10 else uuid.uuid4().hex) for n in range(11)])
-    for _ in range(10 + 8):
-        app.answer(paused(handle), True)
-    assert "changed after each of 8 answers" in handle.status(MAX_WAIT_SECONDS).reason
+def test_a_workflow_whose_question_is_new_each_time_is_parked():
+    name, worker = "w" + uuid.uuid4().hex, make_app()
+
+    @worker.reversible(name=name + "charge", undo=lambda _: None, dedupe="key", resources=[])
+    def charge() -> None:
+        raise sluice.Refused("the card is frozen")
+
+    @worker.workflow(name=name)
+    def ask() -> None:
+        with contextlib.suppress(sluice.RefusedError):
+            charge()
+        for question in [*range(10), uuid.uuid4().hex]:
+            sluice.pause(question)
+
+    with worker:
+        handle = ask.start()
+        for _ in range(10 + 8):
+            worker.answer(paused(handle), True)
+        assert "changed after each of 8 answers" in handle.status(MAX_WAIT_SECONDS).reason
 
 
 def test_an_index_on_a_list_is_refused():

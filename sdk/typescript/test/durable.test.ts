@@ -4,7 +4,7 @@ import { randomUUID } from "node:crypto";
 import { test } from "node:test";
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { z } from "zod";
-import { App, type AppConfig, FailedError, type Handle, pause, SluiceError, type Status, step } from "../src/index.js";
+import { App, type AppConfig, FailedError, type Handle, pause, Refused, SluiceError, type Status, step } from "../src/index.js";
 
 const maxWaitMs = 120_000;
 const unique = () => `w${randomUUID().replaceAll("-", "")}`;
@@ -41,7 +41,9 @@ test("steps are reused after a pause, unless JSON would change their results", a
 test("a workflow whose question is new each time is parked", async (t) => {
   const app = makeApp();
   t.after(() => app.stop());
+  const charge = app.reversible(unique(), z.object({}), () => Promise.reject(new Refused("the card is frozen")), { undo: () => {}, dedupe: "key", resources: [] });
   const ask = app.workflow(unique(), z.number(), async (steady) => {
+    await assert.rejects(charge({}), /frozen/);
     for (let n = 0; n <= steady; n++) pause(n < steady ? n : unique());
   });
   const handle = await ask.start(10);
