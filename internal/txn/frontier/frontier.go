@@ -56,30 +56,51 @@ type Claim struct {
 
 // Table holds the live claims. Its zero value is empty.
 type Table struct {
-	on    byResource // claims on exactly this resource
-	below byResource // claims on anything strictly below it
-	nodes *btree.FreeListG[held]
+	root  node
+	spare *btree.FreeListG[held]
 }
 
-// byResource is a map that nearly every lookup misses. Counting its keys by length spares most of those lookups.
-type byResource struct {
-	claims  map[string]*timestamps
-	lengths [64]int32
+// node is a resource that is claimed, or below which the claimed resources part ways, or the root. The resources
+// between two nodes have none. Otherwise one scope of 256 names with 250 segments each would take 27 MB.
+type node struct {
+	name     string
+	on       *timestamps // the claims on exactly this resource, or nil
+	within   *timestamps // those, and the claims on anything below it
+	children map[string]*node
 }
 
-func (b *byResource) get(resource string) *timestamps {
-	if b.lengths[len(resource)%len(b.lengths)] == 0 {
-		return nil
+// step returns the key of the child that may lead to a resource, which is strictly below n.
+func (n *node) step(resource string) string {
+	rest := resource[len(n.name):]
+	if i := strings.IndexByte(rest[1:], '/'); i >= 0 {
+		return rest[:i+1]
 	}
-	return b.claims[resource]
+	return rest
+}
+
+func (n *node) adopt(child *node) {
+	if n.children == nil {
+		n.children = map[string]*node{}
+	}
+	n.children[n.step(child.name)] = child
+}
+
+// on returns the claims on the very resource, or nil.
+func (t *Table) on(resource string) *timestamps {
+	for n := &t.root; n != nil && covers(n.name, resource); n = n.children[n.step(resource)] {
+		if len(n.name) == len(resource) {
+			return n.on
+		}
+	}
+	return nil
 }
 
 // Empty reports whether there are no claims.
-func (t *Table) Empty() bool { return len(t.on.claims) == 0 }
+func (t *Table) Empty() bool { return t.root.within == nil || t.root.within.Len() == 0 }
 
 // Has reports whether there is a claim of a mode on the very resource.
 func (t *Table) Has(resource string, mode Mode) (has bool) {
-	if claims := t.on.get(resource); claims != nil {
+	if claims := t.on(resource); claims != nil {
 		claims.AscendGreaterOrEqual(held{mode: mode}, func(h held) bool {
 			has = h.mode == mode
 			return false
@@ -103,21 +124,66 @@ func (a held) before(b held) bool {
 
 // Add makes a claim live.
 func (t *Table) Add(c Claim) {
-	if t.nodes == nil {
-		t.on.claims, t.below.claims = map[string]*timestamps{}, map[string]*timestamps{}
-		t.nodes = btree.NewFreeListG[held](btree.DefaultFreeListSize)
+	if t.spare == nil {
+		t.spare = btree.NewFreeListG[held](btree.DefaultFreeListSize)
 	}
-	t.insert(&t.on, c.Resource, c)
-	for above := range Above(c.Resource) {
-		t.insert(&t.below, above, c)
+	n := &t.root
+	for t.insert(&n.within, c); len(n.name) < len(c.Resource); t.insert(&n.within, c) {
+		n = n.childTowards(c.Resource)
+	}
+	t.insert(&n.on, c)
+}
+
+// childTowards returns the child that covers a resource, and makes it if there is none.
+func (n *node) childTowards(resource string) *node {
+	old := n.children[n.step(resource)]
+	if old != nil && covers(old.name, resource) {
+		return old
+	}
+	child := &node{}
+	if old == nil {
+		child.name = strings.Clone(resource)
+	} else {
+		child.name, child.within = old.name[:sharedLength(old.name, resource)], old.within.Clone() // which copies nothing yet
+		child.adopt(old)
+	}
+	n.adopt(child)
+	return child
+}
+
+// sharedLength returns the length of the lowest resource that covers both a and b.
+func sharedLength(a, b string) (length int) {
+	for i := 0; ; i++ {
+		if (i == len(a) || a[i] == '/') && (i == len(b) || b[i] == '/') {
+			length = i
+		}
+		if i == len(a) || i == len(b) || a[i] != b[i] {
+			return length
+		}
 	}
 }
 
 // Remove ends a claim that was added.
-func (t *Table) Remove(c Claim) {
-	remove(&t.on, c.Resource, c)
-	for above := range Above(c.Resource) {
-		remove(&t.below, above, c)
+func (t *Table) Remove(c Claim) { t.root.remove(c) }
+
+func (n *node) remove(c Claim) {
+	if n == nil || !covers(n.name, c.Resource) {
+		panic("frontier: no such claim")
+	}
+	remove(n.within, c)
+	if len(n.name) == len(c.Resource) {
+		if remove(n.on, c); n.on.Len() == 0 {
+			n.on = nil
+		}
+		return
+	}
+	key := n.step(c.Resource)
+	child := n.children[key]
+	if child.remove(c); child.on == nil && len(child.children) <= 1 {
+		delete(n.children, key)
+		for _, only := range child.children {
+			n.adopt(only)
+		}
 	}
 }
 
@@ -146,7 +212,7 @@ func (t *Table) Blocker(c Claim) (blocker Timestamp) {
 // the oldest first.
 func (t *Table) Older(c Claim) iter.Seq[Timestamp] {
 	return func(yield func(Timestamp) bool) {
-		if claims := t.on.get(c.Resource); claims != nil {
+		if claims := t.on(c.Resource); claims != nil {
 			claims.AscendRange(held{mode: c.Mode}, held{mode: c.Mode, timestamp: c.Timestamp}, func(h held) bool { return yield(h.timestamp) })
 		}
 	}
@@ -169,39 +235,33 @@ func (t *Table) Frontier(resource string) Timestamp {
 func (t *Table) overlapping(resource string) iter.Seq[*timestamps] {
 	return func(yield func(*timestamps) bool) {
 		visit := func(claims *timestamps) bool { return claims == nil || yield(claims) }
-		if !visit(t.on.get(resource)) || !visit(t.below.get(resource)) {
-			return
-		}
-		for above := range Above(resource) {
-			if !visit(t.on.get(above)) {
+		for n := &t.root; n != nil; n = n.children[n.step(resource)] {
+			if covers(resource, n.name) {
+				visit(n.within)
+				return
+			}
+			if !covers(n.name, resource) || !visit(n.on) {
 				return
 			}
 		}
 	}
 }
 
-func (t *Table) insert(index *byResource, resource string, c Claim) {
-	claims := index.get(resource)
-	if claims == nil {
-		claims = btree.NewWithFreeListG(16, held.before, t.nodes)
-		index.claims[strings.Clone(resource)] = claims
-		index.lengths[len(resource)%len(index.lengths)]++
+func (t *Table) insert(into **timestamps, c Claim) {
+	if *into == nil {
+		*into = btree.NewWithFreeListG(16, held.before, t.spare)
 	}
-	if old, found := claims.ReplaceOrInsert(held{c.Mode, c.Timestamp, 1}); found {
-		claims.ReplaceOrInsert(held{c.Mode, c.Timestamp, old.times + 1})
+	if old, found := (*into).ReplaceOrInsert(held{c.Mode, c.Timestamp, 1}); found {
+		(*into).ReplaceOrInsert(held{c.Mode, c.Timestamp, old.times + 1})
 	}
 }
 
-func remove(index *byResource, resource string, c Claim) {
-	claims := index.get(resource)
+func remove(claims *timestamps, c Claim) {
 	switch old, found := claims.Delete(held{mode: c.Mode, timestamp: c.Timestamp}); {
 	case !found:
 		panic("frontier: no such claim")
 	case old.times > 1:
 		claims.ReplaceOrInsert(held{c.Mode, c.Timestamp, old.times - 1})
-	case claims.Len() == 0:
-		delete(index.claims, resource)
-		index.lengths[len(resource)%len(index.lengths)]--
 	}
 }
 
@@ -218,9 +278,8 @@ func Above(resource string) iter.Seq[string] {
 }
 
 // Overlap reports whether one of two resources covers the other.
-func Overlap(a, b string) bool {
-	if len(a) > len(b) {
-		a, b = b, a
-	}
-	return a == "" || strings.HasPrefix(b, a) && (len(a) == len(b) || b[len(a)] == '/')
+func Overlap(a, b string) bool { return covers(a, b) || covers(b, a) }
+
+func covers(above, below string) bool {
+	return above == "" || strings.HasPrefix(below, above) && (len(above) == len(below) || below[len(above)] == '/')
 }

@@ -1,6 +1,7 @@
 package frontier
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -110,8 +111,8 @@ func TestATableAgreesWithAListOfClaims(t *testing.T) {
 		for _, c := range twin {
 			table.Remove(c)
 		}
-		if len(table.on.claims)+len(table.below.claims) > 0 {
-			t.Fatalf("a table without claims keeps %v and %v", table.on, table.below)
+		if !table.Empty() || table.root.on != nil || len(table.root.children) > 0 {
+			t.Fatalf("a table without claims keeps %v", table.root)
 		}
 	})
 }
@@ -127,4 +128,42 @@ func TestOverlapAndAboveGoBySegments(t *testing.T) {
 			t.Fatalf("above %q are %q, which is wrong about %q", b, above, a)
 		}
 	})
+}
+
+// A scope may have any text, so a segment may be empty.
+func TestAClaimIsFoundFromAllThatIsAboveAndBelowIt(t *testing.T) {
+	names := rapid.StringOfN(rapid.RuneFrom([]rune("a/")), 0, 7, -1)
+	rapid.Check(t, func(t *rapid.T) {
+		var table Table
+		claimed := rapid.SliceOfN(names, 1, 20).Draw(t, "claimed")
+		for i, name := range claimed {
+			table.Add(Claim{Timestamp(i + 1), name, Write})
+		}
+		for i, name := range claimed {
+			asked, want := names.Draw(t, "asked"), Newest
+			for j, other := range slices.Backward(claimed[i:]) {
+				if other == asked || slices.Contains(slices.Collect(Above(asked)), other) || slices.Contains(slices.Collect(Above(other)), asked) {
+					want = Timestamp(i + j + 1)
+				}
+			}
+			if got := table.Frontier(asked); got != want || table.Has(asked, Write) != slices.Contains(claimed[i:], asked) {
+				t.Fatalf("the frontier of %q among %q is %d, and should be %d", asked, claimed[i:], got, want)
+			}
+			table.Remove(Claim{Timestamp(i + 1), name, Write})
+		}
+	})
+}
+
+func TestADeepNameTakesNoMoreMemoryThanAShallowOne(t *testing.T) {
+	allocations := func(depth int) float64 {
+		return testing.AllocsPerRun(1, func() {
+			var table Table
+			for i := range 256 {
+				table.Add(Claim{1, fmt.Sprint(i, strings.Repeat("/a", depth)), Write})
+			}
+		})
+	}
+	if shallow, deep := allocations(2), allocations(250); deep > 2*shallow {
+		t.Errorf("a scope of deep names takes %.0f allocations, and one of shallow names %.0f", deep, shallow)
+	}
 }
