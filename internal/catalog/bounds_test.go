@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -36,6 +37,11 @@ func TestASchemaThatMultipliesIsRefused(t *testing.T) {
 		"types by keywords":  {`{"type":[` + repeated(20_000, `"#i"`) + "]," + repeated(20_000, `"k#i":1`) + "}"},
 		"many parts":         {`{"properties":{` + repeated(50_000, `"p#i":{}`) + "}}"},
 		"long patterns":      {`{"$defs":{` + repeated(100, `"d#i":{"pattern":"`+strings.Repeat("a{1000}", 100)+`"}`) + "}}"},
+		"ranges in any case": {`{"pattern":"(?i)` + strings.Repeat(`[B-\\x{1E942}]`, 500) + `"}`},
+		"classes in a class": {`{"pattern":"[` + strings.Repeat(`\\pL`, 12_000) + `]"}`},
+		"a long name":        {`{"properties":{"` + strings.Repeat("n", 200_000) + `":{"properties":{` + repeated(1000, `"p#i":{}`) + "}}}}"},
+		"a long base":        {`{"$id":"` + strings.Repeat("n", 200_000) + `","allOf":[` + repeated(1000, `{"$ref":"#"}`) + "]}"},
+		"odd references":     {`{"x":{` + repeated(4000, `"d#i":{}`) + `},"allOf":[` + repeated(4000, `{"$ref":"#/x/d#i"}`) + "]}"},
 	} {
 		if err := CheckSchemaWork(declaredWith(schemas...)); err.GetCode() != api.Error_TOO_LARGE {
 			t.Errorf("%s: got %v", name, err)
@@ -69,5 +75,45 @@ func TestAFormIsBoundedAtTheCall(t *testing.T) {
 		if (refusal == nil) != fits || !fits && !strings.Contains(refusal.Message, "as a form") {
 			t.Errorf("with a name of %d bytes: %v", len(name), refusal)
 		}
+	}
+}
+
+// allocated returns the bytes that do allocates. No test of this package runs beside it.
+func allocated(do func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	do()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+func TestPatternsOfManyLettersAreAcceptedAndSmall(t *testing.T) {
+	text := `{"properties":{` + repeated(50, `"p#i":{"pattern":"(?i)^[\\p{L}à-ÿ]{1,400}$"}`) + "}}"
+	if err := CheckSchemaWork(declaredWith(text)); err != nil {
+		t.Fatal(err)
+	}
+	var s *schema
+	if bytes := allocated(func() { s, _ = compileSchema(text) }); bytes > MaxSchemaWork {
+		t.Errorf("compiling took %d MB", bytes>>20)
+	}
+	if err := s.validate(`{"p0":"Zoë"}`); err != nil {
+		t.Error(err)
+	}
+	if err := s.validate(`{"p0":"1 Zoë"}`); err == nil || !strings.Contains(err.Error(), "pattern '(?i)^") {
+		t.Errorf("got %v", err)
+	}
+	if _, err := compileSchema(`{"pattern":"*"}`); err == nil {
+		t.Error("a pattern that repeats nothing is accepted")
+	}
+}
+
+func TestTheErrorForManyWrongValuesIsSmall(t *testing.T) {
+	s, err := compileSchema(`{"additionalProperties":{"items":{"type":"string"}}}`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	arguments := `{"` + strings.Repeat("n", 32_000) + `":[` + repeated(4000, "1") + "]}"
+	if bytes := allocated(func() { err = s.validate(arguments) }); bytes > 32<<20 || !strings.HasSuffix(err.Error(), "; and 3984 more") {
+		t.Errorf("the error took %d MB, and has %d bytes", bytes>>20, len(err.Error()))
 	}
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -71,6 +72,7 @@ func compileSchemaText(text string) (*schema, error) {
 	const location = "sluice:///schema"
 	compiler := jsonschema.NewCompiler()
 	compiler.UseLoader(jsonschema.SchemeURLLoader{}) // a $ref reads no file
+	compiler.UseRegexpEngine(compilePattern)
 	if err := compiler.AddResource(location, document); err != nil {
 		return nil, err
 	}
@@ -98,18 +100,35 @@ func (s *schema) validate(arguments string) error {
 	}
 	err = s.full.Validate(document)
 	if invalid, ok := errors.AsType[*jsonschema.ValidationError](err); ok {
-		faults := leafFaults(invalid)
-		slices.Sort(faults)
-		return errors.New(strings.Join(faults, "; "))
+		return errors.New(describeFaults(leafFaults(invalid)))
 	}
 	return err
 }
 
-func leafFaults(err *jsonschema.ValidationError) []string {
-	if len(err.Causes) == 0 {
-		return []string{strings.TrimPrefix(err.Error(), "at '': ")}
+// maxFaults bounds the faults that an error names. Each repeats the names above its value, so
+// one name of 32 kB around a list of 16,000 wrong values would take 500 MB.
+const maxFaults = 16
+
+// describeFaults returns the same text for the same faults, in whatever order they were found.
+func describeFaults(faults []*jsonschema.ValidationError) string {
+	slices.SortStableFunc(faults, func(a, b *jsonschema.ValidationError) int {
+		return cmp.Or(slices.Compare(a.InstanceLocation, b.InstanceLocation), strings.Compare(a.SchemaURL, b.SchemaURL))
+	})
+	var texts []string
+	for _, fault := range faults[:min(len(faults), maxFaults)] {
+		texts = append(texts, strings.TrimPrefix(fault.Error(), "at '': "))
 	}
-	var faults []string
+	slices.Sort(texts)
+	if len(faults) > maxFaults {
+		texts = append(texts, fmt.Sprintf("and %d more", len(faults)-maxFaults))
+	}
+	return strings.Join(texts, "; ")
+}
+
+func leafFaults(err *jsonschema.ValidationError) (faults []*jsonschema.ValidationError) {
+	if len(err.Causes) == 0 {
+		return []*jsonschema.ValidationError{err}
+	}
 	for _, cause := range err.Causes {
 		faults = append(faults, leafFaults(cause)...)
 	}

@@ -2,8 +2,13 @@ package catalog
 
 import (
 	"maps"
+	"regexp"
 	"regexp/syntax"
 	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
 
@@ -84,33 +89,34 @@ func CheckSchemaWork(declarations []*api.Declaration) *api.Error {
 		}
 		if total += work; total > MaxSchemaWork {
 			return api.Errorf(api.Error_TOO_LARGE, "the declared schemas are too complex, and that of %.100q the most: "+
-				"give it fewer parts, references, lists of types or patterns, and check the rest in the function", culprit)
+				"give it fewer parts, references, lists of types or patterns, or shorter names, and check the rest in the function", culprit)
 		}
 	}
 	return nil
 }
 
+// plainReference leads to a definition. For any other, the library may copy all that it knows of the schema.
+var plainReference = regexp.MustCompile(`^#/(\$defs|definitions)/[^/]*$`)
+
 // compileWork estimates what the library takes to compile a schema. It stops counting beyond MaxSchemaWork.
 func compileWork(root any) (work int) {
-	parts := 0
+	parts, oddReferences := 0, map[string]bool{}
 	addPattern := func(pattern string) {
-		if work > MaxSchemaWork {
-			return
-		}
-		if parsed, err := syntax.Parse(pattern, syntax.Perl); err == nil {
-			const instructionBytes, runeBytes = 40, 4
-			instructions, runes := patternSize(parsed)
-			work += instructionBytes*instructions + runeBytes*runes
+		if work <= MaxSchemaWork {
+			work += patternWork(pattern, MaxSchemaWork-work)
 		}
 	}
-	var visit func(value any)
-	visit = func(value any) {
+	// The library spells out the location of each part, and of each value that is wrong, with all the names above it.
+	var visit func(value any, locationBytes int)
+	visit = func(value any, locationBytes int) {
+		const plainLocationBytes, byteWork = 200, 4
+		work += byteWork * max(0, locationBytes-plainLocationBytes)
 		switch value := value.(type) {
 		case bool:
 			parts++
 		case []any:
 			for _, element := range value {
-				visit(element)
+				visit(element, locationBytes+2)
 			}
 		case map[string]any:
 			parts++
@@ -121,13 +127,67 @@ func compileWork(root any) (work int) {
 			for pattern := range patterns {
 				addPattern(pattern)
 			}
-			for _, member := range value {
-				visit(member)
+			if reference, ok := value["$ref"].(string); ok && !plainReference.MatchString(reference) {
+				oddReferences[reference] = true
+			}
+			for _, keyword := range []string{"$id", "id"} {
+				base, _ := value[keyword].(string)
+				locationBytes += len(base)
+			}
+			for name, member := range value {
+				visit(member, locationBytes+1+len(name))
 			}
 		}
 	}
-	visit(root)
-	return work + parts*parts/4 // it looks for each part in a list of them all
+	visit(root, 0)
+	return work + parts*parts/4 + stepWork*parts*len(oddReferences) // it looks for each part in a list of them all
+}
+
+var (
+	ignoresCase = regexp.MustCompile(`\(\?[msU]*i`)
+	rangeEnd    = regexp.MustCompile(`-(?:\\x\{([[:xdigit:]]+)\}|([[:^ascii:]]))`)
+)
+
+// patternWork estimates what a regular expression takes to parse and to keep. It parses none that would take over room.
+// The parser copies a table for each class such as \pL, and looks at every letter of a range whose case is ignored.
+func patternWork(pattern string, room int) (work int) {
+	const instructionBytes, runeBytes, classBytes, letterWork = 40, 4, 6 << 10, 2
+	work = classBytes * (strings.Count(pattern, `\p`) + strings.Count(pattern, `\P`))
+	if ignoresCase.MatchString(pattern) {
+		for _, end := range rangeEnd.FindAllStringSubmatch(pattern, -1) {
+			last, _ := utf8.DecodeRuneInString(end[2])
+			if number, err := strconv.ParseInt(end[1], 16, 32); err == nil {
+				last = rune(number)
+			}
+			work += letterWork * min(int(last), int(unicode.CaseRanges[len(unicode.CaseRanges)-1].Hi))
+		}
+	}
+	if work > room {
+		return work
+	}
+	parsed, err := syntax.Parse(pattern, syntax.Perl)
+	if err != nil {
+		return work
+	}
+	instructions, runes := patternSize(parsed)
+	return instructionBytes*instructions + max(work, runeBytes*runes)
+}
+
+// leanPattern is a regular expression without the tables that Go builds for one that starts with "^".
+// With them, each instruction has a copy of its class, and ^\pL{900}$ takes 7 MB.
+type leanPattern struct {
+	*regexp.Regexp
+	source string
+}
+
+func (p leanPattern) String() string { return p.source }
+
+func compilePattern(source string) (jsonschema.Regexp, error) {
+	if _, err := syntax.Parse(source, syntax.Perl); err != nil {
+		return nil, err
+	}
+	compiled, err := regexp.Compile("()" + source)
+	return leanPattern{compiled, source}, err
 }
 
 // patternSize measures a compiled regular expression. a{1000} has a thousand instructions, which share their classes.
