@@ -244,6 +244,7 @@ func (m *Machine) passTime() {
 	if m.dispatch.Rewound() == nil {
 		m.submissions.Dispatch()
 	}
+	m.submissions.EndEntry()
 	m.resources.CacheUnused()
 	if sweeps {
 		m.approvals.NoteUnchanged()

@@ -20,6 +20,9 @@ const (
 	maxNames = 4096
 	// maxGrantsAtOnce bounds the work of one entry, for each name.
 	maxGrantsAtOnce = 1024
+	// maxRetold bounds the work of one entry in telling one owner's workers of their grants again, in bytes.
+	// A Take of a few bytes can ask for 100,000 steps. Each step and each grant counts as lookupBytes more.
+	maxRetold, lookupBytes = 16 << 20, 256
 	// settlePollMs is how often a submission that is due checks whether its last attempt's undos and intent have ended.
 	settlePollMs = 100
 	// releaseWithinUs is how long after the end of its attempt a worker keeps a grant that it has not released.
@@ -107,7 +110,13 @@ func (s *Table) Take(take *wire.Take, waiter *wire.Waiter) *wire.Reply {
 	taker.Lease, taker.Names, taker.Slots = r.Lease, slices.Compact(slices.Sorted(slices.Values(r.Names))), r.Slots
 	s.countUsers(taker.Names, +1)
 	taker.TimeoutUs = take.TimeoutUs
-	if unheard := s.grantsAfter(taker, r.After); len(unheard) > 0 || r.Slots == 0 {
+	if s.log.Level() >= 3 && s.retold[take.Owner] > maxRetold && taker.LastGrant > r.After && len(s.holding(r.Lease).rows) > 0 {
+		if r.Slots == 0 {
+			return cluster.Failure(api.Error_OVERLOADED, "too many of this caller's workers are asking for their grants at once")
+		}
+		return &wire.Reply{} // so the worker asks again
+	}
+	if unheard := s.grantsAfter(take.Owner, taker, r.After); len(unheard) > 0 || r.Slots == 0 {
 		return &wire.Reply{Assignments: unheard}
 	}
 	taker.Waiter, taker.Since = waiter, s.log.Next()
@@ -181,7 +190,7 @@ func (s *Table) countUsers(names []string, change int) {
 //
 //	a submission is granted, and the gateway dies with the reply     the worker moves to another, and keeps its lease
 //	the worker knows of no such submission                           nobody else gets it for as long as the worker lives
-func (s *Table) grantsAfter(taker *wire.TakerRow, after uint64) (unheard []*api.Assignment) {
+func (s *Table) grantsAfter(owner string, taker *wire.TakerRow, after uint64) (unheard []*api.Assignment) {
 	if taker.LastGrant <= after {
 		return nil
 	}
@@ -190,10 +199,16 @@ func (s *Table) grantsAfter(taker *wire.TakerRow, after uint64) (unheard []*api.
 		if row.Grant > after && size < wire.PageBytes {
 			unheard = append(unheard, s.assignment(row))
 			size += unheard[len(unheard)-1].SizeVT()
+			s.retold[owner] += lookupBytes * len(row.StepKeys) / KeyBytes
 		}
+		s.retold[owner] += lookupBytes
 	}
+	s.retold[owner] += size
 	return unheard
 }
+
+// EndEntry must be called at the end of each entry.
+func (s *Table) EndEntry() { clear(s.retold) }
 
 func (s *Table) joinQueues(taker *wire.TakerRow) {
 	for _, name := range taker.Names {

@@ -56,6 +56,8 @@ type Table struct {
 	names  *table.Table[string, wire.WorkflowNameRow, *wire.WorkflowNameRow]
 	blobs  *table.Table[string, wire.BlobRow, *wire.BlobRow]
 
+	retold map[string]int // by owner, in the present entry: see maxRetold
+
 	// The rest are indexes.
 	queues   []*queue // by name
 	held     map[uint64]*holding
@@ -67,7 +69,7 @@ type Table struct {
 // Load opens the tables, whose prefixes are 'B', 'D', 'F' and 'G'.
 func Load(set *table.Set, log *cluster.State, owner Owner) *Table {
 	s := &Table{
-		log: log, owner: owner, held: map[uint64]*holding{}, approved: map[*Row]bool{},
+		log: log, owner: owner, held: map[uint64]*holding{}, approved: map[*Row]bool{}, retold: map[string]int{},
 		rows: table.Resident[string, Row](set, 'B'), takers: table.Resident[uint64, wire.TakerRow](set, 'D'),
 		names: table.Resident[string, wire.WorkflowNameRow](set, 'F'), blobs: table.Spilling[string, wire.BlobRow](set, 'G', blobsInMemory),
 	}
