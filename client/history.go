@@ -9,8 +9,11 @@ import (
 
 // The bounds of api.CommitRequest.Steps.
 const (
-	maxShownSteps, maxShownName   = 256, 200
+	maxShownSteps, maxShownName   = 4096, 200
 	maxShownValue, maxShownValues = 16 << 10, 256 << 10
+	// maxSearchedValues is for the other values. The history hides their secrets where the run quotes them.
+	maxSearchedValues = 1 << 20
+	leftOut           = `"(too large)"`
 )
 
 // notedStep is a model step of the present run, for the cluster's history. It copies nothing.
@@ -36,12 +39,16 @@ func (t *attempt) stepsForHistory() (steps []*api.HistoryStep) {
 	if !t.details {
 		return nil
 	}
-	room := maxShownValues
+	room, spare := maxShownValues, maxSearchedValues
 	fit := func(value string) string {
-		if len(value) > min(room, maxShownValue) {
-			return `"(too large)"`
+		switch {
+		case len(value) <= min(room, maxShownValue):
+			room -= len(value)
+		case len(value) <= spare:
+			spare -= len(value)
+		default:
+			return leftOut
 		}
-		room -= len(value)
 		return value
 	}
 	for _, s := range t.tx.notedSteps[:min(len(t.tx.notedSteps), maxShownSteps)] {
@@ -49,6 +56,9 @@ func (t *attempt) stepsForHistory() (steps []*api.HistoryStep) {
 			Name: strings.ToValidUTF8(s.name[:min(len(s.name), maxShownName)], "?"), InputJson: fit(s.input), ResultJson: fit(string(s.result)),
 			TookMs: milliseconds(s.took), Reused: s.reused, AfterCalls: uint32(s.afterCalls),
 		})
+	}
+	if len(t.tx.notedSteps) > maxShownSteps {
+		steps[maxShownSteps-1].ResultJson = leftOut
 	}
 	return steps
 }

@@ -158,6 +158,7 @@ func TestASecretOfAValueThatIsLeftOutIsHidden(t *testing.T) {
 		"a large input":        {recorded(t, secret+strings.Repeat(" ", maxValueBytes), nil, quote), hidden},
 		"a step too many":      {recorded(t, "", append(steps, &api.HistoryStep{ResultJson: secret}), quote), hidden},
 		"too large to queue":   {recorded(t, "", nil, quote, secret+strings.Repeat(" ", maxLeftOutBytes)), withheldValue},
+		"a step left out":      {recorded(t, "", []*api.HistoryStep{{ResultJson: `"(too large)"`}}, quote), withheldValue},
 		"an abridged call":     {recorded(t, "", nil, quote, wire.Abridged+"0123"), withheldValue},
 		"too many secrets":     {recorded(t, `{"pin":[`+strings.Join(many, ",")+`,"open sesame"]}`, nil, quote), withheldValue},
 		"JSON deep in strings": {recorded(t, embedded, nil, quote), withheldValue},

@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -41,7 +42,7 @@ func (t *Attempt) EndRun(outcome *api.Outcome, steps []*api.HistoryStep) {
 	if run == nil {
 		return
 	}
-	run.BeganMs, run.EndedMs, run.Steps = t.began.UnixMilli(), now.UnixMilli(), steps[:min(len(steps), maxSteps)]
+	run.BeganMs, run.EndedMs, run.Steps = t.began.UnixMilli(), now.UnixMilli(), slices.Clone(steps[:min(len(steps), maxSteps)])
 	q := queuedDetail{workflow: t.workflow, detail: &wire.Detail{Run: run}}
 	f := fieldsOfDetail(q.detail)
 	if t.runs == 0 {
@@ -51,6 +52,9 @@ func (t *Attempt) EndRun(outcome *api.Outcome, steps []*api.HistoryStep) {
 	}
 	for _, step := range steps[len(run.Steps):] {
 		f.unstored = append(f.unstored, step.InputJson, step.ResultJson)
+	}
+	for _, step := range steps { // a worker leaves out what it has no room for
+		f.unknown = f.unknown || step.InputJson == `"`+tooLarge+`"` || step.ResultJson == `"`+tooLarge+`"`
 	}
 	for _, c := range run.Calls {
 		if strings.HasPrefix(c.ArgumentsJson, wire.Abridged) {

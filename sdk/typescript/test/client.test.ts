@@ -5,6 +5,7 @@ import { connect as connectTcp, createServer, type AddressInfo, type Socket } fr
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Latch } from "../src/context.js";
+import { describeSteps } from "../src/history.js";
 import { AbortedError, causeOf, ClosedError, type Config, connect, ExactNumber, RefusedError, type Tx, UnknownOutcomeError } from "../src/index.js";
 
 const { GATEWAYS, SHOP, TLS_GATEWAY, TLS_CA } = process.env as Record<string, string>;
@@ -289,4 +290,14 @@ test("a call's signal aborts the attempt, but only while the call is unanswered"
     });
   await assert.rejects(ship("call-signal", false), /a call of charge was abandoned/);
   await ship("late-signal", true);
+});
+
+// The cluster can hide a step's secrets only if it is given the step, or is told that it was not.
+test("the history is sent large steps while there is room, and is told of those that are left out", () => {
+  const [large, leftOut] = ["x".repeat(600_000), '"(too large)"'];
+  const results = (values: unknown[]) =>
+    describeSteps(values.map((result) => ({ name: "s", inputJson: "1", result, afterCalls: 0 }))).map((step) => step.resultJson);
+  assert.deepEqual(results([large, large, 2]), [`"${large}"`, leftOut, "2"]);
+  assert.ok(!results(Array(4096).fill(2)).includes(leftOut));
+  assert.deepEqual(results(Array(4097).fill(2)).slice(-2), ["2", leftOut]);
 });

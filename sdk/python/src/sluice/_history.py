@@ -11,8 +11,10 @@ from uuid import UUID
 from . import sluice_pb2 as pb
 
 # The bounds of `CommitRequest.steps`.
-MAX_STEPS, MAX_NAME = 256, 200
+MAX_STEPS, MAX_NAME = 4096, 200
 MAX_VALUE_BYTES, MAX_TOTAL_BYTES = 16 << 10, 256 << 10
+MAX_SEARCHED_BYTES = 1 << 20  # for the other values. The history hides their secrets where the run quotes them
+LEFT_OUT = '"(too large)"'
 
 
 class NotedStep(NamedTuple):
@@ -24,16 +26,19 @@ class NotedStep(NamedTuple):
 
 
 def describe_steps(steps: Sequence[NotedStep]) -> list[pb.HistoryStep]:
-    room = MAX_TOTAL_BYTES
+    room, spare = MAX_TOTAL_BYTES, MAX_SEARCHED_BYTES
 
     def fit(text: str) -> str:
-        nonlocal room
-        if len(text) > min(room, MAX_VALUE_BYTES):
-            return '"(too large)"'
-        room -= len(text)
+        nonlocal room, spare
+        if len(text) <= min(room, MAX_VALUE_BYTES):
+            room -= len(text)
+        elif len(text) <= spare:
+            spare -= len(text)
+        else:
+            return LEFT_OUT
         return text
 
-    return [
+    described = [
         pb.HistoryStep(
             name=step.name[:MAX_NAME].encode(errors="replace").decode(),
             input_json=fit(step.input_json),
@@ -44,6 +49,9 @@ def describe_steps(steps: Sequence[NotedStep]) -> list[pb.HistoryStep]:
         )
         for step in steps[:MAX_STEPS]
     ]
+    if len(steps) > MAX_STEPS:
+        described[-1].result_json = LEFT_OUT
+    return described
 
 
 def shown(value: Any) -> str:
