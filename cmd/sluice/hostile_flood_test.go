@@ -1,11 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"encoding/binary"
 	"io"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 )
 
 // Each call says that its message has 15 MiB, and sends all but the last byte.
+// All are opened first, since a token that has no room left can open no more.
 func TestHostileIncompleteMessagesDoNotExhaustMemory(t *testing.T) {
 	r := newHostileRig(t)
 	small := r.run("token", r.tokens, "small", "worker", "--tools", "send", "--max-open", "1", "--max-streams", "1")
@@ -27,7 +30,8 @@ func TestHostileIncompleteMessagesDoNotExhaustMemory(t *testing.T) {
 	defer conn.Close()
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for i := range 80 {
+	var open []io.Writer
+	for range 80 {
 		body, sending := io.Pipe()
 		defer sending.Close()
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+r.gateways[0]+"/sluice.v1.Sluice/Call", body)
@@ -39,7 +43,12 @@ func TestHostileIncompleteMessagesDoNotExhaustMemory(t *testing.T) {
 			}
 			body.Close()
 		})
-		if _, err := sending.Write(message); err != nil {
+		_, err = sending.Write(message[:5])
+		r.must(err)
+		open = append(open, sending)
+	}
+	for i, sending := range open {
+		if _, err := sending.Write(message[5:]); err != nil {
 			if i == 0 {
 				t.Fatalf("not even one message could be sent: %v", err)
 			}
@@ -76,4 +85,68 @@ func TestHostileUnreadResponsesDoNotExhaustMemory(t *testing.T) {
 			t.Fatalf("after %d requests the node has %d MB", 200*(i+1), used)
 		}
 	}
+}
+
+// A caller asks over gRPC for a result of 65 kB, again and again, and reads only the headers of each response.
+func TestHostileUnreadUnaryResponsesDoNotExhaustMemory(t *testing.T) {
+	r := newHostileRig(t)
+	small := r.run("token", r.tokens, "small", "worker", "--tools", "send", "--max-open", "1", "--max-streams", "1")
+	r.found()
+	c := api.NewSluiceClient(r.rpc(0, small))
+	_, err := c.Begin(t.Context(), &api.BeginRequest{Workflow: "w", Attempt: 1})
+	r.must(err)
+	_, err = c.Commit(t.Context(), &api.CommitRequest{Workflow: "w", Attempt: 1, Calls: new(uint32(0)), ResultJson: `"` + strings.Repeat("x", 65_000) + `"`})
+	r.must(err)
+	const askers, each = 16, 400 // which is 400 MB, and more than the token may have
+	ask := &api.GetOutcomeRequest{Workflow: "w"}
+	inParallel := func(do func(asker int)) {
+		var asking sync.WaitGroup
+		for asker := range askers {
+			asking.Go(func() {
+				for range each {
+					do(asker)
+				}
+			})
+		}
+		asking.Wait()
+	}
+	inParallel(func(int) {
+		if _, err := c.GetOutcome(t.Context(), ask); err != nil {
+			t.Errorf("a caller that reads its responses gets %v", err)
+		}
+	})
+
+	transport := &http.Transport{TLSClientConfig: r.clientTLS(), Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1}}
+	transport.Protocols.SetHTTP2(true)
+	var conns [askers]*http.ClientConn
+	for i := range conns {
+		conns[i], err = transport.NewClientConn(t.Context(), "https", r.gateways[0])
+		r.must(err)
+		defer conns[i].Close()
+	}
+	encoded, _ := ask.MarshalVT()
+	message := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(encoded))), encoded...)
+	var refused atomic.Int32
+	inParallel(func(asker int) {
+		if refused.Load() > 0 {
+			return
+		}
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+r.gateways[0]+"/sluice.v1.Sluice/GetOutcome", bytes.NewReader(message))
+		request.Header = http.Header{"Content-Type": {"application/grpc"}, "Authorization": {"Bearer " + small}}
+		if response, err := conns[asker].RoundTrip(request); err != nil {
+			t.Error(err)
+		} else if response.Header.Get("Grpc-Status") != "" {
+			refused.Add(1)
+		}
+	})
+	if refused.Load() == 0 {
+		t.Errorf("the gateway keeps %d unread responses", askers*each)
+	}
+	for _, conn := range conns {
+		conn.Close()
+	}
+	r.await("the token has its room back", func() bool {
+		_, err := c.GetOutcome(t.Context(), ask)
+		return err == nil
+	})
 }

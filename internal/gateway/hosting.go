@@ -25,6 +25,10 @@ const (
 	maxDeclaredBytes = 2 << 20
 	// maxDeclaredCollections bounds what every gateway keeps for collections. Each has four tools, and is declared in a few bytes.
 	maxDeclaredCollections = 4096
+	// maxDeclaredFunctions does the same for functions, each of which takes about 30 kB.
+	maxDeclaredFunctions = 8192
+	// maxFunctionResources bounds the work of one call, which names all of its function's resources to the log.
+	maxFunctionResources = 256
 )
 
 // hosting is the offers that were last logged.
@@ -111,23 +115,32 @@ func CheckDeclarations(declarations []*api.Declaration) *api.Error {
 		if d.GetCollection() != nil {
 			collections++
 		}
+		if n := len(d.GetTool().GetResources()); n > maxFunctionResources {
+			return api.Errorf(api.Error_TOO_LARGE, "%.100q has %d resources, and the limit is %d: name one that covers them",
+				catalog.Identify(d).Name, n, maxFunctionResources)
+		}
 	}
 	switch {
 	case size > maxDeclaredBytes:
 		return api.Errorf(api.Error_TOO_LARGE, "the declarations would take %d bytes, and the limit is %d", size, maxDeclaredBytes)
 	case collections > maxDeclaredCollections:
 		return api.Errorf(api.Error_TOO_LARGE, "%d collections would be declared, and the limit is %d", collections, maxDeclaredCollections)
+	case len(declarations)-collections > maxDeclaredFunctions:
+		return api.Errorf(api.Error_TOO_LARGE, "%d functions would be declared, and the limit is %d", len(declarations)-collections, maxDeclaredFunctions)
 	}
 	return catalog.CheckSchemaWork(declarations)
 }
 
-// Forget removes the declaration of a hosted function, and returns the configuration without it.
+// Forget removes the declarations of the hosted functions that match a pattern, and returns the configuration without them.
 // For "records." and a pattern, it removes those of the collections that match.
 func (g *Gateway) Forget(ctx context.Context, name, by string) (*wire.Configuration, error) {
-	isIt := func(d *api.Declaration) bool { return d.GetTool() != nil && catalog.Identify(d).Name == name }
-	services, kind := []string{wire.HostedService(name)}, "function"
+	isIt := func(d *api.Declaration) bool {
+		matches, _ := path.Match(name, catalog.Identify(d).Name)
+		return d.GetTool() != nil && matches
+	}
+	kind := "function"
 	if pattern, ok := strings.CutPrefix(name, "records."); ok { // no function has a dot in its name
-		services, kind = nil, "collection"
+		kind = "collection"
 		isIt = func(d *api.Declaration) bool {
 			matches, _ := path.Match(pattern, d.GetCollection().GetName())
 			return d.GetCollection() != nil && matches
@@ -138,17 +151,22 @@ func (g *Gateway) Forget(ctx context.Context, name, by string) (*wire.Configurat
 		return nil, api.Errorf(api.Error_NOT_FOUND, "no worker has declared a %s named %.100q", kind, name)
 	}
 	for err == nil && slices.ContainsFunc(present.Declarations, isIt) {
-		present, err = g.tryToForget(ctx, present, isIt, services, by)
+		present, err = g.tryToForget(ctx, present, isIt, by)
 	}
 	return present, err
 }
 
-func (g *Gateway) tryToForget(ctx context.Context, present *wire.Configuration, isIt func(*api.Declaration) bool, services []string, by string) (*wire.Configuration, error) {
+func (g *Gateway) tryToForget(ctx context.Context, present *wire.Configuration, isIt func(*api.Declaration) bool, by string) (*wire.Configuration, error) {
 	tools, err := g.catalogAt(ctx, present.Version)
 	if err != nil {
 		return nil, err
 	}
-	rest := catalog.Merge{Declarations: slices.DeleteFunc(slices.Clone(tools.Declarations), isIt), Replaced: services}
+	rest := catalog.Merge{Declarations: slices.DeleteFunc(slices.Clone(tools.Declarations), isIt)}
+	for _, d := range tools.Declarations {
+		if d.GetTool() != nil && isIt(d) {
+			rest.Replaced = append(rest.Replaced, wire.HostedService(catalog.Identify(d).Name))
+		}
+	}
 	declare, err := newDeclare(tools, rest, func(*catalog.Catalog) error { return nil })
 	if err != nil {
 		return nil, api.Errorf(api.Error_INVALID, "%v", err) // as when a tool of the file has it as its hold

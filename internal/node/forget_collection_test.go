@@ -1,7 +1,10 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -30,6 +33,38 @@ func TestAnOperatorCanForgetCollectionsThatAreEmpty(t *testing.T) {
 	left, err := admin.Forget(t.Context(), &api.ForgetRequest{Tool: "records.junk_*"})
 	must(t, err)
 	if len(left.Declarations) != 1 || left.Declarations[0].GetCollection().GetName() != "counts" {
+		t.Errorf("the declarations are %v", left.Declarations)
+	}
+}
+
+func TestDeclaredFunctionsAreBoundedAndCanBeForgottenTogether(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	l := c.line()
+	register := func(prefix string, functions, resources int) *api.Error {
+		r := &api.Register{}
+		for i := range functions {
+			tool := &api.ToolDeclaration{Name: fmt.Sprint(prefix, i), Tier: "read", Resources: slices.Repeat([]string{"a"}, resources)}
+			r.Declarations = append(r.Declarations, &api.Declaration{Kind: &api.Declaration_Tool{Tool: tool}})
+		}
+		return l.ask(&api.Request{Body: &api.Request_Register{Register: r}}).GetError()
+	}
+	if err := register("many", 8193, 1); !strings.Contains(err.GetMessage(), "8193 functions") {
+		t.Errorf("too many functions: %v", err)
+	}
+	if err := register("wide", 1, 257); !strings.Contains(err.GetMessage(), "257 resources") {
+		t.Errorf("too many resources: %v", err)
+	}
+	if err := cmp.Or(register("junk", 3, 256), register("kept", 1, 1)); err != nil {
+		t.Fatal(err)
+	}
+	admin := api.NewAdminClient(c.connect(c.gateways[0]))
+	if _, err := admin.Forget(t.Context(), &api.ForgetRequest{Tool: "*"}); err == nil {
+		t.Error("a function that is offered has been forgotten")
+	}
+	left, err := admin.Forget(t.Context(), &api.ForgetRequest{Tool: "junk*"})
+	must(t, err)
+	if len(left.Declarations) != 1 || left.Declarations[0].GetTool().GetName() != "kept0" {
 		t.Errorf("the declarations are %v", left.Declarations)
 	}
 }

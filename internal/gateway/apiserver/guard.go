@@ -6,6 +6,7 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
@@ -27,6 +28,7 @@ type caller struct {
 	refused  waitingList // at its bound on attempts
 	streams  atomic.Int64
 	inFlight atomic.Int64 // bytes: see charge
+	decoding sync.Mutex   // see plainJSONBytes
 }
 
 type callerKey struct{}
@@ -102,7 +104,7 @@ func (s *server) admitHTTP(next http.Handler) http.Handler {
 		}
 		body := &chargedBody{ReadCloser: r.Body, charge: charge{caller: callerOf(ctx)}}
 		defer body.release()
-		r = r.WithContext(ctx)
+		r = r.WithContext(context.WithValue(ctx, bodyKey{}, body))
 		r.Body = body
 		next.ServeHTTP(w, r)
 	})

@@ -22,9 +22,11 @@ const (
 	// callBytes is what a unary call takes besides its message.
 	callBytes = 8 << 10
 	// heavyBytes is the size from which a stream's request counts. A stream bounds the number of the others.
-	heavyBytes = 16 << 10
-	// jsonGrowth is how many times its size a list of "{}" takes once it is decoded. It counts beyond plainJSONBytes.
-	jsonGrowth, plainJSONBytes = 40, 128 << 10
+	heavyBytes = 4 << 10
+	// plainGrowth is how many times its size a real request may take once it is decoded.
+	plainGrowth = 8
+	// plainJSONBytes is the size beyond which a token's HTTP bodies are decoded one at a time. A list of "{}" grows forty times.
+	plainJSONBytes = 128 << 10
 )
 
 // charge is the memory that one request has been counted for.
@@ -41,6 +43,15 @@ func (c *charge) add(bytes int) error {
 	c.release()
 	return api.Errorf(api.Error_OVERLOADED, "token %s has %d MiB of requests in flight on this gateway already", c.caller.Name, c.limit()>>20)
 }
+
+// weigh returns what a message counts for. max_open makes room for real requests, and not for lists of empty elements.
+// So memory beyond plainGrowth counts for more, such that leastInFlight of it takes all of any token's room.
+func (c *charge) weigh(size, memory int) int {
+	return memory + max(0, memory-plainGrowth*size)*int(c.limit()/leastInFlight-1)
+}
+
+// addMessage is add for a message.
+func (c *charge) addMessage(size, memory int) error { return c.add(c.weigh(size, memory)) }
 
 // overdraw counts memory that cannot be refused, and reports whether its connection must be closed instead.
 func (c *charge) overdraw(bytes int) bool {
@@ -76,12 +87,17 @@ func (l chargedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &chargedConn{Conn: conn}, nil
+	charged := &chargedConn{Conn: conn}
+	charged.open, charged.closed = context.WithCancel(context.Background())
+	return charged, nil
 }
 
 // chargedConn counts what it reads while any call waits for its message, against the token of the first of them.
 type chargedConn struct {
 	net.Conn
+	open   context.Context
+	closed context.CancelFunc
+
 	mu       sync.Mutex
 	awaiting int
 	partial  charge
@@ -91,6 +107,19 @@ type chargedConn struct {
 type connAddr struct {
 	net.Addr
 	conn *chargedConn
+}
+
+// connOf returns the connection of a gRPC call, or nil if nothing is counted.
+func connOf(ctx context.Context) *chargedConn {
+	if from, ok := peer.FromContext(ctx); ok && !callerOf(ctx).Anyone() {
+		return from.Addr.(connAddr).conn
+	}
+	return nil
+}
+
+func (c *chargedConn) Close() error {
+	c.closed()
+	return c.Conn.Close()
 }
 
 func (c *chargedConn) RemoteAddr() net.Addr { return connAddr{c.Conn.RemoteAddr(), c} }
@@ -135,10 +164,25 @@ type chargedBody struct {
 func (b *chargedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	b.read += n
-	if refusal := b.add(n + jsonGrowth*min(n, max(0, b.read-plainJSONBytes))); refusal != nil {
+	if refusal := b.add(n); refusal != nil {
 		return n, refusal
 	}
 	return n, err
+}
+
+type bodyKey struct{}
+
+// decode counts a request for what it takes once it is decoded, which cannot be told from its JSON.
+func (b *chargedBody) decode(request codec.Message, decode func(any) error) error {
+	if b.read <= plainJSONBytes || b.caller.Anyone() {
+		return decode(request)
+	}
+	b.caller.decoding.Lock()
+	defer b.caller.decoding.Unlock()
+	if err := decode(request); err != nil {
+		return err
+	}
+	return b.addMessage(request.SizeVT(), codec.Memory(request))
 }
 
 // guarded registers unary methods so that none works for, or answers, a token that is no longer valid.
@@ -184,10 +228,29 @@ func (g guarded) guard(handle grpc.MethodHandler) grpc.MethodHandler {
 		case err != nil:
 			return nil, codec.ToStatus(err)
 		case g.protobuf:
-			return codec.Mended{Message: response.(codec.Message)}, nil
+			return unsent(ctx, response.(codec.Message))
 		}
 		return response, nil
 	}
+}
+
+// unsent counts a gRPC response until it has been written. gRPC keeps it for as long as its caller does not read it.
+func unsent(ctx context.Context, response codec.Message) (any, error) {
+	mended, conn, size := codec.Mended{Message: response}, connOf(ctx), response.SizeVT()
+	if conn == nil || size <= callBytes {
+		return mended, nil
+	}
+	charged := &charge{caller: callerOf(ctx)}
+	if charged.count(size) > 2*charged.limit() {
+		charged.release()
+		return nil, codec.ToStatus(api.Errorf(api.Error_UNAVAILABLE, "token %s has too many responses that it has not read", charged.caller.Name))
+	}
+	stop := context.AfterFunc(conn.open, charged.release)
+	return codec.Followed{Message: mended, Done: func() {
+		if stop() {
+			charged.release()
+		}
+	}}, nil
 }
 
 func (g guarded) decode(ctx context.Context, request codec.Message, decode func(any) error, charged *charge) error {
@@ -195,11 +258,10 @@ func (g guarded) decode(ctx context.Context, request codec.Message, decode func(
 		return err
 	}
 	if !g.protobuf {
-		return decode(request)
+		return ctx.Value(bodyKey{}).(*chargedBody).decode(request, decode)
 	}
-	screened := &refusable{Screened: codec.Screened{Message: request, Admit: charged.add}}
-	if from, ok := peer.FromContext(ctx); ok && !charged.caller.Anyone() {
-		conn := from.Addr.(connAddr).conn
+	screened := &refusable{Screened: codec.Screened{Message: request, Admit: charged.addMessage}}
+	if conn := connOf(ctx); conn != nil {
 		conn.await(charged.caller)
 		defer func() { conn.arrived(screened.size) }()
 	}
@@ -228,12 +290,16 @@ func (r *refusable) UnmarshalVT(encoded []byte) error {
 // hold counts a stream's request that is going to wait. If it returns true, release must be called.
 // Otherwise it has answered the request.
 func (st *stream) hold(request *api.Request) (release func(), ok bool) {
-	size := request.SizeVT()
-	if size < heavyBytes {
+	const leastMeasured = heavyBytes / 64 // an element of two bytes takes 128
+	size, memory := request.SizeVT(), 0
+	if size >= leastMeasured && !st.caller.Anyone() {
+		memory = codec.Memory(request)
+	}
+	if memory < heavyBytes {
 		return func() {}, true
 	}
 	charged := &charge{caller: st.caller}
-	if err := charged.add(size); err != nil {
+	if err := charged.addMessage(size, memory); err != nil {
 		st.post(&api.Response{Id: request.Id}, err)
 		return nil, false
 	}

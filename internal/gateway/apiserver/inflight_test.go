@@ -3,11 +3,13 @@ package apiserver
 import (
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
 	"sluice/api"
 	"sluice/internal/transport/auth"
+	"sluice/internal/transport/httpjson"
 )
 
 func TestATokensRequestsInFlightAreBoundedInBytes(t *testing.T) {
@@ -30,5 +32,37 @@ func TestATokensRequestsInFlightAreBoundedInBytes(t *testing.T) {
 	second.release()
 	if left := c.inFlight.Load(); left != 0 {
 		t.Errorf("%d bytes are still counted", left)
+	}
+}
+
+func TestLargeHTTPBodiesCountForWhatTheyTake(t *testing.T) {
+	c := &caller{Caller: &auth.Caller{Name: "small", Role: auth.Worker, MaxOpen: 10}}
+	for i := range 10 {
+		body := &chargedBody{ReadCloser: io.NopCloser(strings.NewReader(`{"input":"` + strings.Repeat("x", 2<<20) + `"}`)), charge: charge{caller: c}}
+		text, err := io.ReadAll(body)
+		if err == nil {
+			request := new(api.SubmitRequest)
+			err = body.decode(request, func(any) error { return httpjson.Unmarshal(text, request) })
+		}
+		if err != nil {
+			t.Fatalf("beside %d requests of 2 MiB, another gets %v", i, err)
+		}
+	}
+}
+
+// Each of these has 200 kB, and takes over 10 MB for as long as it waits.
+func TestEmptyElementsCountWhateverTheTokensMaxOpen(t *testing.T) {
+	request := &api.Request{Body: &api.Request_Commit{Commit: &api.CommitRequest{Steps: slices.Repeat([]*api.HistoryStep{{}}, 100_000)}}}
+	for _, maxOpen := range []int{1, 50_000} {
+		c := &caller{Caller: &auth.Caller{Name: "some", Role: auth.Worker, MaxOpen: maxOpen}}
+		st, held := &stream{session: &session{caller: c}, sending: true}, 0
+		for range 100 {
+			if _, ok := st.hold(request); ok {
+				held++
+			}
+		}
+		if held == 0 || held > 20 {
+			t.Errorf("with a max_open of %d, %d requests may wait", maxOpen, held)
+		}
 	}
 }

@@ -44,8 +44,10 @@ func (s *server) serveStream(w http.ResponseWriter, r *http.Request) {
 	ctx, hangUp := context.WithCancel(context.WithValue(caller.life, callerKey{}, caller))
 	defer hangUp()
 	context.AfterFunc(ctx, conn.Close)
+	screened := &screenedConn{Conn: conn, batch: charge{caller: caller}}
+	defer screened.batch.release()
 	st := &stream{
-		session: s.newSession(ctx, caller), conn: screenedConn{conn}, hangUp: hangUp,
+		session: s.newSession(ctx, caller), conn: screened, hangUp: hangUp,
 		maxWait: 2 * s.gateway.Catalog().Runtime.Lease, room: make(chan struct{}, maxUnanswered),
 	}
 	if !caller.Anyone() {
@@ -56,14 +58,29 @@ func (s *server) serveStream(w http.ResponseWriter, r *http.Request) {
 	st.hosting.end()
 }
 
-// screenedConn screens what a worker sends, and mends what it is sent.
-type screenedConn struct{ *workstream.Conn }
+// densestBatch is the memory that a batch may take, whatever its size. A batch of short requests can take forty times its size.
+const densestBatch = 16 << 20
 
-func (c screenedConn) Read(m workstream.Message) error {
-	return c.Conn.Read(codec.Screened{Message: m.(codec.Message)})
+// screenedConn screens what a worker sends, and mends what it is sent.
+type screenedConn struct {
+	*workstream.Conn
+	batch charge // the last that was read, if admit has counted it
 }
 
-func (c screenedConn) Write(m workstream.Message) error {
+func (c *screenedConn) Read(m workstream.Message) error {
+	c.batch.release()
+	return c.Conn.Read(codec.Screened{Message: m.(codec.Message), Admit: c.admit})
+}
+
+// admit keeps a token's streams from each decoding a million empty elements at once. Its error ends the stream.
+func (c *screenedConn) admit(size, memory int) error {
+	if memory <= max(plainGrowth*size, densestBatch) {
+		return nil
+	}
+	return c.batch.addMessage(size, memory)
+}
+
+func (c *screenedConn) Write(m workstream.Message) error {
 	return c.Conn.Write(codec.Mended{Message: m.(codec.Message)})
 }
 

@@ -1,6 +1,8 @@
 package codec
 
 import (
+	"runtime"
+
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
@@ -58,6 +60,9 @@ func (Codec) Marshal(v any) (mem.BufferSlice, error) {
 		return reflective.Marshal(v)
 	}
 	size := m.SizeVT()
+	if followed, ok := v.(Followed); ok {
+		return followed.marshal(size)
+	}
 	if mem.IsBelowBufferPoolingThreshold(size) {
 		buf := make([]byte, size)
 		_, err := m.MarshalToSizedBufferVT(buf)
@@ -71,6 +76,31 @@ func (Codec) Marshal(v any) (mem.BufferSlice, error) {
 	}
 	return mem.BufferSlice{mem.NewBuffer(buf, pool)}, nil
 }
+
+// Followed is a message of over 1 KiB whose sender wants to know when gRPC is done with it.
+// Done may be called more than once.
+type Followed struct {
+	Message
+	Done func()
+}
+
+func (f Followed) marshal(size int) (mem.BufferSlice, error) {
+	encoded := make([]byte, size)
+	if _, err := f.MarshalToSizedBufferVT(encoded); err != nil {
+		f.Done()
+		return nil, err
+	}
+	runtime.AddCleanup(&encoded, func(done func()) { done() }, f.Done) // gRPC does not free it if the call has just been cancelled
+	return mem.BufferSlice{mem.NewBuffer(&encoded, onPut{done: f.Done})}, nil
+}
+
+// onPut is a pool that only learns when its one buffer is free.
+type onPut struct {
+	mem.NopBufferPool
+	done func()
+}
+
+func (p onPut) Put(*[]byte) { p.done() }
 
 // Unmarshal implements encoding.CodecV2.
 func (Codec) Unmarshal(data mem.BufferSlice, v any) error {

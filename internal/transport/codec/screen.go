@@ -31,8 +31,8 @@ type Message interface {
 // since parts of requests go into the log, and no limit looks at such fields.
 type Screened struct {
 	Message
-	// Admit, if set, is told about how much memory the message will take, and may refuse it.
-	Admit func(bytes int) error
+	// Admit, if set, is told the size of the message and about how much memory it will take, and may refuse it.
+	Admit func(size, memory int) error
 }
 
 // UnmarshalVT returns an *api.Error for a message with too many elements.
@@ -45,7 +45,7 @@ func (s Screened) UnmarshalVT(encoded []byte) error {
 		return api.Errorf(api.Error_TOO_LARGE, "the message has %d parts, and the limit is %d", found.elements, maxElements)
 	}
 	if s.Admit != nil {
-		if err := s.Admit(len(encoded) + elementBytes*found.elements); err != nil {
+		if err := s.Admit(len(encoded), len(encoded)+elementBytes*found.elements); err != nil {
 			return err
 		}
 	}
@@ -54,6 +54,15 @@ func (s Screened) UnmarshalVT(encoded []byte) error {
 		dropUnknown(s.ProtoReflect())
 	}
 	return err
+}
+
+// Memory returns about how much a decoded message takes.
+func Memory(m Message) int {
+	encoded, found := make([]byte, m.SizeVT()), findings{}
+	if _, err := m.MarshalToSizedBufferVT(encoded); err == nil {
+		layoutOf(m.ProtoReflect().Descriptor()).walk(encoded, &found)
+	}
+	return len(encoded) + elementBytes*found.elements
 }
 
 // Mended is a message in whose strings each byte that is not UTF-8 is sent as "?". Other decoders refuse
