@@ -20,3 +20,7 @@ A token without the option may name any resource, as before: programs share reso
 ## Cost
 
 A gateway of the previous release cannot read a tokens file that uses the option.
+
+## The attempt to break it
+
+The fix was read, also for a first segment with a hole and for a token that is narrowed. Nothing was found. Its test was seen to fail without the check.

@@ -20,3 +20,7 @@ The driver does not build a form of over 32 MiB, so such an effect that was comm
 ## Cost
 
 A call with such a form is refused. It can use shorter names, or several calls.
+
+## The attempt to break it
+
+The fix was read, and `TestAFormIsBoundedAtTheCall` was seen to fail without it. The same arguments were then run against a schema that refuses them, and multiplied the error instead, which is [many-faults](many-faults.md).

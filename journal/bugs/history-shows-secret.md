@@ -22,3 +22,10 @@ What the service said is withheld. The same rule is applied when a history is sh
 ## Cost
 
 While `redact` is set, the history shows no service's answer to a delivery, and no values of writes to records. The run's calls still show those writes.
+
+## The attempt to break it
+
+The fix was broken through the SDKs, and that was run with Go's. All three left out a step's value of over 16 KiB, and the steps beyond 256, before the gateway could learn their secrets.
+They now send up to 1 MiB of such values and 4,096 steps, and a run is withheld whole if its worker has left anything out. That makes such commits larger while details are recorded.
+`TestHostileASecretOfAStepThatIsNotShownIsHiddenWhereTheRunQuotesIt` shows it, and Python and TypeScript each have a test of what they send.
+A run that ends with no commit and no decline still brings no steps, so the gateway never hears of a secret that only a step names. `docs/configuration.md` says so.

@@ -20,3 +20,7 @@ The two tests in `internal/node/invalid_text_bug_test.go`, `TestHostileOneWorker
 ## Cost
 
 Each response is walked once more after it is encoded.
+
+## The attempt to break it
+
+The other ways out were read: JSON over HTTP and the details of a gRPC status both replace such bytes. Nothing was found. `TestOnlyTextIsMended` was seen to fail without the fix.

@@ -20,3 +20,8 @@ No decision changes, so this applies at every level.
 ## Cost
 
 A map for each attempt with many claims.
+
+## The attempt to break it
+
+The index was read against each place that changes a list of claims, and no way to leave it stale was found. Claims on deep names were run, and are [deep-names](deep-names.md).
+The test was run, and is stricter than it was. It now runs only without the race detector, in `make test-stalls`, which `make test` includes; its workload and limits are unchanged.

@@ -22,3 +22,7 @@ That was not shown to do harm: two million heartbeats from 32 streams cost a hea
 ## Cost
 
 A list of over 100,000 leases shows only the oldest.
+
+## The attempt to break it
+
+The fix was read, and its test was seen to fail without it. Nothing was found.

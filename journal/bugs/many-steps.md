@@ -19,3 +19,8 @@ A request with 16 steps or more indexes the keys first. The scan for fewer compa
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The fix was read: both ways of recording keep the same steps. To ask for those steps again and again was still costly, which is [many-takes](many-takes.md).
+The test was run. It now runs only without the race detector, in `make test-stalls`, which `make test` includes; its workload and limits are unchanged.

@@ -20,3 +20,7 @@ All secrets and patterns are looked for in the original text, and matches that o
 ## Cost
 
 A run with over 4,096 secrets shows no values.
+
+## The attempt to break it
+
+The fix was read, and its tests were run. Thousands of secrets that overlap can still take seconds of the goroutine that records details, but no more memory, and no workflow waits for it.

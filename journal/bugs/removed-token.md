@@ -22,3 +22,7 @@ The error is `UNAVAILABLE`, since the request may have taken effect, and a token
 ## Cost
 
 One context for each unary request with a token.
+
+## The attempt to break it
+
+The fix was read, and its test was run. The API has no streaming gRPC method that could pass round `guarded`, and an HTTP body is read before the second check. Nothing was found.

@@ -24,3 +24,8 @@ A stream may now have 32 Takes unanswered. Each Take can make every replica asse
 ## Cost
 
 A burst costs one new connection, and 25 ms, for each 32 MiB. Other workflows on that gateway wait behind it meanwhile.
+
+## The attempt to break it
+
+The fix was read, and its tests were run again. A flood of Takes was then run: the bound of 32 for each stream did not bound an entry, which is [many-takes](many-takes.md).
+The two files of tests that now run only without the race detector, in `make test-stalls`, keep their workloads and limits, and `make test` includes them. The other tests of this bug still run under the detector.

@@ -19,3 +19,8 @@ The estimate of the capacity is at least one Begin a second. From there the rate
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The fix was only read: every factor of the rate now has a floor or recovers with time.
+`stuck_admission.py` now stops at its first admitted workflow. It always failed only if none was admitted in 90 s, so it is as strict as it was.

@@ -27,3 +27,17 @@ The three tests in `cmd/sluice/hostile_memory_test.go`, `TestHostileIncompleteMe
 ## Cost
 
 Each request is walked once more before it is decoded.
+
+## The attempt to break it
+
+Four faults were found, run and fixed, and each has a test that was seen to fail without its fix.
+
+- Unary gRPC responses that a caller did not read were not counted: `TestHostileUnreadUnaryResponsesDoNotExhaustMemory`.
+- A stream's waiting request counted for its encoded size, which a list of empty elements exceeds sixty times. With the default `max_open`, such lists could also take 3.2 GiB for 50 MB sent.
+  They now count for their memory, and get 128 MiB whatever `max_open` is: `TestEmptyElementsCountWhateverTheTokensMaxOpen`.
+- An HTTP body counted for 41 times its size while it was served, so a small token was refused beside two valid requests of 2 MiB: `TestLargeHTTPBodiesCountForWhatTheyTake`.
+- `TestHostileIncompleteMessagesDoNotExhaustMemory` passed without the closing of connections, since its later calls were refused as they opened. It now opens them all first, and fails without that.
+
+Real requests may still take 3.2 GiB by default. That stays, since 50,000 workflows with results of 64 KiB are within the documented limits, and need as much.
+
+A panic while a request is served still ends the process, on purpose. No request is known to cause one, and a gateway that went on with an attempt half changed could commit a wrong answer.

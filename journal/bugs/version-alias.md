@@ -19,3 +19,8 @@ A token must also be allowed to offer the function of which the tool's name is a
 ## Cost
 
 A token that offers a function named like a version needs the bare name in its offers too. The error says so.
+
+## The attempt to break it
+
+Names such as `charge-v2` at version 3, and `charge-v02`, were traced by reading, and none makes the tool of a function that the token may not offer.
+`TestATokenDeclaresOnlyWhatIsItsOwn` was seen to fail without the check.
