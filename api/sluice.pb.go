@@ -3302,8 +3302,9 @@ type CommitRequest struct {
 	SlowestStepMs uint32 `protobuf:"varint,7,opt,name=slowest_step_ms,json=slowestStepMs,proto3" json:"slowest_step_ms,omitempty"` // the longest model step so far, which sizes a repair's budget
 	// The workflows that the run submits if it commits. Their ids must be ones that nothing else uses, so SDKs derive them.
 	Submissions []*SubmitRequest `protobuf:"bytes,400,rep,name=submissions,proto3" json:"submissions,omitempty"`
-	// The run's model steps, if BeginResponse.details is set. They are only shown to operators. List the first 256, and
-	// put the string "(too large)" for an input or a result of over 16 KiB, or that would take them all past 256 KiB.
+	// The run's model steps, if BeginResponse.details is set. They are only shown to operators. Values of up to 16 KiB may take
+	// 256 KiB together. All others, which are only searched for secrets, may take 1 MiB. Put the string "(too large)" for a value that
+	// has no room. List the first 4,096 steps, and if there are more, put that string for the result of the last.
 	Steps []*HistoryStep `protobuf:"bytes,700,rep,name=steps,proto3" json:"steps,omitempty"`
 	// The run has work left for its worker after the commit, such as storing a conversation. If it is a submitted workflow's
 	// and needs approval, the yes then does not commit it alone: a worker runs it again first.

@@ -1520,8 +1520,9 @@ export type CommitRequest = Message<"sluice.v1.CommitRequest"> & {
   submissions: SubmitRequest[];
 
   /**
-   * The run's model steps, if BeginResponse.details is set. They are only shown to operators. List the first 256, and
-   * put the string "(too large)" for an input or a result of over 16 KiB, or that would take them all past 256 KiB.
+   * The run's model steps, if BeginResponse.details is set. They are only shown to operators. Values of up to 16 KiB may take
+   * 256 KiB together. All others, which are only searched for secrets, may take 1 MiB. Put the string "(too large)" for a value that
+   * has no room. List the first 4,096 steps, and if there are more, put that string for the result of the last.
    *
    * @generated from field: repeated sluice.v1.HistoryStep steps = 700;
    */
