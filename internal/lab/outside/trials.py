@@ -129,6 +129,15 @@ def waits(c, seconds):
     side_by_side(c, seconds, Replicas(c, 0, rest=(6, 14)), Gateways(c, rest=(3, 8)), Workers(c, rest=(3, 8)), Services(c, 0.002, rest=(8, 20)))
 
 
+def wild_waits(c, seconds):
+    """Workflows that are not deterministic wait for a person, with holds that grow old meanwhile."""
+    load(c, 60, 0, keys=300, wild=0.9, waits=0.4)
+    c.people.pace = 1.5
+    c.services("/control", holdLifetime=6)
+    side_by_side(c, seconds, Services(c, 0, ["outage"], down=["post", "host", "board"], rest=(4, 10)), Replicas(c, 0, ["kill", "restart"], rest=(6, 12)),
+                 Gateways(c, ["kill", "restart", "reconfigure"], rest=(3, 8)), Workers(c, ["kill", "resets"], rest=(3, 8)))
+
+
 def holds(c, seconds):
     """Holds last for 6 s, and the purchases wait behind services that are down for longer. The venue is always up."""
     load(c, 150, 0, keys=1500)
@@ -225,6 +234,7 @@ TRIALS = {
     "ordered": (ordered, {"words": {"CLAIMS": "begin"}}),
     "power": (power, {"power": True}),
     "waits": (waits, {}),
+    "wild_waits": (wild_waits, {"words": {"HOLD": "6s"}}),
     "holds": (holds, {"words": {"HOLD": "6s"}}),
     "clocks": (clocks, {}),
     "upgrade": (upgrade, {}),
