@@ -156,7 +156,11 @@ func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context
 		}
 		value, err := encodeResult(result)
 		if err != nil {
-			return nil, resultLost{fmt.Errorf("its result is not JSON: %w", err)}
+			lost := resultLost{error: fmt.Errorf("its result is not JSON: %w", err)}
+			if undo != nil {
+				lost.forTheUndo = value
+			}
+			return nil, lost
 		}
 		return value, nil
 	}

@@ -38,18 +38,17 @@ func digestOf(parts ...string) []byte {
 // Submitted reports whether the workflow was submitted by name. Only then does it outlive its worker, and may pause.
 func (tx *Tx) Submitted() bool { return tx.attempt.workflow.assignment != nil }
 
-// record has a step's result sent to the cluster, and reports whether it fits. It is called with t.mu held.
-func (t *attempt) record(key, result []byte) bool {
+// record has a step's result sent to the cluster, if it fits. It is called with t.mu held.
+func (t *attempt) record(key, result []byte) {
 	a := t.workflow.assignment
 	if len(result) > maxRecordedBytes {
 		t.client.config.Logger.Warn("a step's result is too large to record", "workflow", a.Workflow, "bytes", len(result))
-		return false
+		return
 	}
 	a.mu.Lock()
 	a.unsaved[&api.RecordedStep{Key: key, ResultJson: string(result)}] = nil
 	a.mu.Unlock()
 	t.advanceLocked()
-	return true
 }
 
 func (a *assignment) hasUnsaved() bool { return a != nil && len(a.unsavedSteps()) > 0 }
@@ -109,7 +108,7 @@ func Pause[T any](ctx context.Context, tx *Tx, question any) (answer T, err erro
 	}
 	key := tx.questionKey(string(text))
 	if recorded := t.workflow.assignment.recorded[string(key)]; recorded != nil {
-		tx.given.add(gift{source: [3]string{"question", string(text)}, value: string(recorded)}, true)
+		tx.given.add(gift{source: [3]string{"question", string(text)}, value: string(recorded)})
 		return answer, decode(recorded, &answer)
 	}
 	if t.cancel(errPaused); t.pausing() {

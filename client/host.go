@@ -24,7 +24,11 @@ const (
 type handler func(ctx context.Context, invocation *api.Invocation) ([]byte, error)
 
 // resultLost says that a function has returned, so it has taken effect, but that its result cannot be sent.
-type resultLost struct{ error }
+// The workflow would take forTheUndo for another value, but the call can be undone with it.
+type resultLost struct {
+	error
+	forTheUndo []byte
+}
 
 // A host offers a worker's functions on its stream, and runs them when a gateway asks. It keeps each
 // result until a gateway has acknowledged it, so a call whose gateway dies is not left in doubt.
@@ -175,7 +179,7 @@ func (h *host) run(invocation *api.Invocation) (value []byte, err error) {
 	}()
 	value, err = h.handlers[invocation.Name](context.WithValue(h.client.ctx, invocationKey{}, invocation), invocation)
 	if len(value) > maxResultBytes {
-		return nil, resultLost{fmt.Errorf("its result has %d bytes, and the limit is %d", len(value), maxResultBytes)}
+		return nil, resultLost{error: fmt.Errorf("its result has %d bytes, and the limit is %d", len(value), maxResultBytes)}
 	}
 	return value, err
 }
@@ -197,8 +201,11 @@ func (h *host) returnOf(invocation *api.Invocation, value []byte, err error) *ap
 		result.Kind, result.RetryAfterMs = api.Return_RETRY, uint32(min(max(again.after, 0), time.Hour).Milliseconds())
 		return result
 	}
-	if _, ok := errors.AsType[resultLost](err); ok {
+	if lost, ok := errors.AsType[resultLost](err); ok {
 		result.Kind = api.Return_DONE
+		if len(lost.forTheUndo) <= maxResultBytes {
+			result.ValueJson = string(lost.forTheUndo)
+		}
 	} else {
 		result.Message = invocation.Name + " failed: " + result.Message
 	}

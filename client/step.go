@@ -25,7 +25,8 @@ import (
 // must be in input. Both input and result must marshal to JSON without loss.
 //
 // An error is not remembered. Nor is a step that changes its input, contains another, or during which the run starts a
-// call, is given an answer or pauses. A step that several goroutines call with one name and input is not reused.
+// call, is given an answer or pauses. Of other steps' results, only those of steps that began together with it may arrive
+// during it. A step that several goroutines call with one name and input is not reused.
 //
 // In a submitted workflow the result is also sent to the cluster, for the next worker if this one dies.
 func Step[T any](ctx context.Context, tx *Tx, name string, input any, fn func(context.Context) (T, error)) (T, error) {
@@ -45,9 +46,13 @@ func runStep[T any](ctx context.Context, tx *Tx, s *stepCall, input any, fn func
 	if s.input, s.inputTypes, err = encodeIdentity(input); err != nil {
 		return value, fmt.Errorf("the input of step %s: %w", s.name, err)
 	}
-	result, err := tx.beginStep(ctx, s)
+	s.fits = func(result []byte) bool { return decode(result, new(T)) == nil }
+	result, inGroup, err := tx.beginStep(ctx, s)
 	if err != nil {
 		return value, err
+	}
+	if inGroup {
+		result = tx.awaitGroup(ctx, s)
 	}
 	noted := notedStep{name: s.name, input: s.input, afterCalls: s.afterCalls}
 	if noted.reused = result != nil && decode(result, &value) == nil; noted.reused { // newer code may want another type
@@ -82,19 +87,22 @@ type stepKey struct {
 	stepIdentity
 	occurrence int
 	given      [2]uint64 // zero if the step is pure
-	// Another step's result arrived during it, and it may have waited for that. So it is not reused
-	// while another step is being run anew, whose record may have been lost, or its input changed.
-	accompanied bool
+	follower   bool      // it ended after others of its group
 }
 
 // A stepCall is one call of a step. The attempt's lock guards it once it has begun.
 type stepCall struct {
 	stepIdentity
 	key          stepKey
+	goroutine    string // which runs it
 	reusable     bool
 	hasInnerStep bool
+	group        *stepGroup // nil if it is pure
+	// What earlier runs left: a result that can be reused, or else the record of one that followed others of its group.
+	found, followed []byte
+	fits            func(result []byte) bool // newer code may want another type
 	// The run's counts when it began.
-	afterCalls, effects, gifts, news int
+	afterCalls, effects, gifts int
 }
 
 // stepUses says how a run has used one name and input.
@@ -107,7 +115,6 @@ type stepUses struct {
 // given is all that a run has been given so far, in any order.
 type given struct {
 	gifts    int
-	news     int // counts what the next run may be given otherwise, even if it has been given the same until now
 	unsummed []gift
 	counts   map[[3]string]int
 	sum      [2]uint64
@@ -120,12 +127,9 @@ type gift struct {
 	status        uint32
 }
 
-func (g *given) add(what gift, isNews bool) {
+func (g *given) add(what gift) {
 	g.unsummed = append(withRoom(g.unsummed), what)
 	g.gifts++
-	if isNews {
-		g.news++
-	}
 }
 
 func (g *given) digest() [2]uint64 {
@@ -147,32 +151,36 @@ func (tx *Tx) giveAnswer(c *call) {
 	tx.attempt.mu.Lock()
 	defer tx.attempt.mu.Unlock()
 	a := c.answer
-	tx.given.add(gift{[3]string{"call", c.tool, c.arguments}, a.ValueJson, a.Error.GetMessage(), a.Kind, a.GetStatus()}, true)
+	tx.given.add(gift{[3]string{"call", c.tool, c.arguments}, a.ValueJson, a.Error.GetMessage(), a.Kind, a.GetStatus()})
 }
 
 func (s *stepCall) source() [3]string { return [3]string{"step", s.name, s.input} }
+
+func (s *stepCall) gift(result []byte) gift { return gift{source: s.source(), value: string(result)} }
 
 // enclosingStep is the key of the context's value that holds the step in which some code runs.
 type enclosingStep struct{}
 
 // beginStep fixes a step's key, and returns the result that an earlier run left under it, if any.
-func (tx *Tx) beginStep(ctx context.Context, s *stepCall) ([]byte, error) {
-	var goroutine string
-	var inStepBody bool
-	if !s.pure || tx.inProgress.Load() > 1 {
-		goroutine, inStepBody = whereAmI()
+// If it reports inGroup, only [Tx.awaitGroup] can tell.
+func (tx *Tx) beginStep(ctx context.Context, s *stepCall) (result []byte, inGroup bool, err error) {
+	traceBytes := 32 // which hold the goroutine's name, and a step that is alone needs no more
+	if tx.inProgress.Load() > 1 {
+		traceBytes = 16 << 10
 	}
+	goroutine, parent, inStepBody := whereAmI(traceBytes)
+	s.goroutine = goroutine
 	t := tx.attempt
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if err := tx.usable(ctx); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	// Skipping the outer step would give this one's result to the next one like it. A closure may well
 	// use the workflow's context, and then it is not known which of the running steps is the outer one.
 	outer, _ := ctx.Value(enclosingStep{}).(*stepCall)
 	for _, running := range tx.runningSteps {
-		if running == outer || inStepBody && outer == nil {
+		if running == outer || outer == nil && (inStepBody || running.goroutine == parent) {
 			running.hasInnerStep = true
 		}
 	}
@@ -187,18 +195,22 @@ func (tx *Tx) beginStep(ctx context.Context, s *stepCall) ([]byte, error) {
 	if !s.pure {
 		s.key.given = tx.given.digest()
 	}
-	s.afterCalls, s.effects, s.gifts, s.news = len(tx.calls), tx.effectsSoFar(), tx.given.gifts, tx.given.news
+	s.afterCalls, s.effects, s.gifts = len(tx.calls), tx.effectsSoFar(), tx.given.gifts
 	if err := tx.usable(ctx); err != nil || !s.reusable {
-		return nil, err
+		return nil, false, err
 	}
-	result := t.recall(s.key)
-	if key := s.key; result == nil && !s.pure && len(tx.runningSteps) == 0 {
-		key.accompanied = true
-		result = t.recall(key)
+	if s.found = t.recall(s.key); s.pure {
+		return s.found, false, nil
 	}
-	uses.reused = uses.reused || result != nil
+	if key := s.key; s.found == nil {
+		key.follower = true
+		s.followed = t.recall(key)
+	}
+	recorded := s.found != nil || s.followed != nil
+	uses.reused = uses.reused || recorded
 	tx.stepUses[s.stepIdentity] = uses
-	return result, nil
+	tx.joinGroup(s)
+	return nil, recorded, nil
 }
 
 // isUnambiguous reports whether steps with one name and input can be told apart by their order.
@@ -220,12 +232,16 @@ func (tx *Tx) isUnambiguous(s *stepCall, uses stepUses, goroutine string) bool {
 	return false
 }
 
-// whereAmI names the calling goroutine, and reports whether that is within a step's function. Only its stack trace tells.
-func whereAmI() (goroutine string, inStepBody bool) {
-	trace := make([]byte, 16<<10)
+// whereAmI names the calling goroutine and the one that started it, and reports whether the caller is within a step's
+// function. Only its stack trace tells.
+func whereAmI(traceBytes int) (goroutine, parent string, inStepBody bool) {
+	trace := make([]byte, traceBytes)
 	trace = trace[:runtime.Stack(trace, false)]
-	name, _, _ := bytes.Cut(trace, []byte("[")) // as in "goroutine 17 [running]:"
-	return string(name), bytes.Contains(trace, []byte("client.(*Tx).runStepBody"))
+	name, _, _ := bytes.Cut(trace, []byte(" [")) // as in "goroutine 17 [running]:"
+	_, creation, _ := bytes.Cut(trace, []byte("\ncreated by "))
+	creation, _, _ = bytes.Cut(creation, []byte("\n"))
+	_, creator, _ := bytes.Cut(creation, []byte(" in ")) // as in "created by main.f in goroutine 16"
+	return string(name), string(creator), bytes.Contains(trace, []byte("client.(*Tx).runStepBody"))
 }
 
 func (tx *Tx) runStepBody(ctx context.Context, s *stepCall, fn func(context.Context) (any, error)) (result []byte, err error) {
@@ -238,7 +254,7 @@ func (tx *Tx) runStepBody(ctx context.Context, s *stepCall, fn func(context.Cont
 		defer t.mu.Unlock()
 		tx.runningSteps = slices.DeleteFunc(tx.runningSteps, func(running *stepCall) bool { return running == s })
 		if result == nil {
-			tx.given.add(gift{source: s.source(), reason: fmt.Sprint(err), kind: api.Answer_FAILED}, true)
+			tx.given.add(gift{source: s.source(), reason: fmt.Sprint(err), kind: api.Answer_FAILED})
 		}
 	}()
 	fresh, err := fn(context.WithValue(ctx, enclosingStep{}, s))
@@ -254,7 +270,10 @@ func (tx *Tx) runStepBody(ctx context.Context, s *stepCall, fn func(context.Cont
 func (tx *Tx) reuseStep(s *stepCall, result []byte) {
 	tx.attempt.mu.Lock()
 	defer tx.attempt.mu.Unlock()
-	tx.given.add(gift{source: s.source(), value: string(result)}, false)
+	tx.given.add(s.gift(result))
+	if s.group != nil && len(s.group.steps) > 1 {
+		s.group.results.add(s.gift(result))
+	}
 }
 
 // endStep records a new result, if a later run can do without all that happened during the step.
@@ -263,10 +282,14 @@ func (tx *Tx) endStep(s *stepCall, result []byte, took time.Duration, inputChang
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.slowestStep = max(t.slowestStep, took)
-	quiet := tx.effectsSoFar() == s.effects && (s.pure || tx.given.news == s.news) && !s.hasInnerStep
-	s.key.accompanied = !s.pure && tx.given.gifts != s.gifts
-	lasts := s.reusable && quiet && !inputChanged && t.remember(s.key, result)
-	tx.given.add(gift{source: s.source(), value: string(result)}, !lasts)
+	switch {
+	case !s.reusable || inputChanged || s.hasInnerStep || tx.effectsSoFar() != s.effects:
+	case s.pure:
+		t.remember(s.key, result)
+	case tx.given.gifts == s.gifts+s.group.results.gifts:
+		tx.rememberInGroup(s, result)
+	}
+	tx.given.add(s.gift(result))
 }
 
 // effectsSoFar counts what a step's body may have done that a repair must do too.
@@ -281,19 +304,21 @@ func (t *attempt) recall(key stepKey) []byte {
 	return a.recorded[string(key.digest())]
 }
 
-// remember reports whether every later run will find the result. It is called with t.mu held.
-func (t *attempt) remember(key stepKey, result []byte) bool {
+// remember leaves a result for later runs and workers. It is called with t.mu held.
+func (t *attempt) remember(key stepKey, result []byte) {
 	if t.steps == nil {
 		t.steps = map[stepKey][]byte{}
 	}
 	t.steps[key] = result
-	return t.workflow.assignment == nil || t.record(key.digest(), result)
+	if t.workflow.assignment != nil {
+		t.record(key.digest(), result)
+	}
 }
 
 func (k stepKey) digest() []byte {
 	identity := []string{"step", k.name, k.input, k.inputTypes}
 	if !k.pure {
-		identity = append(identity, fmt.Sprint(k.given, k.accompanied))
+		identity = append(identity, fmt.Sprint(k.given, k.follower))
 	}
 	return digestOf(string(digestOf(identity...)), strconv.Itoa(k.occurrence))
 }

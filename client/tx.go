@@ -30,6 +30,7 @@ type Tx struct {
 	pauses       int            // their sum
 	stepUses     map[stepIdentity]stepUses
 	runningSteps []*stepCall
+	stepGroup    *stepGroup // the latest
 	given        given
 	documents    map[string][]byte // by resource, the JSON of each record that the run has read
 }

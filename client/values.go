@@ -12,6 +12,7 @@ import (
 
 // encodeAs is encode for a value that will be decoded as a T. It refuses one that would come back as another value,
 // as a struct in an interface does, and one that could not be decoded at all.
+// The JSON comes with the error if it has lost nothing but types, or if decoding it fails too.
 func encodeAs[T any](value T) ([]byte, error) {
 	data, err := encode(value)
 	if err != nil {
@@ -19,16 +20,13 @@ func encodeAs[T any](value T) ([]byte, error) {
 	}
 	var back T
 	if err := decode(data, &back); err != nil {
-		return nil, fmt.Errorf("its JSON would not fit a %s: %w", reflect.TypeFor[T](), err)
-	}
-	if err := checkSameTypes(reflect.ValueOf(&value), reflect.ValueOf(&back), "value"); err != nil {
-		return nil, err
+		return data, fmt.Errorf("its JSON would not fit a %s: %w", reflect.TypeFor[T](), err)
 	}
 	again, err := json.Marshal(back)
 	if err != nil || !bytes.Equal(data, again) && !reflect.DeepEqual(documentOf(data), documentOf(again)) {
 		return nil, fmt.Errorf("%.80s would come back from JSON as %.80s: have its type unmarshal what it marshals", data, again)
 	}
-	return data, nil
+	return data, checkSameTypes(reflect.ValueOf(&value), reflect.ValueOf(&back), "value")
 }
 
 // checkSameTypes finds a struct, a []byte or a map's key that has lost its type in an interface.

@@ -211,7 +211,7 @@ func resultAnswer(call *catalog.Call, result *wire.Result) *api.Answer {
 	case call.Tool.Service.Driver != catalog.DriverWorker:
 	case answer.Error != nil:
 		answer.Error.Message = cmp.Or(result.Reason, "an operator gave it up") // the function's own words
-	case len(result.Value) == 0:
+	case len(result.Value) == 0, result.Reason != "":
 		answer.Lost = cmp.Or(result.Reason, "an operator said so, and gave no result")
 	}
 	// No reversible call is, since a new call earlier in the run may undo it: see futile.go.

@@ -21,3 +21,7 @@ A job that is not bound still joins the wrong workflow. [unbound-job](unbound-jo
 ## Cost
 
 None, beyond the call of `bind`.
+
+## The attempt to break it
+
+The port was read. It adds `bind`, which is the change of the API, and also requires the first workflow's write. The original program is kept unchanged as the test of [unbound-job](unbound-job.md), so nothing is hidden.

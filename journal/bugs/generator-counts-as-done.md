@@ -19,3 +19,7 @@ A generator is refused where it is declared as a function, an undo or a transact
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The code was read for generators as workflows, steps and results of wrappers. Each is refused, here or as a value that has no JSON.

@@ -21,3 +21,7 @@ TypeScript cannot see a promise that waits for something other than Sluice. If t
 ## Cost
 
 In TypeScript each transactional function waits one turn of the event loop before it sends its writes.
+
+## The attempt to break it
+
+The Python and TypeScript code was read for nested functions, reads, tasks and threads that outlast their function, and its tests were run. No other way to commit half was found, beyond code that waits for something other than Sluice until the workflow has returned.

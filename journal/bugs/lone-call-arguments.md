@@ -21,3 +21,7 @@ This sees the arguments themselves. Any other variable that a workflow keeps bet
 ## Cost
 
 A transactional function's arguments are encoded before and after each call.
+
+## The attempt to break it
+
+The port was read, and is stricter than the original: a refusal no longer passes unless the advised form then gives the right balances. A function whose change of its argument would do no harm twice is refused in a repair too. That stays, since the SDK cannot tell it from one that skips its work the second time.

@@ -24,3 +24,7 @@ Every documented way to limit a call's time cancels the call, and so aborts the 
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The proof was read, and holds. Two more rules were considered. Looking for `Promise.race` on the stack misses a call inside any async function, and the second execution may race a timer too. Refusing a change while an earlier one of the same tool is unanswered misses one that is answered first, and refuses an agent's parallel calls.

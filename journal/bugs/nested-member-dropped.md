@@ -19,3 +19,7 @@ In all three SDKs a run keeps the JSON of each record that it has read. A write 
 ## Cost
 
 A write loads the stored record once more. During a rolling change, an older worker cannot change a nested object to which a newer one has added a member.
+
+## The attempt to break it
+
+The three versions were read, for deleted keys, unions and Go's `omitempty`, and their tests were run. No member is lost. Beside an unknown member, Go takes a nested `omitempty` member that is stored as zero for unknown too, and refuses a change of that object.

@@ -11,7 +11,7 @@ Occurrences are counted for the whole run, and a step that was reused did not ad
 ## Fix
 
 A step is not recorded if another began inside it, or if the run paused during it. Python and TypeScript find the enclosing step by a context variable. Go uses the step's context, or the stack if the closure used the workflow's.
-It cannot see a pure step that is given the workflow's context on a goroutine of its own, which looks exactly like a step beside the outer one. `PureStep` says to pass the step's context on.
+The stack also names the goroutine that started this one. What Go cannot see is a pure step inside a pure one that is given the workflow's context through a pool, which looks exactly like a step beside the outer one. A later pure step with the same name and input may then get its result, as being pure allows. `PureStep` says to pass the step's context on.
 
 ## Tests
 
@@ -20,3 +20,7 @@ It cannot see a pure step that is given the workflow's context on a goroutine of
 ## Cost
 
 The outer step's own code runs in every run. Its inner steps are still reused.
+
+## The attempt to break it
+
+A pure step on a new goroutine, with the workflow's context, gave its id to a later step when it was run. An outer step that is not pure is now never recorded then, and a pure one is found through the goroutine that started the inner one. `TestAStepInsideAnotherIsSeenOnAGoroutineOfItsOwn` shows both.

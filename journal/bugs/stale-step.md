@@ -13,7 +13,7 @@ A step's key was its name and input. Python added a guess at what the function h
 In all three SDKs the key now has a digest of all that the run has been given when the step is called: each answer with its tool, arguments, reason and status, each answer to a question,
 and each other step's result or error. A step during which an answer arrives is not recorded. A step that is marked pure has neither condition, and the adapters' model requests are pure. `_captured.py` is gone.
 
-A step during which another step ended may have awaited that result. So it is not reused while another step is being run anew, as when that step's record was lost.
+A step during which another step ended may have awaited that result. [step-awaits-a-later-one](step-awaits-a-later-one.md) has the rule for it.
 
 Two branches that call a step with one name and input could swap results if their order changed, with no answer differing. So the SDKs note which branch calls each step: by a context variable in Python
 and TypeScript, and by the goroutine in Go. Once two branches have called such a step, a marker is recorded and the workflow does not reuse it. If a run has already reused it when the second branch
@@ -32,5 +32,11 @@ These tests expected a step after a changed answer to be reused, and now mark it
 ## Cost
 
 A step after a stale read is paid for again unless it is pure. So is one that follows a new receipt in a resumed workflow, and a person may then be asked about a new text.
-Steps that goroutines or threads start side by side may be repeated, since each may or may not have been given another's result. Another Python process repeats a closure or a bound method that is not pure.
-A Go step that is not pure takes a stack trace. An adapted agent's model turns cost what they did.
+Another Python process repeats a closure or a bound method that is not pure.
+A Go step takes a stack trace. An adapted agent's model turns cost what they did.
+
+## The attempt to break it
+
+Programs that were run in all three SDKs found one wrong commit, [step-awaits-a-later-one](step-awaits-a-later-one.md), and that steps on goroutines or threads side by side were paid for twice. Both are fixed. A Python program with a step after each kind of call paid for each once, across a repair and across two pauses. A value from outside Sluice is [unseen-step-input](unseen-step-input.md), which also covers two branches that one goroutine runs in turn.
+
+The steps that were marked pure were read. Each is a pause with a constant result, or has what it uses in its input, or is marked in order to show that it is reused.

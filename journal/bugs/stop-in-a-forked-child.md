@@ -10,7 +10,7 @@ A child inherited a SIGTERM handler that called `app.stop()`. After it was termi
 
 ## Fix
 
-`App.stop` and `Server.stop` return at once in a forked child, before they take any lock.
+In a forked child `App.stop` only forgets the parent's connection, and `Server.stop` returns at once. Neither takes a lock of the parent's.
 
 ## Tests
 
@@ -19,3 +19,7 @@ A child inherited a SIGTERM handler that called `app.stop()`. After it was termi
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A child that stopped the app could never start it again, since it kept its parent's connection. It now forgets that connection, and `restart_in_a_forked_child` was run to show it.

@@ -23,3 +23,7 @@ These tests pinned the old behaviour, and now expect the refusal: the scenario `
 ## Cost
 
 A script or a web handler wraps a lone call in `app.run`, and says `start` for `submit`. The call's value is then stored as that workflow's result, so it needs a form in JSON.
+
+## The attempt to break it
+
+The scenario that replaced `a-call-alone` was read. It requires the refusal, that nothing took effect, and that the same charge commits inside a workflow, so it is as strict.

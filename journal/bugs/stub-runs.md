@@ -19,3 +19,7 @@ A function whose compiled code only returns `None` is a stub, unless its source 
 ## Cost
 
 In a program with no source file, a workflow whose body is `pass` or `return None` is a stub too, since it compiles to the same code.
+
+## The attempt to break it
+
+The code was read for stubs with a docstring, with a decorator, and with `async`. Each is taken for a stub.

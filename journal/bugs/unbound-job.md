@@ -24,3 +24,7 @@ None is possible while a call finds its workflow through its context. Watching f
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The proof was read, and holds. Another rule was considered: abort a workflow whose context settles a promise that another workflow made. But every shared mutex, semaphore or cache does that, also when its jobs are bound, so it would refuse correct programs with no safe way.

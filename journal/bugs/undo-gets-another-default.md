@@ -12,7 +12,7 @@ The cluster kept the arguments as they were given, and each invocation filled in
 
 The caller of a reversible function fills in its defaults, so they are logged with the call. For a caller that does not have the function, the worker loads the arguments twice before the call, and refuses it if the two differ. Go has no defaults.
 
-Two loads in a row can agree on a default that changes slowly, such as today's date. That matters only to a caller without the function.
+Two loads in a row can agree on a default that changes slowly, such as today's date. That matters only to a caller without the function: see [default-of-another-day](default-of-another-day.md).
 
 ## Tests
 
@@ -21,3 +21,7 @@ Two loads in a row can agree on a default that changes slowly, such as today's d
 ## Cost
 
 A default that is made at random makes the call a new one in each repair, so the earlier call is undone.
+
+## The attempt to break it
+
+A caller without the function could leave out a default such as today's date, on which two loads agree. Python now refuses that, and TypeScript does once the default has changed; a test of each was run. What remains is [default-of-another-day](default-of-another-day.md).

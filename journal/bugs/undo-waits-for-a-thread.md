@@ -19,3 +19,7 @@ Such an undo gets a thread of its own. So does `sluice.to_thread`.
 ## Cost
 
 One thread is started for each such undo.
+
+## The attempt to break it
+
+A deciding function also runs while its workflow holds a thread. `test_a_deciding_function_needs_no_thread_that_workflows_hold` runs twelve such workflows on a pool of four, with a plain function and with an async one, and found nothing.

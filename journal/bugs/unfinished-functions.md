@@ -19,3 +19,7 @@ Each call of an app's function notes its task, also on an event loop that a plai
 ## Cost
 
 A workflow cannot cancel a task that has changed something, and then commit.
+
+## The attempt to break it
+
+The code was read for calls that do not note their task, and its tests were run. Nothing was found.

@@ -32,6 +32,7 @@ var hostScenarios = []hostScenario{
 	{"a-function-decides", aFunctionDecides},
 	{"unexpected-errors", unexpectedErrors},
 	{"a-result-that-is-not-json", aResultThatIsNotJSON},
+	{"a-result-that-would-change", aResultThatWouldChange},
 	{"a-held-call-outlives-its-worker", aHeldCallOutlivesItsWorker},
 	{"without-a-key-a-killed-call-is-parked", withoutAKeyAKilledCallIsParked},
 	{"a-result-outlives-its-gateway", aResultOutlivesItsGateway},
@@ -321,6 +322,14 @@ func unexpectedErrors(s hostStage) {
 	s.backend.script("charge", s.order, "throw", "throw", "throw", "throw")
 	mentions(s.t, r.play(s.order, "commit", steps(s.order, "charge", "book")...).done().Error.Reason, "charge", "the back end broke")
 	s.wantEffects("charge()", "refund(charge of "+s.order+")")
+}
+
+// The workflow must not be given another value than the function returned, and yet the charge must be refunded.
+func aResultThatWouldChange(s hostStage) {
+	s.backend.script("charge", s.order, "altered")
+	done := s.host("a").play(s.order, "commit", steps(s.order, "charge", "book")...).done()
+	mentions(s.t, done.Error.Reason, "charge has taken effect", "would come back from JSON as")
+	s.wantEffects("charge()", "refund(map[receipt:[charge of "+s.order+"]])")
 }
 
 func aResultThatIsNotJSON(s hostStage) {

@@ -144,6 +144,13 @@ func TestUnboundJob(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unbound_job_joins_another_workflow")
 }
 
+func TestDefaultOfAnotherDay(t *testing.T) {
+	if knownbug.Open(t, "default-of-another-day") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs undo_gets_the_next_days_default")
+}
+
 func TestLostRace(t *testing.T) {
 	if knownbug.Open(t, "lost-race") {
 		return
@@ -197,7 +204,7 @@ func TestUndoWaitsForAThread(t *testing.T) {
 }
 
 func TestStopInAForkedChild(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py stop_in_a_forked_child")
+	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py stop_in_a_forked_child restart_in_a_forked_child")
 }
 
 func TestReplyOverflow(t *testing.T) {

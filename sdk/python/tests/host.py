@@ -40,6 +40,8 @@ def ask(function, result=None, **arguments):
             raise ValueError("the back end broke")
         case "lossy":
             return object()
+        case "altered":
+            return {"receipt": (reply["value"],)}
     return reply["value"]
 
 

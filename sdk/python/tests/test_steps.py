@@ -2,9 +2,11 @@
 
 import asyncio
 import itertools
+import threading
 from contextvars import ContextVar
 
 import pytest
+from conftest import MAX_WAIT_SECONDS
 
 import sluice
 
@@ -83,3 +85,55 @@ def test_only_a_pure_closure_of_the_run_is_reused(with_a_repair):
         return await sluice.step(sluice.pure(think)), await sluice.step(think)
 
     assert with_a_repair(body) == [(1, 1), (1, 2)]
+
+
+def test_a_step_that_awaited_a_later_one_is_run_again_with_it(with_a_repair):
+    async def body(tx):
+        started, drafted = asyncio.Event(), asyncio.Future()
+
+        async def sum_up():
+            started.set()
+            return await drafted
+
+        summary = asyncio.ensure_future(tx.step("summary", None, sum_up))
+        summary.add_done_callback(lambda _: started.set())
+        await started.wait()
+        drafted.set_result(await tx.step("draft", None, lambda: ask(0)))
+        return await summary, await drafted
+
+    for summary, draft in with_a_repair(body):
+        assert summary == draft
+
+
+def test_steps_side_by_side_are_reused_up_to_the_first_that_has_changed(with_a_repair):
+    async def body(tx):
+        async def draft():
+            drafted.set_result(await tx.step("draft", tx.run, lambda: ask(20)))
+            return drafted.result()
+
+        async def think(name, body, pure=False):
+            return await tx.step(name, None, body, pure=pure)
+
+        drafted = asyncio.Future()
+        early = [think("a", lambda: ask(9)), think("b", lambda: ask(1)), think("c", lambda: ask(5), pure=True)]
+        return await asyncio.gather(think("summary", lambda: drafted), draft(), *early)
+
+    first, second = with_a_repair(body)
+    assert first[1] != second[1] == second[0]
+    assert first[2:] == second[2:]
+
+
+together = threading.Barrier(3)
+
+
+def draft_together(number: int) -> int:
+    together.wait(MAX_WAIT_SECONDS)
+    return next(serial)
+
+
+def test_steps_on_threads_side_by_side_are_paid_for_once(with_a_repair):
+    async def body(tx):
+        return await asyncio.gather(*(sluice.to_thread(sluice.step, draft_together, n) for n in range(3)))
+
+    first, second = with_a_repair(body)
+    assert first == second

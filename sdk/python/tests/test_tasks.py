@@ -14,6 +14,7 @@ from langchain.agents import create_agent
 from pydantic_ai import Agent
 from test_agent_functions import add, app, count_of  # noqa: F401
 from test_app_mistakes import ADDING, MODELS
+from test_functions import new_app
 
 import sluice
 from sluice.langchain import SluiceMiddleware
@@ -168,3 +169,28 @@ def test_a_bound_job_joins_its_own_workflow_when_another_runs_it(app, add):
 
     assert list(map(type, asyncio.run(main()))) == [sluice.Result, LookupError]
     assert count_of(app, add) == 0
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_a_deciding_function_needs_no_thread_that_workflows_hold(is_async):
+    app, confirmed = new_app(slots=2), []
+
+    def confirm(order: int) -> None:
+        confirmed.append(order)
+
+    async def confirm_async(order: int) -> None:
+        confirm(order)
+
+    options = dict(name="c" + uuid.uuid4().hex, decides=True, dedupe="key", remembers_refusals=True, resources=[])
+    decide = app.irreversible(**options)(confirm_async if is_async else confirm)
+
+    def order(n):
+        app.run(lambda: asyncio.run(decide(n)) if is_async else decide(n), timeout=MAX_WAIT_SECONDS)
+
+    async def main():
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(4))
+        async with app:
+            await asyncio.gather(*(asyncio.to_thread(order, n) for n in range(12)))
+
+    asyncio.run(main())
+    assert sorted(set(confirmed)) == list(range(12))

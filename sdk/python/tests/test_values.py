@@ -4,6 +4,7 @@ import dataclasses
 import datetime
 import enum
 import uuid
+from collections.abc import Sequence
 from decimal import Decimal
 from typing import Annotated, Any, Literal
 
@@ -15,6 +16,7 @@ from test_agent_functions import app  # noqa: F401
 from test_functions import new_app
 
 import sluice
+from sluice._signature import Codec
 
 # ruff: noqa: F811
 
@@ -53,6 +55,11 @@ class Parcel(pydantic.BaseModel):
     tracking_number: str | None = None
 
 
+@dataclasses.dataclass
+class Post:
+    tags: Sequence[str] = ()
+
+
 CHANGED = [
     (Deposit | Withdrawal, Withdrawal(50)),
     (list[Deposit | Withdrawal], [Deposit(1), Withdrawal(50)]),
@@ -71,6 +78,8 @@ KEPT = [
     (Deposit, Deposit("7"), Deposit(7)),
     (Deposit, {"amount": 7}, Deposit(7)),
     (list[int], (1, 2), [1, 2]),
+    (Sequence[int], (1, 2), [1, 2]),
+    (Post, Post(), Post([])),
     (datetime.date, "2030-01-02", DAY),
     (Annotated[str, pydantic.StringConstraints(to_lower=True)], "ADA", "ada"),
 ]
@@ -146,6 +155,32 @@ def test_an_undo_gets_the_defaults_of_its_call():
         with pytest.raises(sluice.RefusedError, match="no fixed default"):
             app.client.run(lambda tx: tx.call(name, {"seat": {}}), id=name)
     assert held == released
+
+
+@dataclasses.dataclass
+class Stay:
+    day: datetime.date = dataclasses.field(default_factory=datetime.date.today)
+    guests: list[str] = dataclasses.field(default_factory=list)
+
+
+def test_a_caller_without_the_function_cannot_leave_out_a_default_that_changes_slowly():
+    app, name = new_app(), unique()
+
+    @app.reversible(name=name, undo=lambda _, stays: None, dedupe="key", resources=[])
+    def hold(stays: list[Stay]) -> None:
+        pass
+
+    with app:
+        with pytest.raises(sluice.RefusedError, match="no fixed default"):
+            app.client.run(lambda tx: tx.call(name, {"stays": [{}]}), id=unique())
+        app.client.run(lambda tx: tx.call(name, {"stays": [{"day": "2030-01-02"}]}), id=unique())
+        app.run(lambda: hold([{}]))
+
+
+def test_an_undo_is_given_plain_json_but_never_another_value():
+    assert Codec(Any).dump_for_an_undo((DAY, Deposit(1))) == '["2030-01-02",{"amount":1}]'
+    assert Codec(int).dump_for_an_undo("many") == '"many"'  # the undo is parked until its hint is put right
+    assert Codec(Deposit | Withdrawal).dump_for_an_undo(Withdrawal(50)) == ""
 
 
 @dataclasses.dataclass

@@ -70,6 +70,10 @@ func ask(ctx context.Context, function string, arguments, result any) (any, erro
 		return nil, errors.New("the back end broke")
 	case "lossy":
 		return math.NaN(), nil
+	case "altered":
+		return struct {
+			Receipt []any `json:"receipt"`
+		}{[]any{reply.Value}}, nil
 	}
 	return reply.Value, nil
 }

@@ -4,7 +4,7 @@ import { type Client, connect } from "./client.js";
 import { currentTx, detached, trackRuns } from "./current.js";
 import { defineWorkflow, type SubmittableWorkflow, type WorkflowOptions } from "./durable.js";
 import { ClosedError, SluiceError } from "./errors.js";
-import { addFunction, type HostedFunction, type IrreversibleOptions, type ReadOptions, type ReversibleOptions } from "./functions.js";
+import { addFunction, type HostedFunction, type IrreversibleOptions, type ReadOptions, type Returned, type ReversibleOptions } from "./functions.js";
 import { type Declaration, type Handler, Host, type Logger } from "./host.js";
 import type { Config } from "./link.js";
 import { addTransactional, Records, type RecordsOptions } from "./records.js";
@@ -48,12 +48,12 @@ export class App {
   }
 
   /** Makes a tool of a function that changes nothing. It runs at once, and may run again. */
-  read<In, Out, R>(name: string, input: Schema<In, Out>, fn: (input: Out) => R, options?: ReadOptions): HostedFunction<In, Awaited<R>> {
+  read<In, Out, R>(name: string, input: Schema<In, Out>, fn: (input: Out) => R, options?: ReadOptions): HostedFunction<In, Returned<R>> {
     return addFunction(this, "read", name, input, fn, options);
   }
 
   /** Makes a tool of a function that runs at once, and is undone unless its workflow commits. */
-  reversible<In, Out, R>(name: string, input: Schema<In, Out>, fn: (input: Out) => R, options: ReversibleOptions<Out, Awaited<R>>): HostedFunction<In, Awaited<R>> {
+  reversible<In, Out, R>(name: string, input: Schema<In, Out>, fn: (input: Out) => R, options: ReversibleOptions<Out, Returned<R>>): HostedFunction<In, Returned<R>> {
     return addFunction(this, "reversible", name, input, fn, options);
   }
 
@@ -66,7 +66,7 @@ export class App {
   }
 
   /** Makes a function a workflow that can be submitted, and offers to run it. */
-  workflow<In, Out, R>(name: string, input: Schema<In, Out>, fn: (input: Out) => R, options?: WorkflowOptions): SubmittableWorkflow<In, Awaited<R>> {
+  workflow<In, Out, R>(name: string, input: Schema<In, Out>, fn: (input: Out) => R, options?: WorkflowOptions): SubmittableWorkflow<In, Returned<R>> {
     if (this.#started) throw new TypeError("declare everything before the app is started or used");
     if (this.#offers.some((offer) => offer.name === name)) throw new TypeError(`this app has a workflow named ${name} already`);
     const { offer, workflow } = defineWorkflow(this, name, input, fn, options);

@@ -2,6 +2,7 @@
 import type { App } from "./app.js";
 import { currentTx } from "./current.js";
 import { SluiceError } from "./errors.js";
+import type { Returned } from "./functions.js";
 import { currentInvocation } from "./host.js";
 import { decode, encode } from "./json.js";
 import { parse, type Schema } from "./schema.js";
@@ -41,18 +42,18 @@ export interface Handle<R> {
 
 /** Returns what a worker offers for a function, and what submits it. */
 export function defineWorkflow<In, Out, R>(app: App, name: string, schema: Schema<In, Out>, fn: (input: Out) => R, options?: WorkflowOptions) {
-  const handle = (id: string): Handle<Awaited<R>> => ({
+  const handle = (id: string): Handle<Returned<R>> => ({
     id,
     result: (signal) => app.result(id, signal),
     status: (waitMs) => app.status(id, waitMs),
     cancel: (reason) => app.cancel(id, reason),
   });
 
-  const send = async (alone: boolean, input: In, { id, ...schedule }: SubmitOptions = {}): Promise<Handle<Awaited<R>>> => {
+  const send = async (alone: boolean, input: In, { id, ...schedule }: SubmitOptions = {}): Promise<Handle<Returned<R>>> => {
     const [tx, outer] = [currentTx(), currentInvocation.getStore()?.name];
     // So that a mistake is the caller's error, and not the workflow's failure.
     await parse(schema, input === undefined ? input : decode(encode(input, `the input of ${name}`)));
-    checkInput(schema, input, `the input of ${name}`);
+    await checkInput(schema, input, `the input of ${name}`);
     if (!tx) {
       if (outer !== undefined && !id) throw new SluiceError("INVALID", `${outer} would submit ${name} each time that it is run: give an id, such as its key`);
       if (!alone) throw app.outsideAWorkflow(`${name} was submitted`, "use start in place of submit");
@@ -74,7 +75,7 @@ export function defineWorkflow<In, Out, R>(app: App, name: string, schema: Schem
     return result;
   };
   const offer: Offer = { ...options, name, fn: (_, input) => run(input) };
-  return { offer, workflow: { name, start, submit, handle } satisfies SubmittableWorkflow<In, Awaited<R>> };
+  return { offer, workflow: { name, start, submit, handle } satisfies SubmittableWorkflow<In, Returned<R>> };
 }
 
 /**

@@ -9,7 +9,7 @@ import { decode, encode } from "./json.js";
 import { jsonSchemaOf, parse, type Schema } from "./schema.js";
 import type { Run } from "./tx.js";
 import { currentUnit } from "./unit.js";
-import { checkInput, difference, encodeResult, finished, parseNow, refuseGenerator, withDefaults } from "./values.js";
+import { checkInput, difference, encodeResult, finished, parseNow, refuseGenerator, withDeclaredDefaults, withDefaults } from "./values.js";
 
 /** The optional settings of any function. */
 export interface ReadOptions {
@@ -59,6 +59,9 @@ export interface ReversibleOptions<Input, Result> extends ChangeOptions {
   undo(result: Result, input: Input): unknown;
 }
 
+/** What a function's result is after its trip through JSON, which has null in the place of undefined. */
+export type Returned<R> = [Awaited<R>] extends [void] ? void : undefined extends Awaited<R> ? Exclude<Awaited<R>, undefined> | null : Awaited<R>;
+
 /** A function whose calls join the current workflow. A call outside a workflow is an error: make it in App.run. */
 export interface HostedFunction<Input, Result> {
   (input: Input): Promise<Result>;
@@ -89,7 +92,7 @@ export function addFunction(app: App, tier: Tier, name: string, schema: Schema<a
   refuseGenerator(options.undo, `the undo of ${name}`);
   const { description = "", version = 1 } = options;
   const tool = version > 1 ? `${name}-v${version}` : name;
-  const own = jsonSchemaOf(schema, `the input of ${name}`);
+  const [own, path] = [jsonSchemaOf(schema, `the input of ${name}`), `the input of ${tool}`];
   const isObject = own.type === "object";
   const { $defs, $schema: _, ...inner } = own;
   const schemaJson = JSON.stringify(isObject ? own : { type: "object", properties: { input: inner }, required: ["input"], $defs });
@@ -101,11 +104,18 @@ export function addFunction(app: App, tier: Tier, name: string, schema: Schema<a
     });
   };
 
+  // A caller that does not have the function, such as a model, has not filled in its defaults.
+  const requireSameForUndo = async (invocation: pb.Invocation, input: unknown): Promise<void> => {
+    const args = decode(invocation.argumentsJson);
+    const earlier = await parse(schema, withDeclaredDefaults(isObject ? args : args.input, JSON.parse(JSON.stringify(own)))).catch(() => input);
+    if (isDeepStrictEqual(input, earlier) && isDeepStrictEqual(input, await inputOf(invocation))) return;
+    throw new Refused(`the undo of ${tool} would get other arguments: give those that have no fixed default`);
+  };
+
   const serve = async (invocation: pb.Invocation): Promise<string> => {
     const input = await inputOf(invocation);
     if (!invocation.undo) {
-      // A caller that does not have the function, such as a model, has not filled in its defaults.
-      if (options.undo && !isDeepStrictEqual(input, await inputOf(invocation))) throw new Refused(`the undo of ${tool} would get other arguments: give those that have no fixed default`);
+      if (options.undo) await requireSameForUndo(invocation, input);
       return resultOf(tier, finished(await fn(input), tool));
     }
     if (!invocation.resultJson) throw new Refused(`the undo of ${tool} needs the call's result, which was lost`);
@@ -120,14 +130,18 @@ export function addFunction(app: App, tier: Tier, name: string, schema: Schema<a
     const tx = currentTx();
     if (tx) {
       app.checkRegistered();
-      try {
+      const send = () => {
         // So that a change does not outlast the writes that it goes with.
         if (tier !== "read" && currentUnit()?.run === tx) currentUnit()?.use();
-        input = toSend(tier, tool, schema, input);
+        const sent = tier === "reversible" ? withItsDefaults(schema, input, path) : input;
+        return tx.call(tool, isObject ? (sent as object) : { input: sent }, { repeat: options.repeat });
+      };
+      try {
+        const checked = checkInput(schema, input, path);
+        return checked ? (tx as Run).track(`a call of ${tool}`, checked.then(send)) : send();
       } catch (error) {
         return (tx as Run).track(`a call of ${tool}`, Promise.reject(error));
       }
-      return tx.call(tool, isObject ? (input as object) : { input }, { repeat: options.repeat });
     }
     const outer = currentInvocation.getStore()?.name;
     if (outer === undefined) return Promise.reject(app.outsideAWorkflow(`${tool} was called`, "call it in app.run"));
@@ -144,11 +158,8 @@ function termsOf({ dedupe, remembersRefusals, neverRefuses, mayRefuse, resources
   return { ...stated, keyed: dedupe === "key", remembersRefusals, resources, approvalMs: whole(approvalMs), timeoutMs: whole(timeoutMs), keyLifetimeMs: whole(keyLifetimeMs) };
 }
 
-/** Refuses an input that the function would not get as it is. It fills in the defaults of one that an undo must get too, since they may be made at random. */
-function toSend(tier: Tier, tool: string, schema: Schema<any, unknown>, input: unknown): unknown {
-  const path = `the input of ${tool}`;
-  checkInput(schema, input, path);
-  if (tier !== "reversible") return input;
+/** Fills in the defaults of an input that an undo must get too, since they may be made at random. */
+function withItsDefaults(schema: Schema<any, unknown>, input: unknown, path: string): unknown {
   const sent = input === undefined ? undefined : decode(encode(input, path));
   try {
     const { value } = parseNow(schema, sent)!;
@@ -161,11 +172,13 @@ function toSend(tier: Tier, tool: string, schema: Schema<any, unknown>, input: u
 }
 
 function resultOf(tier: Tier, value: unknown): string {
+  let json = "";
   try {
+    json = encode(value, "the result");
     // An irreversible function's result is used only as JSON, through a placeholder.
-    return tier === "irreversible" ? encode(value, "the result") : encodeResult(value, "the result");
+    return tier === "irreversible" ? json : encodeResult(value, "the result");
   } catch (error) {
-    throw new ResultLost(`its result is not JSON: ${describe(error)}`);
+    throw new ResultLost(`its result is not JSON: ${describe(error)}`, tier === "reversible" ? json : "");
   }
 }
 

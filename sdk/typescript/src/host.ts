@@ -25,7 +25,15 @@ const pollMs = 20;
 export const currentInvocation = new AsyncLocalStorage<pb.Invocation>();
 
 /** A function has returned, so it has taken effect, but its result cannot be sent. */
-export class ResultLost extends Error {}
+export class ResultLost extends Error {
+  constructor(
+    message: string,
+    /** JSON that the workflow would take for another value, but with which the call can be undone. */
+    readonly forTheUndo = "",
+  ) {
+    super(message);
+  }
+}
 
 /** A follower of the link. It keeps each result until a gateway has acknowledged it, so a call whose gateway dies is not left in doubt. */
 export class Host {
@@ -164,7 +172,7 @@ export class Host {
     const what = undo ? `the undo of ${name}` : name;
     if (error instanceof ResultLost) {
       this.logger.warn(`sluice: ${what} has returned, but ${message}`);
-      return { kind: pb.Return_Kind.DONE, message };
+      return { kind: pb.Return_Kind.DONE, message, valueJson: Buffer.byteLength(error.forTheUndo) > maxResultBytes ? "" : error.forTheUndo };
     }
     this.logger.warn(`sluice: ${what} threw an unexpected error: ${(error as Error)?.stack ?? message}`);
     return { kind: pb.Return_Kind.ERROR, message: `${what} threw: ${message}` };

@@ -16,7 +16,7 @@ export { type Client, connect, type Tool } from "./client.js";
 export { bind } from "./current.js";
 export { type Handle, pause, step, type SubmittableWorkflow, type WorkflowOptions } from "./durable.js";
 export { AbortedError, CallError, causeOf, ClosedError, type Code, CommitRefusedError, CommittedError, FailedError, Refused, RefusedError, Retry, SluiceError, UnknownOutcomeError } from "./errors.js";
-export { type ChangeOptions, type HostedFunction, idempotencyKey, type IrreversibleOptions, type ReadOptions, type ReversibleOptions } from "./functions.js";
+export { type ChangeOptions, type HostedFunction, idempotencyKey, type IrreversibleOptions, type ReadOptions, type Returned, type ReversibleOptions } from "./functions.js";
 export { ExactNumber } from "./json.js";
 export type { Config } from "./link.js";
 export { afterCommit, provisional, Retraction } from "./provisional.js";

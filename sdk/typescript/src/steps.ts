@@ -38,6 +38,44 @@ interface Mark {
   previous?: Mark;
 }
 
+/** A step that has been called, and what earlier runs have left of it. */
+interface Member {
+  key: string;
+  pure?: boolean;
+  found?: StepResult;
+  /** A result that came after others of its group, and their sum. */
+  follower?: { after: string; result: StepResult };
+}
+
+/**
+ * Steps that are called before any of them starts, as by one Promise.all. A step may have awaited any result that arrived during it.
+ * So it is recorded only if those were the results of its own group, and its record says which they were. It is reused only if the very same results are.
+ */
+class Group {
+  readonly members: Member[] = [];
+  ended = 0; // counts the steps that have ended with a result which a later run will find
+  results = 0n; // the sum of the digests of those
+
+  /** Follows the order in which the steps ended. The record of a pure one does not say where it belongs. */
+  findResults(): void {
+    const followers = new Map(this.members.flatMap((member) => (member.follower ? [[member.follower.after, member]] : [])));
+    let results = 0n;
+    for (const pure of followers.size > 0 ? [false, true] : []) {
+      for (const member of this.members) if (member.found && !!member.pure === pure) results += digestOf(member.key, member.found.token);
+      for (let next; (next = followers.get(String(results))); ) {
+        next.found = next.follower!.result;
+        results += digestOf(next.key, next.found.token);
+      }
+    }
+  }
+
+  noteEnd({ key }: Member, { token }: StepResult): void {
+    if (this.members.length === 1) return;
+    this.ended++;
+    this.results += digestOf(key, token);
+  }
+}
+
 const lastMark = new AsyncLocalStorage<Mark>();
 const enclosing = new AsyncLocalStorage<{ hasInnerStep: boolean }>();
 
@@ -51,8 +89,7 @@ export class Steps {
   readonly #unsummed: string[][] = [];
   #given = 0n; // the sum of the digests of all that the run has been given, so their order does not count
   #gifts = 0; // counts those
-  #fresh = 0; // counts the steps that were not found, and have not ended
-  #news = 0; // counts what the next run may be given otherwise, even if it has been given the same until now
+  #group?: Group; // the steps that have been called, of which none has started
 
   constructor(
     private readonly run: Run,
@@ -60,14 +97,13 @@ export class Steps {
   ) {}
 
   /** Notes something that the run has been given. */
-  give(source: string, content: string[], isNews = true): void {
+  give(source: string, content: string[]): void {
     this.#unsummed.push([source, String(increment(this.#givenCounts, source)), ...content]);
     this.#gifts++;
-    if (isNews) this.#news++;
   }
 
   #digestOfGiven(): string {
-    for (const parts of this.#unsummed.splice(0)) this.#given += BigInt(`0x${digest(...parts)}`);
+    for (const parts of this.#unsummed.splice(0)) this.#given += digestOf(...parts);
     return this.#given.toString(16);
   }
 
@@ -75,25 +111,32 @@ export class Steps {
     const { run, owner } = this;
     run.check();
     const spellInput = () => encode(input, `the input of step ${name}`);
-    const [inputJson, afterCalls, gifts, news, path] = [spellInput(), run.calls.length, this.#gifts, this.#news, `the result of step ${name}`];
+    const [inputJson, afterCalls, gifts, path] = [spellInput(), run.calls.length, this.#gifts, `the result of step ${name}`];
     const identity = JSON.stringify(name) + inputJson;
     const occurrence = increment(this.#counts, identity);
     const key = pure ? `${occurrence}${identity}` : `${occurrence}${identity} ${this.#digestOfGiven()}`;
     const outer = enclosing.getStore();
     if (outer) outer.hasInnerStep = true; // skipping it would give the inner step's result to the next one like it
     const reusable = pure || this.#isUnambiguous(name, identity);
-    const found = reusable ? this.#find(key) : undefined;
-    if (found) this.#reused.add(identity);
-    else this.#fresh++;
+    const member: Member = { key, pure, found: reusable ? this.#recall(key) : undefined };
+    if (reusable && !pure && !member.found) member.follower = this.#recallFollower(key);
+    if (member.found || member.follower) this.#reused.add(identity);
+    const group = (this.#group ??= new Group());
+    group.members.push(member);
     const deliver = ({ value, token }: StepResult, lasts: boolean, tookMs?: number) => {
       if (owner.details !== false) run.notedSteps.push({ name, inputJson, result: value, tookMs, afterCalls });
-      this.give(identity, [token], !lasts);
+      this.give(identity, [token]);
+      if (lasts) group.noteEnd(member, { value, token });
       return copy(value as T, path); // so that no run sees what another did to it
     };
 
     await null; // so that the calls and steps of the same Promise.all start before this one, and not during it
     run.checkAlive();
-    if (found) return deliver(found, true);
+    if (this.#group === group) {
+      this.#group = undefined;
+      group.findResults();
+    }
+    if (member.found) return deliver(member.found, true);
     const activity = recordActivity.getStore();
     const state = () => `${run.effects()} ${activity?.()}`;
     const [start, before, own] = [performance.now(), state(), { hasInnerStep: false }];
@@ -105,24 +148,25 @@ export class Steps {
       if (this.#counts.get(identity) === occurrence) this.#counts.set(identity, occurrence - 1);
       if (!isModelRequest) this.give(`raised ${identity}`, [describe(error)]);
       throw error;
-    } finally {
-      this.#fresh--;
     }
     const tookMs = performance.now() - start;
     owner.slowestStepMs = Math.max(owner.slowestStepMs, tookMs);
-    const quiet = state() === before && (pure || this.#news === news) && !own.hasInnerStep;
+    const quiet = state() === before && (pure || this.#gifts === gifts + group.ended) && !own.hasInnerStep;
     const keep = isModelRequest || (reusable && quiet && isStill(spellInput, inputJson));
     const resultJson = resultJsonOf(value);
     const result = { value, token: resultJson ?? randomUUID() };
-    return deliver(result, keep && this.#remember(name, pure || this.#gifts === gifts ? key : accompanied(key), result, resultJson), tookMs);
+    if (pure || group.ended === 0) return deliver(result, keep && this.#remember(name, key, result, resultJson), tookMs);
+    const token = `["${group.results}"${result.token && ","}${result.token}]`;
+    const record = { value: [String(group.results), value], token };
+    return deliver(result, keep && this.#remember(name, asFollower(key), record, resultJson === undefined ? undefined : token), tookMs);
   }
 
-  /**
-   * A step is accompanied if another's result arrived during it. It may have awaited that result.
-   * So it is not reused while another step is being run anew, whose record may have been lost, or its input changed.
-   */
-  #find(key: string): StepResult | undefined {
-    return this.#recall(key) ?? (this.#fresh > 0 ? undefined : this.#recall(accompanied(key)));
+  /** Such a record is ["sum",result], or ["sum"] for a result of undefined. */
+  #recallFollower(key: string): Member["follower"] {
+    const record = this.#recall(asFollower(key));
+    if (!record) return undefined;
+    const [after, value] = record.value as [string, unknown];
+    return { after, result: { value, token: record.token.slice(`["${after}",`.length, -1) } };
   }
 
   /**
@@ -168,8 +212,12 @@ export function increment(counts: Map<string, number>, key: string): number {
   return count;
 }
 
-function accompanied(key: string): string {
-  return `${key} accompanied`;
+function asFollower(key: string): string {
+  return `${key} follower`;
+}
+
+function digestOf(...parts: string[]): bigint {
+  return BigInt(`0x${digest(...parts)}`);
 }
 
 function follows(mark: Mark, other: Mark): boolean {

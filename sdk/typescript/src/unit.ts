@@ -182,7 +182,7 @@ async function documentOf(slot: Slot): Promise<unknown> {
   const back = await checked(kind, `the new value of ${path}`, decode(jsonOf(slot)));
   // A member of the record that the schema leaves out is stored all the same, as an unknown one.
   const changed = difference(value, isObject(value) && isObject(back) ? { ...value, ...back } : back, path);
-  if (changed) throw new TypeError(`${changed}: store plain data, or use a schema that restores it and leaves its own result as it is`);
+  if (changed) throw new TypeError(`${changed}: store what its schema makes of it, and use a schema that leaves its own result as it is`);
   const loaded = decode(encode(back, path)); // with its defaults, and with 7 for "7", as every read will have it
   const document = isObject(sent) && isObject(loaded) ? { ...sent, ...loaded } : loaded;
   const known = original && (await parse(kind.schema, decode(encode(original, path))).then((read) => decode(encode(read, path)), () => undefined));

@@ -50,13 +50,19 @@ export function parseNow(schema: Schema<any, unknown>, value: unknown): { value:
   return result.issues ? undefined : result;
 }
 
-/** Refuses an input of which its schema would make something else after the trip, as z.any() does of a Date. */
-export function checkInput(schema: Schema<any, unknown>, input: unknown, path: string): void {
+/**
+ * Refuses an input of which its schema would make something else after the trip, as z.any() does of a Date.
+ * It returns a promise only if it has to ask a schema that is asynchronous.
+ */
+export function checkInput(schema: Schema<any, unknown>, input: unknown, path: string): Promise<void> | void {
   const sent = decode(encode(input, path));
   if (input === undefined || !difference(input, sent, path)) return;
-  const [here, there] = [parseNow(schema, input), parseNow(schema, sent)];
-  const changed = here && there && difference(here.value, there.value, path);
-  if (changed) throw new TypeError(`${changed}: give it a schema that restores it, such as z.coerce.date(), or pass plain data`);
+  const parsed = [input, sent].map((value) => schema["~standard"].validate(value));
+  const compare = ([here, there]: Awaited<(typeof parsed)[number]>[]) => {
+    const changed = !here!.issues && !there!.issues && difference(here!.value, there!.value, path);
+    if (changed) throw new TypeError(`${changed}: pass plain data, or give it a schema that restores it, such as z.iso.datetime().pipe(z.coerce.date())`);
+  };
+  return parsed.some((result) => result instanceof Promise) ? Promise.all(parsed).then(compare) : compare(parsed as Parameters<typeof compare>[0]);
 }
 
 /** Adds to some JSON the members, at any depth, that only its parsed form has. */
@@ -64,6 +70,14 @@ export function withDefaults(given: unknown, complete: unknown): unknown {
   if (Array.isArray(given) && Array.isArray(complete)) return given.map((item, i) => withDefaults(item, complete[i]));
   if (!isObject(given) || !isObject(complete)) return given;
   return { ...complete, ...Object.fromEntries(Object.entries(given).map(([name, member]) => [name, withDefaults(member, complete[name])])) };
+}
+
+/** Adds to some JSON the defaults that its JSON Schema lists, which are those of the moment when that was made. */
+export function withDeclaredDefaults(given: unknown, schema: any): unknown {
+  if (Array.isArray(given)) return given.map((item) => withDeclaredDefaults(item, schema?.items));
+  if (!isObject(given)) return given === undefined ? schema?.default : given;
+  const members = Object.entries(schema?.properties ?? {}).map(([name, part]) => [name, withDeclaredDefaults(given[name], part)]);
+  return { ...given, ...Object.fromEntries(members.filter(([, member]) => member !== undefined)) };
 }
 
 /**

@@ -140,3 +140,44 @@ test("a step that awaited another is run again with it", async (t) => {
   await app.answer(await paused(handle), true);
   assert.deepEqual(await handle.result(), [2, 2]);
 });
+
+test("a step that awaited a later one is run again with it", async (t) => {
+  const app = makeApp();
+  t.after(() => app.stop());
+  let drafts = 0;
+  const write = app.workflow(unique(), z.void(), async () => {
+    const draft = nextTurn().then(() => step("draft", null, () => ++drafts));
+    const results = [await step("summary", null, () => draft), await draft];
+    pause("go on?");
+    return results;
+  });
+  const handle = await write.start();
+  await app.answer(await paused(handle), true);
+  const [summary, draft] = await handle.result();
+  assert.equal(summary, draft);
+});
+
+test("steps side by side are reused up to the first that has changed", async (t) => {
+  const [app, paid] = [makeApp(), [] as string[]];
+  t.after(() => app.stop());
+  let runs = 0;
+  const think = <T>(name: string, turns: number, result: T, input: unknown = null) =>
+    step(name, input, async () => {
+      paid.push(name);
+      for (let turn = 0; turn < turns; turn++) await nextTurn();
+      return result;
+    });
+  const write = app.workflow(unique(), z.void(), async () => {
+    let draft: Promise<number>;
+    const summary = step("summary", null, () => draft);
+    draft = think("draft", 20, ++runs, runs);
+    const results = await Promise.all([summary, draft, think("a", 9, { a: [1, 2] }), think("b", 1, "b"), think("c", 5, undefined)]);
+    pause("go on?");
+    assert.equal(results.pop(), undefined);
+    return results;
+  });
+  const handle = await write.start();
+  await app.answer(await paused(handle), true);
+  assert.deepEqual(await handle.result(), [2, 2, { a: [1, 2] }, "b"]);
+  assert.deepEqual(paid, ["draft", "a", "b", "c", "draft"]);
+});

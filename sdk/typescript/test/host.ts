@@ -13,6 +13,7 @@ async function ask(name: string, args: object, result?: unknown): Promise<unknow
   if (reply.do === "refuse") throw new Refused("the back end says no", reply.value);
   if (reply.do === "retry") throw new Retry("not now");
   if (reply.do === "throw") throw new Error("the back end broke");
+  if (reply.do === "altered") return { receipt: { toJSON: () => [reply.value] } };
   return reply.do === "lossy" ? new Map() : reply.value;
 }
 

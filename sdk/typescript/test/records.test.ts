@@ -15,11 +15,16 @@ const Place = z.object({ city: z.string() });
 const Order = z.object({ to: Place, stops: z.array(Place), shipped: z.boolean() });
 const orders = app.records("orders", Order);
 const echo = app.read("echo", z.any(), (value) => value);
+const echoLater = app.read("echoLater", z.object({ at: z.any() }).refine(async () => true), ({ at }) => typeof at);
+const limitOf = app.read("limitOf", z.string(), (name) => new Map([["ada", 5]]).get(name));
 const dated = app.workflow("dated", z.void(), () => new Date());
 const references: string[] = [];
 const Seat = z.object({ seat: z.object({ reference: z.string().default(() => randomUUID()) }) });
 const undone = new EventEmitter();
 const hold = app.reversible("hold", Seat, ({ seat }) => void references.push(seat.reference), { undo: (_, { seat }) => undone.emit("undone", seat.reference), dedupe: "key", resources: [] });
+let today = "Monday";
+const Stay = z.object({ day: z.string().default(() => today), nights: z.number().default(1) });
+app.reversible("stay", Stay, () => {}, { undo: () => {}, dedupe: "key", resources: [] });
 const get = app.transactional("get", z.string(), (key) => counts.get(key));
 const increment = app.transactional("increment", z.string(), async (key) => counts.set(key, ((await counts.get(key)) ?? 0) + 1));
 const stored = async (key: string) => (await app.run(() => get(key))).value;
@@ -118,6 +123,16 @@ test("a value comes back as it was, or is refused", async () => {
   await app.run(app.transactional("read", z.void(), async () => assert.deepEqual(await events.get("one"), { at, seats: 7 })));
 });
 
+test("the input of an asynchronous schema is compared too", async () => {
+  await assert.rejects(app.run(() => echoLater({ at: new Date() })), /would come back from JSON as/);
+  assert.equal((await app.run(() => echoLater({ at: 7 }))).value, "number");
+});
+
+test("a result's type says that undefined arrives as null", async () => {
+  const limit: number | null = (await app.run(() => limitOf("bob"))).value;
+  assert.equal(limit, null);
+});
+
 test("the members that a schema does not know are kept, or the write is refused", async () => {
   const client = await app.client();
   const value = { to: { city: "Oslo", street: "Kai 1" }, stops: [{ city: "Moss", pier: 2 }], shipped: false, n: 1 };
@@ -137,6 +152,13 @@ test("an undo gets the defaults of its call", async () => {
   await assert.rejects(app.run(() => hold({ seat: {} }).then(() => Promise.reject(new RangeError()))), RangeError);
   assert.deepEqual(await released, references);
   await assert.rejects((await app.client()).run({ id: randomUUID() }, (tx) => tx.call("hold", { seat: {} })), /no fixed default/);
+});
+
+test("a caller without the function cannot leave out a default that has changed", async () => {
+  const client = await app.client();
+  today = "Tuesday";
+  await assert.rejects(client.run({ id: randomUUID() }, (tx) => tx.call("stay", {})), /no fixed default/);
+  await client.run({ id: randomUUID() }, (tx) => tx.call("stay", { day: today }));
 });
 
 test("a generator is not taken for a function", async () => {

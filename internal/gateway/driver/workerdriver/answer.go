@@ -42,7 +42,8 @@ func reasonOf(r *api.Return) string {
 	return strings.ToValidUTF8(fmt.Sprintf("%.*s", maxReason, r.Message), "?")
 }
 
-// valueOf returns a worker's value as compact JSON, or says why it cannot be kept.
+// valueOf returns a worker's value as compact JSON, and says why the workflow cannot be given it, if so.
+// A value that comes with such a reason is kept for the call's undo.
 func valueOf(r *api.Return) (value []byte, lost string) {
 	if r.ValueJson == "" {
 		return nil, cmp.Or(reasonOf(r), "its result is missing")
@@ -54,5 +55,5 @@ func valueOf(r *api.Return) (value []byte, lost string) {
 	case len(value) > catalog.MaxHostedAnswer:
 		return nil, fmt.Sprintf("its result has %d bytes, and the limit is %d", len(value), catalog.MaxHostedAnswer)
 	}
-	return value, ""
+	return value, reasonOf(r)
 }

@@ -21,7 +21,7 @@ class Step:
     def __init__(self, tx: BaseTx, name: str, input: str, codec: StepCodec, shown: Any = None):
         tx.check()
         self._record = StepRecord(tx._state, tx._run, name, digest(input).hex(), codec, True, shown)
-        self.found = self._record.found
+        self.found = self._record.start()
         self.result: Any = self._record.reuse() if self.found else None
 
     def store(self, result: Any) -> None:

@@ -111,8 +111,7 @@ class BaseApp:
 
     def stop(self, grace: float = 30) -> None:
         """Stops taking calls, waits up to `grace` seconds for the functions that are running, and disconnects."""
-        if self._is_inherited():
-            return
+        self._forget_if_inherited()
         with self._lock:
             started = self._started
         try:
@@ -123,10 +122,13 @@ class BaseApp:
             if started:
                 started[0].close()
 
-    def _is_inherited(self) -> bool:
-        """Reports whether the app was started before a fork. Its connection is then the parent's."""
+    def _forget_if_inherited(self) -> bool:
+        """Reports whether the app was started before a fork. Its connection is then the parent's, and is left alone."""
         started = self._started  # without the lock, which a thread of the parent may have held at the fork
-        return started is not None and started[0]._link.is_inherited()
+        if started is None or not started[0]._link.is_inherited():
+            return False
+        self._lock, self._started, self._loop = threading.RLock(), None, None
+        return True
 
     def __enter__(self) -> Self:
         self.start()

@@ -112,8 +112,8 @@ class Workflows(BaseApp):
 
         Submitted workflows that have not ended by then go to other workers.
         """
-        if self._is_inherited():
-            return
+        if self._forget_if_inherited():
+            self._server = None
         server, self._server = self._server, None
         try:
             if server:

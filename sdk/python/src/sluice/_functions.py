@@ -12,14 +12,14 @@ from ._current import current_tx
 from ._errors import CallError, Code, Refused, SluiceError
 from ._host import ResultLost, current_invocation, log
 from ._joining import must_be_awaited, outside_a_workflow, require_adapter
-from ._json import encode
+from ._json import decode, encode
 from ._signature import Signature, plain
 from ._style import Awaiting, Blocking, Style, finish
 from ._tasks import note_change, note_task, on_own_thread
 from ._tx import BaseCall, BaseTx
 from ._types import Placeholder
 from ._unit import current_unit
-from ._values import difference
+from ._values import difference, has_made_default
 
 F = TypeVar("F", bound=Callable[..., Any])
 Seconds = float | timedelta
@@ -238,7 +238,8 @@ class HostedTool:
         """A caller that does not have the function, such as a model, has not filled in its defaults."""
         if self._undo:
             again = self._signature.load(invocation.arguments_json)
-            if difference(bound.arguments, again.arguments, "", plain):
+            has_new_default = has_made_default(bound.arguments, decode(invocation.arguments_json))
+            if has_new_default or difference(bound.arguments, again.arguments, "", plain):
                 raise Refused(
                     f"the undo of {self.name} would get other arguments: give those that have no fixed default"
                 )
@@ -255,7 +256,8 @@ class HostedTool:
                 return self._signature.result.dump(value)
             return self._signature.result.round_trip(value)[0]
         except Exception as error:
-            raise ResultLost(f"its result is not JSON: {error}") from error
+            for_the_undo = self._signature.result.dump_for_an_undo(value) if self._undo else ""
+            raise ResultLost(f"its result is not JSON: {error}", for_the_undo) from error
 
 
 def _check(options: Any, allowed: type) -> None:

@@ -16,14 +16,12 @@ class Given:
 
     def __init__(self) -> None:
         self.count = 0
-        self.news = 0  # counts what the next run may be given otherwise, even if it has been given the same until now
         self._sum = 0
         self._unsummed: list[tuple[str, ...]] = []
         self._counts: Counter[str] = Counter()
 
-    def add(self, source: str, *content: str, is_news: bool = True) -> None:
+    def add(self, source: str, *content: str) -> None:
         self.count += 1
-        self.news += is_news
         self._counts[source] += 1
         self._unsummed.append((source, str(self._counts[source]), *content))
 

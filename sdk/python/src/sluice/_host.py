@@ -47,7 +47,14 @@ log.addHandler(_UnlessConfigured(logging.WARNING))
 
 
 class ResultLost(Exception):
-    """A function has returned, so it has taken effect, but its result cannot be sent."""
+    """A function has returned, so it has taken effect, but its result cannot be sent.
+
+    `for_the_undo` is JSON that the workflow would take for another value, but with which the call can be undone.
+    """
+
+    def __init__(self, message: str, for_the_undo: str = ""):
+        super().__init__(message)
+        self.for_the_undo = for_the_undo if len(for_the_undo.encode()) <= MAX_RESULT_BYTES else ""
 
 
 class Host:
@@ -231,7 +238,7 @@ def _failed(invocation: pb.Invocation, error: BaseException) -> pb.Return:
     what = f"the undo of {invocation.name}" if invocation.undo else invocation.name
     if isinstance(error, ResultLost):
         log.error("%s has returned, but %s", what, message)
-        return pb.Return(kind=pb.Return.DONE, message=message)
+        return pb.Return(kind=pb.Return.DONE, message=message, value_json=error.for_the_undo)
     log.error("%s raised an unexpected error", what, exc_info=error)
     return pb.Return(kind=pb.Return.ERROR, message=f"{what} raised {type(error).__name__}: {message}")
 

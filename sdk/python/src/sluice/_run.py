@@ -63,7 +63,7 @@ class Run:
         self.step_counts: Counter[tuple[str, str]] = Counter()
         self.step_marks: dict[tuple[str, str], Mark] = {}  # the latest call of each name and input
         self.reused_steps: set[tuple[str, str]] = set()
-        self.fresh_steps: set[object] = set()  # those that were not found, and have not ended
+        self.step_group: Any = None  # the latest: see _step_record.py
         self.given = Given()
         self.running_steps: list[str] = []  # by name
         self.noted_steps: list[NotedStep] = []  # for the history

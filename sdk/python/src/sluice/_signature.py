@@ -16,7 +16,7 @@ import typing_extensions  # Pydantic needs its TypedDict before Python 3.12
 
 from ._assignment import is_plain
 from ._json import decode, dump_by_name, encode
-from ._values import difference, with_defaults
+from ._values import as_declared, difference, with_defaults
 
 HOW_TO_KEEP = (
     "use plain JSON, or a type that restores it. The members of a union need a Literal field to tell them apart, "
@@ -32,7 +32,7 @@ class Codec:
     """One type. Making it raises a `TypeError` if the type has no form in JSON."""
 
     def __init__(self, kind: Any, what: str = "a value"):
-        self._what = what
+        self._kind, self._what = kind, what
         try:
             self._adapter: pydantic.TypeAdapter[Any] = pydantic.TypeAdapter(kind)
             self.schema = self._adapter.json_schema(by_alias=False)
@@ -58,7 +58,7 @@ class Codec:
             back = self.load(text)
         except ValueError as error:
             raise DoesNotFit(str(error)) from error
-        changed = difference(value, back, what, plain)
+        changed = difference(as_declared(value, self._kind), back, what, plain)
         # What the type would make of a value anyway is no change, as when a dict is given for a dataclass.
         if changed and not is_plain(value):
             with contextlib.suppress(TypeError, ValueError):
@@ -67,6 +67,24 @@ class Codec:
                     return text, back
             raise TypeError(f"{changed}: {HOW_TO_KEEP}")
         return text, back
+
+    def dump_for_an_undo(self, value: Any) -> str:
+        """Returns the JSON of a result that `round_trip` refuses, or "" if an undo could take it for another.
+
+        A tuple or a date with no hint only stays plain JSON. JSON that does not fit is refused when it is loaded.
+        """
+        try:
+            text = self.dump(value)
+        except Exception:
+            return ""
+        with contextlib.suppress(ValueError):
+            if difference(value, self.load(text), "", plain, _is_its_json):
+                return ""
+        return text
+
+
+def _is_its_json(given: Any, back: Any) -> bool:
+    return is_plain(back) and encode(back) == encode(plain(given, by_name=True))
 
 
 def plain(value: Any, *, by_name: bool = False) -> Any:

@@ -7,17 +7,53 @@ from collections.abc import Awaitable, Callable
 from contextvars import ContextVar
 from typing import Any
 
-from ._assignment import PLAIN, StepCodec, StepKey
+from ._assignment import PLAIN, StepCodec, StepKey, digest
 from ._attempt import AttemptState
 from ._errors import Code, SluiceError
+from ._event import Event
 from ._given import Mark, tool_call_id
 from ._history import NotedStep, shown
 from ._json import encode
 from ._run import Run
+from ._style import Style
+
+# How long a recorded step waits for the rest of its group. Any that come later are paid for again.
+GROUP_PATIENCE_SECONDS = 0.5
 
 # Inside a transactional function, this returns something that changes whenever the function uses its records.
 record_activity: ContextVar[Callable[[], object]] = ContextVar("sluice.record_activity", default=lambda: None)
 _enclosing: ContextVar["StepRecord | None"] = ContextVar("sluice.enclosing_step", default=None)
+
+
+class Group:
+    """Steps that are called with nothing given to the run in between, as by `gather`. The link's lock guards it.
+
+    A step may have awaited any result that arrived during it. So it is recorded only if those were the results of its
+    own group, and its record says which they were. It is reused only if the very same results are.
+    """
+
+    def __init__(self, given: int):
+        self.given = given  # the run's count when they were called
+        self.steps: list[StepRecord] = []
+        self.size = 0  # their number in an earlier run, if there were several
+        self.whole = Event()  # that many have been called
+        self._searched = 0  # their number when results were last looked for
+        self.ended = 0  # counts the steps that have ended with a result which a later run will find
+        self.results = 0  # the sum of the digests of those
+
+    def find_results(self) -> None:
+        """Follows the order in which the steps ended. The record of a pure one does not say where it belongs."""
+        if self._searched == len(self.steps):
+            return
+        self._searched = len(self.steps)
+        followers = {step.follower[0]: step for step in self.steps if step.follower}
+        others = [step for step in self.steps if not step.follower]
+        results = 0
+        for pure in (False, True):
+            results += sum(step.digest(step.found[1]) for step in others if step.found and step.pure == pure)
+            while (step := followers.pop(results, None)) and step.follower:
+                step.found = step.follower[1]
+                results += step.digest(step.found[1])
 
 
 class StepRecord:
@@ -26,7 +62,7 @@ class StepRecord:
     def __init__(
         self, state: AttemptState, run: Run, name: str, input: str, codec: StepCodec, pure: bool, visible: Any
     ):
-        self._state, self._run, self._codec, self._pure = state, run, codec, pure
+        self._state, self._run, self._codec, self.pure = state, run, codec, pure
         self._identity = name, (input if pure else f"{input} {tool_call_id.get()}")
         self._has_inner_step = False
         if outer := _enclosing.get():
@@ -36,30 +72,59 @@ class StepRecord:
             self._occurrence = run.step_counts[self._identity]
             self._key_input = input if pure else f"{self._identity[1]} {run.given.digest()}"
             self._reusable = pure or self._is_unambiguous()
-            self._found = self._find() if self._reusable else None
-            if self._found:
+            self.found = self._recall(self._key()) if self._reusable else None
+            self.follower = self._recall_follower() if self._reusable and not pure and not self.found else None
+            if self.found or self.follower:
                 run.reused_steps.add(self._identity)
-            else:
-                run.fresh_steps.add(self)
-            self._given, self._news, self._calls = run.given.count, run.given.news, len(run.calls)
+            self._join_group()
+            self._calls = len(run.calls)
         self._noted = state.details or not state.acknowledged
         self._shown = shown(visible) if state.details else ""  # now, since an agent goes on adding to its messages
         self._start = time.monotonic()
 
-    @property
-    def found(self) -> bool:
-        return self._found is not None
+    def _join_group(self) -> None:
+        run = self._run
+        if run.step_group is None or run.step_group.given != run.given.count:
+            run.step_group = Group(run.given.count)
+        self._group: Group = run.step_group
+        self._group.steps.append(self)
+        if not self.pure:
+            self._size_key: StepKey = "", run.given.digest(), -1
+            if not self._group.size and (recorded := self._recall(self._size_key, PLAIN)):
+                self._group.size = recorded[0]
+        if len(self._group.steps) == self._group.size:
+            self._group.whole.set()
 
-    def _key(self, occurrence: int = 0, accompanied: bool = False) -> StepKey:
-        return self._identity[0], self._key_input + " accompanied" * accompanied, occurrence or self._occurrence
+    async def wait_for_group(self, style: Style) -> None:
+        """Reusing the step at once would change the keys of the threads or tasks that have yet to call theirs."""
+        group = self._group
+        if not self.pure and (self.found or self.follower) and len(group.steps) < group.size:
+            await style.wait(group.whole, GROUP_PATIENCE_SECONDS)
+            group.whole.set()  # so that no other step waits in vain
 
-    def _find(self) -> tuple[Any, str] | None:
-        """A step is *accompanied* if another's result arrived during it. It may have awaited that result.
+    def start(self) -> bool:
+        """Reports whether the step can be reused."""
+        with self._state.link.lock:
+            if self.follower and not self.found:
+                self._group.find_results()
+            if not self.found:
+                self.follower = None  # which is too late from now on
+        return self.found is not None
 
-        So it is not reused while another step is being run anew, whose record may have been lost, or its input changed.
-        """
-        found = self._recall(self._key())
-        return found if found or self._pure or self._run.fresh_steps else self._recall(self._key(accompanied=True))
+    def digest(self, token: str) -> int:
+        return int.from_bytes(digest(self._identity[0], self._key_input, str(self._occurrence), token))
+
+    def _key(self, occurrence: int = 0, follower: bool = False) -> StepKey:
+        return self._identity[0], self._key_input + " follower" * follower, occurrence or self._occurrence
+
+    def _recall_follower(self) -> tuple[int, tuple[Any, str]] | None:
+        """Returns a result that came after others of its group, and their sum. Its text is `["sum",result]`."""
+        codec = StepCodec(self._codec.dump, lambda text: self._codec.load(text.partition(",")[2][:-1]))
+        found = self._recall(self._key(follower=True), codec)
+        if found is None:
+            return None
+        results, _, token = found[1][1:-1].partition(",")
+        return int(results.strip('"')), (found[0], token)
 
     def _is_unambiguous(self) -> bool:
         """Steps with one name and input are told apart by their order, which is no use between concurrent branches.
@@ -96,10 +161,10 @@ class StepRecord:
         return saved is not None
 
     def reuse(self) -> Any:
-        assert self._found
-        value, token = self._found
+        assert self.found
+        value, token = self.found
         with self._state.link.lock:
-            self._run.given.add(repr(self._identity), token, is_news=False)
+            self._give(token, lasts=True)
         self._note(value, None)
         return copy.deepcopy(value)  # so that no run sees what another did to it
 
@@ -117,10 +182,20 @@ class StepRecord:
             occurrence = self._occurrence
             while retried and occurrence > 1 and not self._recall(self._key(occurrence - 1)):
                 occurrence -= 1
-            key = self._key(occurrence, accompanied=not self._pure and self._run.given.count != self._given)
-            lasts = keep and self._remember(key, kept, text, token)
-            self._run.fresh_steps.discard(self)
-            self._run.given.add(repr(self._identity), token, is_news=not lasts)
+            keep = keep and (self.pure or self._run.given.count == self._group.given + self._group.ended)
+            if keep and not self.pure and len(self._group.steps) > max(self._group.size, 1):
+                self._group.size = len(self._group.steps)
+                self._remember(self._size_key, self._group.size, str(self._group.size), "")
+            follower = not self.pure and self._group.ended > 0
+            record = f'["{self._group.results}",{token}]' if follower else token
+            text = text if isinstance(text, Exception) else record
+            self._give(token, lasts=keep and self._remember(self._key(occurrence, follower), kept, text, record))
+
+    def _give(self, token: str, lasts: bool) -> None:
+        self._run.given.add(repr(self._identity), token)
+        if lasts and len(self._group.steps) > 1:
+            self._group.ended += 1
+            self._group.results += self.digest(token)
 
     async def run(self, body: Callable[[], Awaitable[Any]], input_changed: Callable[[], bool]) -> Any:
         """Runs the step's code. Its result is recorded only if a later run can do without all that happened in it."""
@@ -131,12 +206,11 @@ class StepRecord:
             value = await body()
         except BaseException as error:
             with self._state.link.lock:
-                run.fresh_steps.discard(self)
                 run.given.add(repr(self._identity), "raised", repr(error))
             raise
         finally:
             _enclosing.reset(outer)
-        quiet = (run.effects(), activity()) == before and (self._pure or run.given.news == self._news)
+        quiet = (run.effects(), activity()) == before
         self.store(value, keep=self._reusable and quiet and not self._has_inner_step and not input_changed())
         return value
 

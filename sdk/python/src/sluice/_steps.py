@@ -14,7 +14,7 @@ from ._current import current_tx
 from ._errors import Code, SluiceError
 from ._json import encode
 from ._signature import Codec, plain
-from ._style import finish
+from ._style import Awaiting, Blocking, finish
 from ._tx import AsyncTx
 
 P = ParamSpec("P")
@@ -86,12 +86,12 @@ def _call_as_step(function: Callable[..., Any], args: tuple[Any, ...], kwargs: d
         body = functools.partial(function, *args, **kwargs)
         if isinstance(tx, AsyncTx):
             return tx._step_later(name, spell_input, body, codec, is_pure)
-        return tx._step(name, spell_input, body, codec, is_pure)()
+        return tx._step(name, spell_input, body, codec, is_pure)(Awaiting())
 
     async def blocking() -> Any:
         return function(*args, **kwargs)
 
-    return finish(tx._step(name, spell_input, blocking, codec, is_pure)())
+    return finish(tx._step(name, spell_input, blocking, codec, is_pure)(Blocking()))
 
 
 def pause(question: Any) -> Any:

@@ -216,19 +216,20 @@ class BaseTx:
 
     def _step(
         self, name: str, spell_input: Callable[[], Any], body: Callable[[], Awaitable[T]], codec: StepCodec, pure: bool
-    ) -> Callable[[], Job[T]]:
+    ) -> Callable[[Style], Job[T]]:
         """Fixes a step's key, and returns what runs it. `spell_input` is asked again, to see if `body` changed it."""
         run, input = self._run, spell_input()
         input_json = encode(input, class_names=True)
         self.check()
         record = StepRecord(self._state, run, name, input_json, codec, pure, input)
 
-        async def finish_step() -> T:
+        async def finish_step(style: Style) -> T:
             with self._state.link.lock:
                 self._check_open()
                 run.running_steps.append(name)
             try:
-                if record.found:
+                await record.wait_for_group(style)
+                if record.start():
                     return cast(T, record.reuse())
                 return cast(T, await record.run(body, lambda: differs(spell_input, input_json)))
             finally:
@@ -280,7 +281,7 @@ class Tx(BaseTx):
         async def blocking() -> T:
             return body()
 
-        return finish(self._step(name, lambda: input, blocking, PLAIN, pure)())
+        return finish(self._step(name, lambda: input, blocking, PLAIN, pure)(Blocking()))
 
 
 class AsyncTx(BaseTx):
@@ -311,7 +312,7 @@ class AsyncTx(BaseTx):
     def _step_later(
         self, name: str, spell_input: Callable[[], Any], body: Callable[[], Awaitable[T]], codec: StepCodec, pure: bool
     ) -> Job[T]:
-        finish_step: Callable[[], Job[T]] | Exception
+        finish_step: Callable[[Style], Job[T]] | Exception
         try:
             finish_step = self._step(name, spell_input, body, codec, pure)
         except Exception as error:  # which is raised where the step is awaited
@@ -326,7 +327,7 @@ class AsyncTx(BaseTx):
                 await asyncio.sleep(0)
             if isinstance(finish_step, Exception):
                 raise finish_step
-            return await finish_step()
+            return await finish_step(Awaiting())
 
         self._run.unstarted_steps.append(name)
         return awaited()

@@ -1,6 +1,7 @@
 """Finds what a trip through JSON would do to a value, or to a record that another worker has written."""
 
 import dataclasses
+import re
 from collections import OrderedDict
 from collections.abc import Callable, Mapping
 from decimal import Decimal, InvalidOperation
@@ -9,24 +10,30 @@ from typing import Any
 
 import pydantic
 
+# A hint may be a string, whose names only its own module can resolve.
+_ANY_SEQUENCE = re.compile(r"((typing\.)?(Optional|Annotated)\[)*([\w.]+\.)?(Sequence|list|List)\b")
 
-def difference(given: Any, back: Any, path: str, plain: Callable[[Any], Any]) -> str | None:
+
+def difference(
+    given: Any, back: Any, path: str, plain: Callable[[Any], Any], allowed: Callable[[Any, Any], bool] | None = None
+) -> str | None:
     """Describes the first part of a value that has not come back as it was given. `plain` gives a value's JSON.
 
     A string or a number may come back as what its type makes of it, if that has the same JSON. A model gives "7" for
-    an int, and "2030-01-02" for a date.
+    an int, and "2030-01-02" for a date. Any part may come back as something that is `allowed`.
     """
-    if given is back:
+    if given is back or (allowed and allowed(given, back)):
         return None
 
     def changed() -> str:
         return f"{path} would come back from JSON as {back!r:.80}, and not as {given!r:.80}"
 
     parts: Any
-    if isinstance(given, pydantic.BaseModel) or dataclasses.is_dataclass(given):
+    if _has_fields(given):
         if _class_of(given) is not _class_of(back):
             return changed()
-        return difference(_members(given), _members(back), path, plain)
+        members = {name: as_declared(member, _hint(given, name)) for name, member in _members(given).items()}
+        return difference(members, _members(back), path, plain, allowed)
     if isinstance(given, Mapping):
         if not isinstance(back, Mapping) or given.keys() != back.keys():
             return changed()
@@ -40,7 +47,23 @@ def difference(given: Any, back: Any, path: str, plain: Callable[[Any], Any]) ->
         parts = ((item, back[index], f"{path}[{index}]") for index, item in enumerate(given))
     else:
         return None if _is_same(given, back, plain) else changed()
-    return next(filter(None, (difference(ours, theirs, place, plain) for ours, theirs, place in parts)), None)
+    changes = (difference(ours, theirs, place, plain, allowed) for ours, theirs, place in parts)
+    return next(filter(None, changes), None)
+
+
+def as_declared(value: Any, hint: Any) -> Any:
+    """Takes a tuple for a list where its hint promises no more, as in `tags: Sequence[str] = ()`."""
+    return list(value) if type(value) is tuple and _ANY_SEQUENCE.match(str(hint)) else value
+
+
+def _hint(value: Any, name: str) -> Any:
+    if isinstance(value, pydantic.BaseModel):
+        return getattr(type(value).model_fields.get(name), "annotation", None)
+    return value.__dataclass_fields__[name].type
+
+
+def _has_fields(value: Any) -> bool:
+    return isinstance(value, pydantic.BaseModel) or dataclasses.is_dataclass(value)
 
 
 def _class_of(value: Any) -> Any:
@@ -75,6 +98,27 @@ def with_defaults(given: Any, complete: Any) -> Any:
     if isinstance(given, list) and isinstance(complete, list) and len(given) == len(complete):
         return list(map(with_defaults, given, complete))
     return given
+
+
+def has_made_default(loaded: Any, given: Any) -> bool:
+    """Reports whether loading some JSON has called a `default_factory` that may give something else another time."""
+    if _has_fields(loaded) and isinstance(given, dict):
+        is_model = isinstance(loaded, pydantic.BaseModel)
+        for name, field in (type(loaded).model_fields if is_model else loaded.__dataclass_fields__).items():
+            if name not in given and _may_vary(field.default_factory, getattr(loaded, name, None)):
+                return True
+        loaded = _members(loaded)
+    if isinstance(loaded, Mapping) and isinstance(given, dict):
+        return any(has_made_default(member, given.get(str(name))) for name, member in loaded.items())
+    if isinstance(loaded, list | tuple) and isinstance(given, list):
+        return any(map(has_made_default, loaded, given))
+    return False
+
+
+def _may_vary(factory: Any, made: Any) -> bool:
+    if factory is type(made):
+        return has_made_default(made, {})
+    return factory not in (None, dataclasses.MISSING) and made not in ([], {})
 
 
 def keep_unknown(stored: Any, known: Any, new: Any, path: str, *, is_record: bool = True) -> Any:

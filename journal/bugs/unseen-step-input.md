@@ -1,0 +1,28 @@
+# unseen-step-input: a step is reused although a random id that it used has changed
+
+## How it showed
+
+**Open.** It is what remains of [stale-step](stale-step.md), in all three SDKs, when code does not follow [the guide](../../docs/durable.md#record-what-is-costly). A workflow makes a random id, and a step uses it without having it in its input. A repair makes another id, and is given the first run's result. The time, and the order of a Go map or of a pool's jobs, do the same.
+
+## Cause
+
+These two executions show the SDK the same calls, answers, names and inputs:
+
+1. Each run makes a random id, and the step's function puts it in a note. The step must run again.
+2. Each run makes a random id for its log, and the step's function does not use it. The step must be reused, since a model turn before a stale read is paid for once.
+
+They differ only in which memory the function reads.
+
+## Fix
+
+None is possible while a step that is not marked pure can be reused. Reading a function's bytecode and comparing its variables was tried, and missed ordinary code: see [stale-step](stale-step.md). Go and JavaScript do not show a closure's variables at all. Python's `sluice.step` never reuses a run's own closure, which leaves global variables and `tx.step`.
+
+The safe way is to put the value in the input, or to make it a step of its own.
+
+## Tests
+
+`TestAStepIsNotReusedWithAnotherRunsRandomID` in client, which is expected to fail.
+
+## Cost
+
+None.
