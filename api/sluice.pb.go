@@ -2395,8 +2395,9 @@ type Return struct {
 	Ticket     []byte                 `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Kind       Return_Kind            `protobuf:"varint,3,opt,name=kind,proto3,enum=sluice.v1.Return_Kind" json:"kind,omitempty"`
 	// The result, or the data of a refusal. It is empty with DONE if the result could not be made JSON.
-	ValueJson     string `protobuf:"bytes,4,opt,name=value_json,json=valueJson,proto3" json:"value_json,omitempty"`
-	Message       string `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"` // the reason for any other kind, or for an empty result
+	ValueJson string `protobuf:"bytes,4,opt,name=value_json,json=valueJson,proto3" json:"value_json,omitempty"`
+	// The reason for any other kind. With DONE it says why the result is of no use to the workflow: a value is then only for the undo.
+	Message       string `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
 	RetryAfterMs  uint32 `protobuf:"varint,6,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -876,7 +876,7 @@ export type Return = Message<"sluice.v1.Return"> & {
   valueJson: string;
 
   /**
-   * the reason for any other kind, or for an empty result
+   * The reason for any other kind. With DONE it says why the result is of no use to the workflow: a value is then only for the undo.
    *
    * @generated from field: string message = 5;
    */
