@@ -151,8 +151,10 @@ func (d *Dispatcher) takeReturn(home uint32, item *wire.Item) {
 		d.result.Kind = item.Result
 		d.finished(item.Effect, cmp.Or(item.Loaded, &d.result))
 	case wire.Item_PARKED:
-		d.noteAwaited(item.Effect.Id, BuiltIn) // so that its proxy goes when it finishes
-		d.owner.Parked(d.Outbox.ParkProxy(item.Effect, home))
+		if !d.isResent(item.Effect) {
+			d.noteAwaited(item.Effect.Id, BuiltIn) // so that its proxy goes when it finishes
+			d.owner.Parked(d.Outbox.ParkProxy(item.Effect, home))
+		}
 	case wire.Item_LOAD:
 		d.row.Homes[home-1].Load = item.Services
 	case wire.Item_RECOVERED:

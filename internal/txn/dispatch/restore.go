@@ -82,6 +82,15 @@ func (d *Dispatcher) Resend(r *api.ResolveRequest) bool {
 	return true
 }
 
+// isResent reports whether a home has parked an effect only because it had not yet taken a RESEND, which will send it.
+// From protocol level 3 such an effect is not listed. Otherwise:
+//
+//	a home parks an inherited mail, and returns that     the orderer feeds a RESEND, and then hears of the mail, and lists it
+//	the home sends the mail                              an operator gives it up, and is told that it will not be sent
+func (d *Dispatcher) isResent(parked *wire.Effect) bool {
+	return d.owner.Level() >= 3 && parked.Links.Inherited && !slices.Contains(d.row.Withheld, parked.Service)
+}
+
 // NoteRewind stops the orderer until it is recovered.
 func (d *Dispatcher) NoteRewind() { d.row.Rewound = true }
 

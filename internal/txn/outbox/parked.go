@@ -16,6 +16,9 @@ func (o *Outbox) Park(e *wire.Effect, reason *wire.Result) {
 	o.recall(e.Id)
 	e.Detach()
 	e.Parked = wire.Copy(reason)
+	if o.owner.Level() >= 3 {
+		e.Links.Inherited = o.withholds(e) // so that it says whether a Resend will let the effect go
+	}
 	o.parked.Insert(e.Id).Effect = e.Id
 	o.stall(e)
 	o.owner.Parked(e)
