@@ -32,5 +32,5 @@ An intent of a stopped lane cannot be resolved while its database is unreachable
 
 ## The attempt to break it
 
-The tests failed when the lane was not closed before a resolution, and when its row kept an ordinary grant. The test of a frozen relay passed without the ending of its session, because a time limit freed the lane, so that limit is now out of reach.
+The tests failed when the lane was not closed before a resolution, and when its row kept an ordinary grant. The test of a frozen relay passed without the ending of its session, because the relay's own time limits freed the lane. They are now out of reach, and it fails too.
 A restore was only read. Its procedure stops every gateway first, so no relay of the abandoned history is left, and resolving its parked intents sends nothing. A gateway that is left running against that instruction is not fenced.

@@ -33,6 +33,8 @@ So the other fixes add no transaction and no round trip to such a workload. One 
 The queue itself holds up nobody else. With `--rtt 10ms`, one row was offered three times what it could take, and its workflows waited 26 s at the median. Beside it `ship` had a p99 of 611 ms,
 against 554 ms when those overwrites were spread over 2,000 rows. In the runs in which every shape waited, the host was crowded.
 
+`postgres.toml --scale 0.1 --for 40s`, once each on the same crowded cores, had a median of 44 ms and a p99 of 196, against 54 and 154 at 3b041d9. Neither had a violation.
+
 These figures were not taken at full load, which needs an idle machine of 32 cores. They do not rule out a second cause: since 06f16b6 a gateway's threads may be 90% busy, where they were 55%,
 and each of the lane's round trips waits for one. At a small scale, the noise hid any difference.
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -325,16 +326,17 @@ func closedLane(l *lab) {
 
 // The relay is in the lane's first transaction, so the lane has no row yet.
 func closedUnderFrozenRelay(l *lab) {
-	l.timeout = "10m" // or the statement's own limit would free the lane
+	l.timeout = "10m" // no time limit of the relay's may free the lane
 	l.start(stockSchema+gateSchema, stockConfig, gateConfig)
 	batch := l.batch(steps{l.add("stock/a", 1), l.call("wait", "{}")})
-	answer := l.inBackground(batch)
+	var relay sync.WaitGroup
+	relay.Go(func() { l.driver.Decide(l.Context(), soon().Add(10*maxWait), batch) })
 	l.awaitGate()
 	if l.closeLane(1, idOf(1)) {
 		l.Error("it is said to be applied")
 	}
 	l.openGate()
-	answer()
+	relay.Wait()
 	l.wantAnswer(batch, driver.Mismatch, "closed")
 	l.want("SELECT n FROM stock WHERE k = 'a'", "100")
 }
