@@ -43,4 +43,5 @@ A configuration that an older release stored keeps the bug until it is replaced.
 
 Four ways were found, by tests, to have a silent tool accepted: a credit that has a `min`, a retired hold that a live tool still calls, a function that is declared `bufferable` through the API,
 and a file's tool on a function's service. All four are now refused (`internal/catalog/stated_test.go`). `TestAFunctionDecidesHoweverItsWorkflowRuns` runs a deciding Go function directly and submitted, with an approval and a pause, and found nothing.
+Nor did submitted workflows in Python and TypeScript, which were run by hand with and without an approval.
 The examples' and the lab's words were read against the stubs, and are true. The ported cases take the safe choice and are stricter than they were. The two cases of a hold that expires no longer pass on a refused set-up or a failed call.
