@@ -25,6 +25,6 @@ A schema with over 16,000 parts is refused. A stored schema whose normal form ta
 ## The attempt to break it
 
 Fourteen more schemas were run, and the bound let five kinds through. A pattern of 7 kB took 4 s, since it ignored the case of wide ranges. One class of 5,000 `\pL` took 460 MB, and could have been a hundred times larger.
-A name of 200 kB above 1,000 parts took 7 s and 2.3 GB. The pattern `^\pL{900}$` kept 7 MB. References to places that are no definitions took quadratic time.
+A name of 200 kB above 1,000 parts took 7 s and 2.3 GB. The pattern `^\pL{900}$` kept 7 MB. A thousand references to places that are no definitions took 141 MB.
 All are now counted before the work is done, and patterns are compiled without the tables that took those 7 MB, so ordinary ones are not refused. `TestASchemaThatMultipliesIsRefused` and `TestPatternsOfManyLettersAreAcceptedAndSmall` show that.
 Arguments could multiply an error too, which is [many-faults](many-faults.md).
