@@ -40,6 +40,16 @@ func (t *Tool) CheckResults(undo bool, hold, result []byte) error {
 	return nil
 }
 
+// UndoNamesResult reports whether the tool's undo takes anything from the result of the call that it undoes.
+func (t *Tool) UndoNamesResult() bool {
+	for _, hole := range t.Undo.holes {
+		if hole.Name == "@result" {
+			return true
+		}
+	}
+	return false
+}
+
 // UndoTellsApart reports whether the tool's undo, given one result, surely leaves alone the call that had the other.
 // It does if it takes some plain values from the result, such as an id, and each of them differs.
 func (t *Tool) UndoTellsApart(result, other []byte) (apart bool) {

@@ -29,3 +29,14 @@ One test pinned the old behaviour, and was changed: in `TestAPurchaseWhoseHoldHa
 ## Cost
 
 A waiting purchase costs two more requests for each two thirds of a lifetime. A hold that is left to expire reserves twice for a third of one, and others can be refused for that. Each owed purchase with a finite hold has a small row in memory. New fields and one new table, at level 3.
+
+## The attempt to break it
+
+A model of a venue, which keeps holds by its own clock and loses requests and answers, was run against the outbox, with and without a home, with restores and with a restart after every entry (`internal/txn/venue_test.go`, 1,000 seeds once and 32 in CI). No booking was doubled. It found three bugs, which are fixed: [own-hold-in-the-way](own-hold-in-the-way.md), [renewal-leaks-hold](renewal-leaks-hold.md) and [restored-twice](restored-twice.md).
+
+Two limits have no fix, with only a hold and its undo to call:
+
+- **The seat is free between an undo and the next hold,** at a service that gives one hold for a seat. The old hold must end before the next can begin, and another program's request may or may not arrive in between. Sluice's own workflows wait for the purchase: `TestAnotherWorkflowCannotHoldASeatWhileItsPurchaseIsOwed`.
+- **An old hold whose undo names no id is left to expire.** One service counts holds, so the undo would release one of two. Another replaces the hold, so the undo would release the only one. Both answer every request alike. To undo first would lose seats at both.
+
+The changed tests are sound. The two ported ones now also require the configuration to be accepted and the workflow to commit. `TestAPurchaseWhoseHoldHasExpiredWaitsForAnOperator` has the same checks, though its retry now gets a hold; the script `hold_is_waived_by_a_retry` covers a retry that gets none.

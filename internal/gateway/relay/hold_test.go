@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,5 +45,17 @@ func TestAResentPurchaseThatIsRefusedUnderARenewedHoldIsInDoubt(t *testing.T) {
 	result, err := w.deliver()
 	if err != nil || result.Kind != wire.Result_IN_DOUBT || string(w.calls[0].Hold) != `{"id":"second"}` {
 		t.Errorf("got %v, %v with the hold %s", result, err, w.calls[0].Hold)
+	}
+}
+
+// Its purchase has gone on with another hold. Asking again may be what makes this one, so it must be possible to undo it alone.
+func TestAHoldThatNobodyWaitsForIsAskedForAgainOnlyIfItsUndoCanNameIt(t *testing.T) {
+	for body, requests := range map[string]int{`id = "{@result.id}"`: 1, `all = true`: 0} {
+		hold := "tier = 'reversible'\nundo = { path = '/release', body = { " + body + " } }\n[tools.ask]"
+		w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", hold, 1)))
+		w.job.Effects[0].RenewedHold = []byte(`{"id":"first"}`)
+		if result, err := w.deliver(); err != nil || len(w.calls) != requests {
+			t.Errorf("%s: got %v, %v after %d requests", body, result, err, len(w.calls))
+		}
 	}
 }

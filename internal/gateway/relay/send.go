@@ -44,6 +44,9 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 	if effect.Undo && effect.RenewedHold != nil && !call.Tool.UndoTellsApart(call.Result, effect.RenewedHold) {
 		return ended(wire.Result_REFUSED, "the old hold is left to expire, since its undo might release the new one too"), nil
 	}
+	if effect.RenewedHold != nil && !call.Tool.Held() && !call.Tool.UndoNamesResult() {
+		return ended(wire.Result_REFUSED, "the purchase has gone on without this hold, which could not be undone apart from its own"), nil
+	}
 	call.Job = job
 	e.aim(call.Tool.Service)
 	e.kind, e.reversible = requestKind{name: call.Tool.Name, undo: call.Undo}, !call.Tool.Held() && !call.Undo
@@ -109,7 +112,7 @@ func (c *Relay) callOf(effect *wire.Effect) (*driver.Call, error) {
 		Hold:      payload.Hold,
 		Undo:      effect.Undo,
 	}
-	if effect.RenewedHold != nil && !effect.Undo {
+	if effect.RenewedHold != nil && tool.Held() {
 		call.Hold = effect.RenewedHold
 	}
 	if effect.Undo && len(effect.References) > 0 {

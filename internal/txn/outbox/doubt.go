@@ -30,7 +30,7 @@ func (o *Outbox) Doubt(grants uint64, sinceMs func(*wire.Effect) int64) {
 		if o.owner.Level() >= 3 {
 			e.InheritedSend = e.Sends
 			e.Links.FirstClockUs = 0 // a restore moves the log's clock on by more than has passed
-			skipHoldRounds(e)
+			o.skipHoldRounds(e)
 		}
 		e.Links.Inherited = e.Links.Inherited || e.Parked == nil
 		if e.Parked != nil {

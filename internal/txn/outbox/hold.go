@@ -14,9 +14,14 @@ import "sluice/internal/transport/wire"
 //     undone. The relay leaves it to expire instead if its undo names only the seat, and so might release the new hold too.
 //   - A service may refuse that, because the old hold has the seat. The purchase then keeps the old hold. When that
 //     expires it is undone, and at once made again.
+//   - A hold that the purchase may have used is never undone. Its service may keep it for longer than the log counts on, so a
+//     refusal proves nothing until then, and the new hold is asked for again.
 //   - If that is refused too, the hold is tried once more at the purchase's turn. Only then is the purchase parked.
 //
 // The purchase keeps its key throughout, so it is never made twice.
+//
+// A renewal is loose if the purchase does not wait for it: the undo of an old hold, or a request for a hold that went unanswered
+// while the old one was good. A hold that the purchase cannot use is undone, in the same way as an old one.
 
 const (
 	// renewalBit turns a purchase's id into that of its renewals, whose generations tell them apart. No position is so high.
@@ -25,6 +30,8 @@ const (
 	expiryMarginUs = 250_000
 	// maxRenewalsAtOnce bounds the work of one sweep.
 	maxRenewalsAtOnce = 1024
+	// maxLingerUs is how long after its end a hold may still be in the way of the next, by its service's clock and a slow first request.
+	maxLingerUs = 120_000_000
 	// lostHoldRounds is more renewals than a lost history can have made for one purchase.
 	lostHoldRounds = 1 << 20
 )
@@ -40,7 +47,11 @@ func lifetimeMs(e *wire.Effect) int64 {
 }
 
 func (o *Outbox) awaitsRenewal(e *wire.Effect) bool {
-	return lifetimeMs(e) != 0 && o.get(e.Id|renewalBit) != nil
+	if lifetimeMs(e) == 0 {
+		return false
+	}
+	r := o.get(e.Id | renewalBit)
+	return r != nil && !r.Links.Loose
 }
 
 // holdLeftUs goes by whichever clock leaves less. The log's stands still while there is no leader, and the time of day can be put back.
@@ -137,6 +148,12 @@ func waiveHold(e *wire.Effect) {
 func (o *Outbox) renew(e *wire.Effect) {
 	o.cancelRenewal(e)
 	e.Links.Blockers++
+	if loose := o.edit(e.Id | renewalBit); loose != nil && !loose.Undo {
+		loose.RenewedHold, loose.Links.Loose = nil, false
+		return
+	} else if loose != nil { // an undo that keeps failing must not cost the purchase its seat
+		o.finishJob(loose, &wire.Result{Kind: wire.Result_IN_DOUBT})
+	}
 	o.addRenewal(e, o.holdLeftUs(e) <= expiryMarginUs && mayUndoHold(e))
 }
 
@@ -160,67 +177,137 @@ func (o *Outbox) newRenewal(e *wire.Effect, undo bool) *wire.Effect {
 	return r
 }
 
-// takeHold gives a purchase the hold that a renewal has made, and reports whether it must wait for the undo of its old one.
-func (o *Outbox) takeHold(e, r *wire.Effect, result []byte) (undoing bool) {
+// expiryOfNew counts from a renewal's first request, which may be the one that made the hold.
+func (o *Outbox) expiryOfNew(e, r *wire.Effect) int64 {
 	o.correctFirstSend(r)
-	e.HoldExpiresWallMs, e.RenewedHold = r.FirstWallMs+lifetimeMs(e), append([]byte{}, result...)
+	return r.FirstWallMs + lifetimeMs(e)
+}
+
+// takeHold gives a purchase the hold that a renewal has made, and undoes its old one.
+func (o *Outbox) takeHold(e, r *wire.Effect, result []byte) {
+	e.HoldExpiresWallMs, e.RenewedHold = o.expiryOfNew(e, r), append([]byte{}, result...)
 	o.watchHold(e)
-	if undoing = mayUndoHold(e); undoing {
+	if mayUndoHold(e) {
 		undo := o.newRenewal(e, true)
-		undo.RenewedHold = e.RenewedHold
+		undo.RenewedHold, undo.Links.Loose = e.RenewedHold, true
 		o.Add(undo, 0)
 	}
 	e.Links.Hold.Result = &wire.Result{Value: e.RenewedHold}
-	return undoing
 }
 
 // mayUndoHold is false once the purchase may have been made, which the undo of its hold could cancel.
 func mayUndoHold(e *wire.Effect) bool { return e.Links.Hold.Result != nil && e.Grants == 0 }
 
-// yieldToPurchase ends a renewal that has just been handed back, if it alone holds up a purchase whose hold is still good.
-// The undo of an old hold always ends then, or the new hold could not be renewed in its turn.
+// yieldToPurchase takes a renewal that has just been handed back. It stops holding up a purchase whose hold is still good.
 func (o *Outbox) yieldToPurchase(r *wire.Effect) {
-	if !isRenewal(r.Id) {
+	if !isRenewal(r.Id) || r.Links.Loose {
 		return
 	}
-	if e := o.get(r.Id &^ renewalBit); e == nil || r.RenewedHold != nil || e.Links.Blockers == 1 && o.holdLeftUs(e) > expiryMarginUs {
-		o.finishJob(r, &wire.Result{Kind: wire.Result_IN_DOUBT})
+	if e := o.edit(r.Id &^ renewalBit); e.Links.Blockers == 1 && o.holdLeftUs(e) > expiryMarginUs {
+		o.loosenRenewal(e)
+		o.renewAtExpiry(e)
+		o.stopWaiting(e)
 	}
+}
+
+// loosenRenewal lets the renewal that a purchase waits for go on by itself, if it may have made a hold, and otherwise ends it.
+func (o *Outbox) loosenRenewal(e *wire.Effect) {
+	r := o.edit(e.Id | renewalBit)
+	r.RenewedHold, r.Links.Loose = sparedHold(e), true
+	if r.Grants == 0 {
+		o.finishJob(r, &wire.Result{Kind: wire.Result_REFUSED})
+	}
+}
+
+func sparedHold(e *wire.Effect) []byte { return append([]byte{}, e.Links.Hold.Result.GetValue()...) }
+
+func (o *Outbox) renewAtExpiry(e *wire.Effect) {
+	o.renewAt(e, o.owner.ClockUs()+o.holdLeftUs(e)-expiryMarginUs)
 }
 
 func (o *Outbox) finishRenewal(r *wire.Effect, result *wire.Result) {
 	e := o.edit(r.Id &^ renewalBit)
-	switch {
-	case e == nil: // a late report has shown that it was made
+	if r.Links.Loose {
+		o.finishLoose(e, r, result)
 		return
+	}
+	if result.Kind == wire.Result_DONE {
+		o.noteLatestEnd(e, r)
+	}
+	overdueUs := r.Links.FirstClockUs - max(e.Links.HoldEndsUs, e.Links.HoldLastsUs) // a service may repeat what it said to the first request
+	switch {
 	case r.Links.Inherited: // a restore has ended it, and says nothing of the hold
 		o.resume(e)
 		o.renewAt(e, o.owner.ClockUs())
-	case r.RenewedHold != nil: // whatever has become of the old hold, it expires
 	case r.Undo:
 		o.addRenewal(e, false)
 		return
+	case result.Kind == wire.Result_DONE && e.Grants > 0 && o.expiryOfNew(e, r)-o.owner.WallMs() < lifetimeMs(e)/10:
+		// It is too old to use, and may be young enough to be in the way of the next. Once the purchase had it, it could not be undone.
+		r.RenewedHold = sparedHold(e)
+		o.undoUnusedHold(e, r, result.Value)
+		return
 	case result.Kind == wire.Result_DONE:
-		if o.takeHold(e, r, result.Value) {
-			return
-		}
+		o.takeHold(e, r, result.Value)
 	case o.holdLeftUs(e) > expiryMarginUs:
-		o.renewAt(e, o.owner.ClockUs()+o.holdLeftUs(e)-expiryMarginUs)
+		o.renewAtExpiry(e)
 	case mayUndoHold(e): // it expired meanwhile, and has not been undone
 		o.addRenewal(e, true)
+		return
+	case result.Kind == wire.Result_REFUSED && e.Links.Hold.Result != nil && overdueUs < min(lifetimeMs(e)*1000, maxLingerUs):
+		again := o.newRenewal(e, false)
+		again.Detach()
+		o.postpone(again, &wire.Postponement{PauseUs: max(expiryMarginUs, overdueUs/8, -overdueUs/8), Failing: &wire.Failing{}})
 		return
 	default:
 		e.Links.HoldRefused = e.Links.Blockers == 1
 	}
-	// In a backlog that is longer than a hold's lifetime, a purchase that queued again would never have a good hold at its turn.
+	o.stopWaiting(e)
+}
+
+// noteLatestEnd takes a renewal that has just made a hold, or undone one.
+func (o *Outbox) noteLatestEnd(e, r *wire.Effect) {
+	if e.Links.HoldLastsUs = 0; !r.Undo {
+		e.Links.HoldLastsUs = o.owner.ClockUs() + lifetimeMs(e)*1000
+	}
+}
+
+// stopWaiting puts a purchase ahead of its queue. In a backlog that is longer than a hold's lifetime, one that queued again
+// would never have a good hold at its turn.
+func (o *Outbox) stopWaiting(e *wire.Effect) {
 	if e.Links.Blockers--; e.Links.Blockers == 0 && o.postponed.Get(e.Id) == nil {
 		o.enqueue(e, true)
 	}
 }
 
-// skipHoldRounds follows a restore. Under a key that the lost history has used, a service would answer with a hold that has expired.
-func skipHoldRounds(e *wire.Effect) {
+// finishLoose undoes a hold that a loose renewal has made, if the purchase, which may be nil, is past using it.
+func (o *Outbox) finishLoose(e, r *wire.Effect, result *wire.Result) {
+	switch {
+	case r.Undo || result.Kind != wire.Result_DONE:
+	case e != nil && lifetimeMs(e) != 0 && e.Parked == nil && o.jobs.Get(e.Id) == nil:
+		o.noteLatestEnd(e, r)
+		o.takeHold(e, r, result.Value)
+	default:
+		o.undoUnusedHold(e, r, result.Value)
+	}
+}
+
+// undoUnusedHold follows a renewal with the undo of the hold that it has made.
+func (o *Outbox) undoUnusedHold(e, r *wire.Effect, result []byte) {
+	undo := o.New(r.Id, r.Service)
+	undo.Workflow, undo.Leadership, undo.Detailed, undo.Generation = r.Workflow, r.Leadership, r.Detailed, r.Generation+1
+	undo.Payload, undo.ConfigurationVersion, undo.Undo, undo.RenewedHold = r.Payload, r.ConfigurationVersion, true, r.RenewedHold
+	undo.References, undo.Links.Loose = []*wire.Reference{{Result: append([]byte{}, result...)}}, r.Links.Loose
+	if e != nil {
+		e.Links.HoldRound++
+	}
+	o.Add(undo, 0)
+}
+
+// skipHoldRounds follows a restore. Under a key that a lost history has used, a service would answer with a hold that has expired.
+// That history may itself have begun with a restore of the same backup, so each restore skips by another number.
+func (o *Outbox) skipHoldRounds(e *wire.Effect) {
 	if lifetimeMs(e) != 0 {
-		e.Links.HoldRound += lostHoldRounds
+		e.Links.HoldRound += lostHoldRounds + uint32(o.owner.WallMs()%(1<<31))
 	}
 }

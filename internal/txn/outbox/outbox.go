@@ -208,6 +208,9 @@ func (o *Outbox) finish(e *wire.Effect, result *wire.Result, inJob uint64) {
 		return
 	}
 	o.cancelRenewal(e)
+	if o.awaitsRenewal(e) { // a late report has shown that it was made
+		o.loosenRenewal(e)
+	}
 	o.flow.Count()
 	o.owner.Finished(e, result)
 	if e.Links.Successor != 0 {

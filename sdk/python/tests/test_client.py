@@ -200,6 +200,15 @@ def test_tls_and_a_token(order):
         sluice.Client(gateway, tls=sluice.TLS(), token="sesame", connect_timeout=0.5)
 
 
+def test_a_client_that_names_its_cluster_is_served_by_no_other(order, monkeypatch):
+    monkeypatch.setenv("SLUICE_CLUSTER", "lab")
+    with connect() as client:
+        assert client.run(lambda tx: tx.call("get", order.key()), id=order.id).value == 10
+    monkeypatch.setenv("SLUICE_CLUSTER", "another")
+    with pytest.raises(sluice.SluiceError):
+        sluice.Client(os.environ["SLUICE_GATEWAY"], connect_timeout=1)
+
+
 def test_a_token_with_a_line_break_is_refused_and_not_shown():
     with pytest.raises(ValueError, match="line break") as refusal:
         sluice.Client(os.environ["SLUICE_GATEWAY"], token="sesame\n", connect_timeout=1)

@@ -34,6 +34,15 @@ test("TLS and a bearer token", async () => {
   await assert.rejects(dial({ ...guarded, tls: { servername: "example.com" }, logger, signal }), /certificate/);
 });
 
+test("a client that names its cluster is served by no other", async (t) => {
+  t.after(() => delete process.env.SLUICE_CLUSTER);
+  process.env.SLUICE_CLUSTER = "lab";
+  const named = await dial();
+  assert.equal((await named.run({ id: "named" }, (tx) => tx.call("get", { key: "named" })).finally(() => named.close())).value, 10);
+  process.env.SLUICE_CLUSTER = "another";
+  await assert.rejects(dial({ logger: { warn: () => {} }, signal: AbortSignal.timeout(1000) }));
+});
+
 test("workflows fail while every gateway refuses the token", { timeout: timeoutMs }, async (t) => {
   const [host, port] = GATEWAYS.split(",")[0].split(":");
   const sockets: Socket[] = [];

@@ -1,0 +1,299 @@
+package txn
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"sluice/api"
+	"sluice/internal/transport/wire"
+)
+
+// The other tests of renewals script what the service says. Here a venue keeps holds as a real one does, and says what follows from that.
+
+const (
+	venueLifetimeMs = 60_000
+	// venueLagMs is how much longer than its lifetime the venue keeps a hold: its clock is behind, and it got the request late.
+	venueLagMs = 1500
+)
+
+type venue struct {
+	w        *world
+	oneHold  bool                    // it refuses a hold while the seat has another
+	answers  map[string]*wire.Result // by key
+	holds    map[string]int64        // until when, by id
+	sentWith map[string]bool         // the holds that a request for the purchase has named
+	bookings int
+}
+
+// sellSeat commits a mail, and behind it a purchase with a hold.
+func sellSeat(w *world, oneHold, withHome bool) *venue {
+	w.playSeam("a: has timeout=1h", "a: call hold seat/1 fresh=30s", "deliver e1")
+	if withHome {
+		w.step("add-home")
+	}
+	w.playSeam("a: hold mail/a is=irreversible,chained", "a: hold seat/1 with=e1 is=irreversible,chained", "a: seal")
+	v := &venue{w: w, oneHold: oneHold, answers: map[string]*wire.Result{}, sentWith: map[string]bool{}}
+	v.holds = map[string]int64{"result-of-e1": v.now() + venueLifetimeMs + venueLagMs}
+	return v
+}
+
+func (v *venue) now() int64 { return v.w.machine.log.WallMs }
+
+func (v *venue) live() (ids []string) {
+	for id, until := range v.holds {
+		if until > v.now() {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func isPurchase(e *wire.Effect) bool { return string(e.Payload) == "a's seat/1" }
+
+func (v *venue) act(e *wire.Effect) *wire.Result {
+	key := fmt.Sprint(e.Id, "-", e.Generation)
+	if v.answers[key] != nil {
+		return v.answers[key]
+	}
+	answer := &wire.Result{}
+	switch {
+	case e.Service == "mail":
+	case e.Undo:
+		delete(v.holds, string(e.References[0].Result))
+	case isPurchase(e):
+		hold := holdOf(e)
+		if v.holds[hold] <= v.now() {
+			v.w.t.Fatalf("the purchase is sent with the hold %s, which is over, after\n%s", hold, &v.w.out)
+		}
+		delete(v.holds, hold)
+		v.bookings++
+	case v.oneHold && len(v.live())+v.bookings > 0:
+		answer.Kind = wire.Result_REFUSED
+	default:
+		answer.Value = []byte(key)
+		v.holds[key] = v.now() + venueLifetimeMs + venueLagMs
+	}
+	v.answers[key] = answer
+	return answer
+}
+
+func holdOf(purchase *wire.Effect) string {
+	if purchase.RenewedHold == nil {
+		return "result-of-e1"
+	}
+	return string(purchase.RenewedHold)
+}
+
+type fate int
+
+const (
+	answered fate = iota
+	requestLost
+	answerLost
+	turnedAway
+)
+
+var fates = [...]string{"answered", "lost", "made, and its answer lost", "turned away"}
+
+// pass lets time go by, in which each job meets its fate.
+func (v *venue) pass(d time.Duration, fateOf func(*wire.Effect) fate) {
+	w := v.w
+	for range d / (500 * time.Millisecond) {
+		w.step("tick 500ms")
+		for i := 0; i < len(w.effects); i++ {
+			e, name := w.effects[i], fmt.Sprint("e", i+1)
+			if e.job == nil {
+				continue
+			}
+			head := e.job.Effects[0]
+			if head.HoldExpiresWallMs != 0 && head.HoldExpiresWallMs-1000 <= v.now() {
+				kind := wire.Result_REFUSED
+				if head.Grants > 1 {
+					kind = wire.Result_IN_DOUBT
+				}
+				w.report(e, &wire.Result{Kind: kind, HoldExpired: true})
+				continue
+			}
+			f := fateOf(head)
+			w.printf("at %d, %s in round %d is %s", v.now(), name, head.Generation, fates[f])
+			if isPurchase(head) && (f != turnedAway || head.Grants > 1) {
+				v.sentWith[holdOf(head)] = true
+			}
+			switch f {
+			case answered:
+				w.report(e, v.act(head))
+			case answerLost:
+				v.act(head)
+				fallthrough
+			case requestLost:
+				w.step("postpone " + name + " pause=2s")
+			case turnedAway:
+				w.step("postpone " + name + " pause=2s is=harmless")
+			}
+		}
+	}
+}
+
+func allAnswered(*wire.Effect) fate { return answered }
+
+func only(which func(*wire.Effect) bool, f fate) func(*wire.Effect) fate {
+	return func(e *wire.Effect) fate {
+		if which(e) {
+			return f
+		}
+		return answered
+	}
+}
+
+func isMail(e *wire.Effect) bool { return e.Service == "mail" }
+
+// wantOneBooking also wants no hold to be left, but one that the purchase may have used.
+func (v *venue) wantOneBooking() {
+	w := v.w
+	w.t.Helper()
+	if v.bookings != 1 || w.machine.outbox.CountParked() > 0 {
+		w.t.Fatalf("%d bookings are made, and %v is parked, after\n%s", v.bookings, w.machine.outbox.ListParked(0, 1), &w.out)
+	}
+	for _, id := range v.live() {
+		if !v.sentWith[id] {
+			w.t.Fatalf("the hold %s is left after\n%s", id, &w.out)
+		}
+	}
+	w.finish()
+}
+
+func inEachHome(t *testing.T, play func(w *world, withHome bool)) {
+	t.Run("built in", func(t *testing.T) { play(newWorld(t), false) })
+	t.Run("added", func(t *testing.T) { play(newWorld(t), true) })
+}
+
+// The old hold may not be undone, since the purchase may have used it. It still has the seat when the log takes it for expired.
+func TestAnUnansweredPurchaseIsNotParkedBecauseOfItsOwnHold(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		v := sellSeat(w, true, withHome)
+		v.pass(90*time.Second, only(isPurchase, requestLost))
+		v.pass(5*time.Second, allAnswered)
+		v.wantOneBooking()
+	})
+}
+
+// The first request for the new hold is so old by then that the hold counts as expired, and it has the seat all the same.
+func TestAnUnansweredPurchaseOutlastsAnOutageOfSeveralLifetimes(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		v := sellSeat(w, true, withHome)
+		v.pass(200*time.Second, only(func(e *wire.Effect) bool { return !isMail(e) }, requestLost))
+		v.pass(5*time.Second, allAnswered)
+		v.wantOneBooking()
+	})
+}
+
+func TestAPurchaseWhoseAnswerWasLostIsParkedInDoubtIfItsSeatStaysTaken(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		v := sellSeat(w, true, withHome)
+		v.pass(200*time.Second, only(isPurchase, answerLost))
+		parked := w.machine.outbox.ListParked(0, 2)
+		if len(parked) != 1 || parked[0].Parked.Kind != wire.Result_IN_DOUBT {
+			w.t.Fatalf("%v is parked after\n%s", parked, &w.out)
+		}
+		w.resolve(parked[0].Id, api.ResolveRequest_DONE)
+		v.wantOneBooking()
+	})
+}
+
+func TestAHoldWhoseAnswerWasLostIsUndoneAfterItsPurchaseHasGoneWithoutIt(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		v := sellSeat(w, false, withHome)
+		v.pass(39*time.Second, only(isMail, turnedAway))
+		v.pass(3*time.Second, func(*wire.Effect) fate { return answerLost })
+		v.pass(10*time.Second, only(func(e *wire.Effect) bool { return strings.HasPrefix(string(e.Payload), "hold") }, answerLost))
+		if v.bookings != 1 {
+			w.t.Fatalf("the purchase waits, though its hold is good:\n%s", &w.out)
+		}
+		v.pass(5*time.Second, allAnswered)
+		v.wantOneBooking()
+	})
+}
+
+func TestTheUndoOfAnOldHoldOutlastsAFailure(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		v := sellSeat(w, false, withHome)
+		v.pass(45*time.Second, only(func(e *wire.Effect) bool { return isMail(e) || e.Undo }, turnedAway))
+		v.pass(5*time.Second, allAnswered)
+		v.wantOneBooking()
+	})
+}
+
+// The first restore's history makes a hold and is lost. Under the same key, the second would be answered with that hold.
+func TestTwoRestoresOfOneBackupAskForHoldsUnderDifferentKeys(t *testing.T) {
+	w := newWorld(t)
+	v := sellSeat(w, false, false)
+	backup := maps.Clone(w.twinStore)
+	restore := func() {
+		for _, e := range w.effects {
+			e.job = nil
+		}
+		now, state := v.now(), maps.Clone(backup)
+		restored := Load(state)
+		restored.Restore(1, now)
+		checkpoint(restored, state)
+		w.machine, w.twin, w.twinStore = Load(maps.Clone(state)), Load(state), state
+		w.aheadMs, w.homeIsLost = now-restored.log.ClockUs/1000, true
+		w.playSeam("start-gateway 1", "resend seat", "resend mail")
+	}
+	v.pass(time.Second, only(isMail, turnedAway))
+	restore()
+	v.pass(150*time.Second, only(isMail, turnedAway))
+	restore()
+	v.pass(5*time.Second, allAnswered)
+	if v.bookings != 1 {
+		t.Fatalf("%d bookings are made after\n%s", v.bookings, &w.out)
+	}
+}
+
+// Nobody else wants the seat, so whatever is lost for however long, it is bought once.
+func TestASeatIsBoughtOnceWhateverIsLost(t *testing.T) {
+	for seed := range uint64(32) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r := rand.New(rand.NewPCG(seed, 1))
+			v := sellSeat(newWorld(t), seed%2 == 0, seed%3 == 0)
+			for range 6 {
+				mail, purchase, hold, undo := fate(r.IntN(4)), fate(1+r.IntN(3)), fate(r.IntN(4)), fate(r.IntN(4))
+				if v.oneHold && purchase == answerLost { // that is for an operator
+					purchase = requestLost
+				}
+				v.pass(time.Duration(1+r.IntN(40))*time.Second, func(e *wire.Effect) fate {
+					switch {
+					case isMail(e):
+						return mail
+					case isPurchase(e):
+						return purchase
+					case e.Undo:
+						return undo
+					}
+					return hold
+				})
+			}
+			v.pass(8*time.Second, allAnswered)
+			if v.oneHold && v.bookings == 0 { // a hold that the purchase may have used has to run out
+				v.pass(time.Minute, allAnswered)
+			}
+			v.wantOneBooking()
+		})
+	}
+}
+
+// So only another program can take the seat between the undo of one hold and the next.
+func TestAnotherWorkflowCannotHoldASeatWhileItsPurchaseIsOwed(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		v := sellSeat(w, true, withHome)
+		v.pass(59*time.Second, only(isMail, turnedAway))
+		v.pass(3*time.Second, only(func(e *wire.Effect) bool { return !e.Undo }, turnedAway))
+		if got := w.playSeam("b: call hold seat/1 fresh=30s"); len(v.live()) > 0 || strings.Contains(got, "to send") {
+			w.t.Errorf("the venue has the holds %v, and:\n%s", v.live(), got)
+		}
+	})
+}
