@@ -7032,6 +7032,25 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HoldLastsUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldLastsUs))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.Loose {
+		i--
+		if m.Loose {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.HoldWaived {
 		i--
 		if m.HoldWaived {
@@ -11287,6 +11306,12 @@ func (m *Links) SizeVT() (n int) {
 	}
 	if m.HoldWaived {
 		n += 3
+	}
+	if m.Loose {
+		n += 3
+	}
+	if m.HoldLastsUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldLastsUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -28861,6 +28886,45 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HoldWaived = bool(v != 0)
+		case 845:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Loose", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Loose = bool(v != 0)
+		case 846:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldLastsUs", wireType)
+			}
+			m.HoldLastsUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldLastsUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
