@@ -110,7 +110,7 @@ func (m *Machine) Apply(e *wire.Entry, reply func(gateway uint64, r *wire.Reply)
 	m.scratch.yields = 0
 	m.log.ClockUs += max(0, e.ElapsedUs)
 	m.noteLeadership(e.Leadership)
-	m.noteTimeOfDay()
+	m.noteTimeOfDay(e.ElapsedUs)
 	m.scratch.commands = m.scratch.commands[:0]
 	for _, batch := range e.Batches {
 		for _, command := range batch.Commands {
@@ -210,13 +210,15 @@ func (m *Machine) answer(gateway uint64, command *wire.Command, r *wire.Reply) {
 	}
 }
 
-// noteTimeOfDay notices that most replicas' clocks have been put back, by more than two leaders' may differ.
-func (m *Machine) noteTimeOfDay() {
+// noteTimeOfDay notices that most replicas' clocks have been stepped, by more than two leaders' may differ.
+func (m *Machine) noteTimeOfDay(elapsedUs int64) {
 	if m.log.Level() < 3 {
 		return
 	}
 	if m.log.WallMs < m.log.LastWallMs-1000 {
 		m.submissions.FollowTimeBack()
+	} else if stepMs := m.log.WallMs - m.log.LastWallMs - elapsedUs/1000; stepMs > 1000 {
+		m.submissions.FollowTimeOn(stepMs)
 	}
 	m.log.LastWallMs = m.log.WallMs
 }

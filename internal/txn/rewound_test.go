@@ -27,3 +27,27 @@ func TestALoggedMarkThatTheLogLacksStopsItUntilItIsRecovered(t *testing.T) {
 		t.Errorf("after a recovery:\n%s", got)
 	}
 }
+
+// A gateway may log any mark that it was ever given, however many leaders there have been since.
+func TestNoMarkThatTheLogHasGivenStopsIt(t *testing.T) {
+	w := newWorld(t)
+	var marks []*wire.Mark
+	ask := func(leadership uint64, mark *wire.Mark) {
+		query := &wire.Command{Id: 1, Body: &wire.Command_Query{Query: &wire.Query{Body: &wire.Query_HasReached{HasReached: mark}}}}
+		entry := &wire.Entry{Leadership: leadership, ElapsedUs: 100_000, Batches: []*wire.Batch{{Gateway: 1, Commands: []*wire.Command{query}}}}
+		for _, r := range repliesOf(w.machine, entry) {
+			marks = append(marks, &wire.Mark{Leadership: r.reply.SeenLeadership, Position: r.reply.SeenPosition})
+		}
+		if err := w.machine.dispatch.Rewound(); err != nil {
+			t.Fatalf("the mark %v stops the log: %v", mark, err)
+		}
+	}
+	ask(0, &wire.Mark{})
+	for leadership := range uint64(keptLeaderships + 50) {
+		ask(leadership+1, marks[len(marks)-1])
+		ask(0, marks[0])
+	}
+	for _, mark := range marks {
+		ask(0, mark)
+	}
+}

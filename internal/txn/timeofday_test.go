@@ -41,3 +41,18 @@ func TestASubmissionStartsAlthoughTheTimeOfDayIsPutBack(t *testing.T) {
 		t.Errorf("only the one without a delay is due, and:\n%s", got)
 	}
 }
+
+func TestASubmissionKeepsItsDelayAlthoughTheTimeOfDayIsBehindForAMoment(t *testing.T) {
+	w := newWorld(t)
+	w.aheadMs = (48 * time.Hour).Milliseconds()
+	w.playSeam("tick 1s", "grant w", "take w slots=0", "submit later delay=1h")
+	w.aheadMs = 0
+	w.playSeam("tick 1s")
+	w.aheadMs = (48 * time.Hour).Milliseconds()
+	if got := w.playSeam("tick 1s", "tick 59m", "grant v", "take v slots=1"); strings.Contains(got, "later") {
+		t.Errorf("it is not due, and:\n%s", got)
+	}
+	if got := w.playSeam("tick 1m", "grant u", "take u slots=1"); !strings.Contains(got, "is given later") {
+		t.Errorf("it is due, and:\n%s", got)
+	}
+}

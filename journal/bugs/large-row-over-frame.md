@@ -19,3 +19,7 @@ The three tests in `internal/node/largerow_bug_test.go`.
 ## Cost
 
 A new kind of frame. A backup that has such a row needs this release to restore it; the last release could not take one at all.
+
+## The attempt to break it
+
+The sending and joining of parts in snapshots and recoveries were read, and nothing was found. The three tests have the checks that they had. They are left out under the race detector, and `make test` still runs them, through `test-stalls`.

@@ -19,3 +19,7 @@ From level 3, once a home is in use, it goes by the spans of all homes' effects,
 ## Cost
 
 Outcomes near an owed effect are kept a little longer.
+
+## The attempt to break it
+
+Only read: the lookup and the sweep now go by the same spans once a home is in use. Nothing was found.

@@ -19,3 +19,7 @@ From level 3 that refusal is retryable for a submitted workflow, and so is the o
 ## Cost
 
 A submitted workflow is tried again, with pauses, while the write is parked.
+
+## The attempt to break it
+
+Only read: a parked write that is given up, in the orderer or in a home, and a record that was external before its write was parked. Nothing was found.

@@ -23,3 +23,7 @@ Such a step still holds the whole backlog in memory.
 ## Cost
 
 A checkpoint of over 1 GiB is written twice. A replica that crashed in the middle of one must be restarted with this release.
+
+## The attempt to break it
+
+Only read: a crash before the marker, between two chunks and after the last, and whether a row's key can be taken for a staged chunk's. Nothing was found.

@@ -19,3 +19,9 @@ From level 3 the effect notes which send stands for the lost history's. A lookup
 ## Cost
 
 An inherited effect that was never made goes out no sooner than 27 s after the restore, by default. A relay makes no logged send while logging one takes over 16 s.
+
+## The attempt to break it
+
+Only read: a lookup after a change of relay, and after a second restore. Nothing was found.
+
+The bound on the slack has no alternative. A restored cluster cannot know how much slack a lost send had, so whatever time it waits, a send with more could land later. Every relay must therefore have some bound, and makes no logged send while logging one takes longer. The job is kept, and goes out when the log is faster.

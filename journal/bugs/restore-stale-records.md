@@ -19,3 +19,7 @@ A restore forgets every known record that is not in use, and raises the horizon 
 ## Cost
 
 None.
+
+## The attempt to break it
+
+Only read: records that are in use, unused, or only in the cache at a restore. Nothing was found.

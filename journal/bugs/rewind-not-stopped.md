@@ -21,3 +21,7 @@ What stays: with no surviving witness, nothing can tell. Another gateway can als
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The aim was to stop a healthy cluster. `TestNoMarkThatTheLogHasGivenStopsIt` logs every mark that the orderer gave over 1,050 leaderships, and none stops it. The rest was only read: a home has the same rule, and a gateway tells only the founding or recovery from which it had its mark. Nothing was found.

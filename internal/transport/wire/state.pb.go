@@ -654,8 +654,9 @@ func (x *AttemptRow) GetRepeatsInPlace() bool {
 type SubmissionRow struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Workflow         string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
-	DueSetMs         int64                  `protobuf:"varint,840,opt,name=due_set_ms,json=dueSetMs,proto3" json:"due_set_ms,omitempty"` // the time of day from which due_ms was counted; 0 below level 3
-	AtMs             int64                  `protobuf:"varint,841,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`               // as in its request, from level 3
+	DueBeforeMs      int64                  `protobuf:"varint,845,opt,name=due_before_ms,json=dueBeforeMs,proto3" json:"due_before_ms,omitempty"` // unless 0, due_ms as it was before the time of day was put back
+	DueSetMs         int64                  `protobuf:"varint,840,opt,name=due_set_ms,json=dueSetMs,proto3" json:"due_set_ms,omitempty"`          // the time of day from which due_ms was counted; 0 below level 3
+	AtMs             int64                  `protobuf:"varint,841,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`                        // as in its request, from level 3
 	Name             string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Digest           uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	Born             uint64                 `protobuf:"varint,4,opt,name=born,proto3" json:"born,omitempty"`
@@ -722,6 +723,13 @@ func (x *SubmissionRow) GetWorkflow() string {
 		return x.Workflow
 	}
 	return ""
+}
+
+func (x *SubmissionRow) GetDueBeforeMs() int64 {
+	if x != nil {
+		return x.DueBeforeMs
+	}
+	return 0
 }
 
 func (x *SubmissionRow) GetDueSetMs() int64 {
@@ -3587,9 +3595,10 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"resumed_at\x18\x9a\x03 \x01(\x04R\tresumedAt\x12&\n" +
 	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x12(\n" +
 	"\x0frefusal_digests\x18\x9c\x03 \x03(\x06R\x0erefusalDigests\x12)\n" +
-	"\x10repeats_in_place\x18\x9d\x03 \x01(\bR\x0erepeatsInPlace\"\xa8\a\n" +
+	"\x10repeats_in_place\x18\x9d\x03 \x01(\bR\x0erepeatsInPlace\"\xcd\a\n" +
 	"\rSubmissionRow\x12\x1a\n" +
-	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1d\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12#\n" +
+	"\rdue_before_ms\x18\xcd\x06 \x01(\x03R\vdueBeforeMs\x12\x1d\n" +
 	"\n" +
 	"due_set_ms\x18\xc8\x06 \x01(\x03R\bdueSetMs\x12\x14\n" +
 	"\x05at_ms\x18\xc9\x06 \x01(\x03R\x04atMs\x12\x12\n" +

@@ -643,6 +643,13 @@ func (m *SubmissionRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DueBeforeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DueBeforeMs))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.AtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AtMs))
 		i--
@@ -3604,6 +3611,9 @@ func (m *SubmissionRow) SizeVT() (n int) {
 	}
 	if m.AtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AtMs))
+	}
+	if m.DueBeforeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DueBeforeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6798,6 +6808,25 @@ func (m *SubmissionRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 845:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DueBeforeMs", wireType)
+			}
+			m.DueBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DueBeforeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -64,6 +64,8 @@ type Table struct {
 	approved map[*Row]bool
 	parked   int
 	detached int
+
+	nonePutBack bool // it is known that no row has a DueBeforeMs
 }
 
 // Load opens the tables, whose prefixes are 'B', 'D', 'F' and 'G'.
