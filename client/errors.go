@@ -98,6 +98,12 @@ func declines(err error) bool {
 	return !isAbandoned && !retryable
 }
 
+// raised reports whether a tool's own code is what failed. Another attempt at once would wait for that call, and hide its error.
+func raised(err error) bool {
+	failure, _ := errors.AsType[*api.Error](err)
+	return failure.GetRaised()
+}
+
 // PanicError is a panic in a workflow's function, which aborted the attempt.
 type PanicError struct {
 	Value any

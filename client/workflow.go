@@ -227,7 +227,7 @@ func (w *workflow) runBranch(ctx context.Context, branch int) ending {
 		repairs += end.repairs
 		end.repairs = repairs
 		after, retryable := Retryable(end.err)
-		if !retryable || end.unknown() || number >= cmp.Or(w.MaxAttempts, defaultMaxAttempts) || !sleep(ctx, after+jitter(backoff)) {
+		if !retryable || raised(end.err) || end.unknown() || number >= cmp.Or(w.MaxAttempts, defaultMaxAttempts) || !sleep(ctx, after+jitter(backoff)) {
 			return end
 		}
 		backoff = min(2*backoff, maxBackoff)

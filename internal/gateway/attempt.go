@@ -69,6 +69,8 @@ type Attempt struct {
 	latch         latch
 	inLog         int // how many of its commands await their replies
 	futileRepairs futileRepairs
+	stalls        int // how many of its calls and commits are stalled: see stall.go
+	timeout       time.Duration
 
 	basesSince uint64 // the oldest version of the configuration under which one of bases may have been loaded
 }
@@ -136,7 +138,7 @@ func (g *Gateway) newAttempt(r *api.BeginRequest) (t *Attempt, scope []string, e
 	if scope, err = g.scopeOf(r); err != nil {
 		return nil, nil, err
 	}
-	t = &Attempt{gateway: g, patient: r.TimeoutMs == 0, bases: map[string]*base{}, id: &wire.Attempt{
+	t = &Attempt{gateway: g, timeout: timeout, patient: r.TimeoutMs == 0, bases: map[string]*base{}, id: &wire.Attempt{
 		Workflow: r.Workflow, Attempt: r.Attempt, Incarnation: r.Incarnation, Lease: r.Lease, Grant: r.Grant,
 		DeadlineUs: g.clockUs.Load() + timeout.Microseconds(), Digest: g.inputDigest(r.Workflow, r.Name, r.InputJson),
 	}}

@@ -70,7 +70,11 @@ func (t *Attempt) giveUp(ctx context.Context, cause error) (err error) {
 	}
 	var outcome *api.Outcome
 	abort := &wire.Abort{Reason: reason, Tools: t.tools()}
-	_, abort.MayRecur = errors.AsType[recurring](cause)
+	if t.gateway.atLevel(3) {
+		_, abort.MayRecur = errors.AsType[recurring](cause)
+	} else {
+		reason.Raised = false // a replica of the last release would store a field that it does not know
+	}
 	t.unlocked(func() { outcome, err = t.gateway.abort(ctx, t.id, abort) })
 	if err != nil {
 		return unavailable(err)
@@ -284,7 +288,7 @@ func (t *Attempt) answerAgain(ctx context.Context, told []tag) (*api.Repair, err
 		if answer == nil || tag(answer.Tag) != told[i] {
 			repair.Changes = append(repair.Changes, c.change(answer))
 			t.futileRepairs.newValue = t.futileRepairs.newValue || answer != nil
-			if t.answeredAlike(c, told[i], answer) {
+			if t.answeredAlike(c, told[i], answer, alike > 0) {
 				alike++
 			}
 		}

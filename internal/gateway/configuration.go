@@ -109,6 +109,9 @@ func (g *Gateway) Configuration(ctx context.Context) (*wire.Configuration, error
 	return reply.GetConfiguration(), err
 }
 
+// atLevel reports whether a protocol level was in force at the last heartbeat.
+func (g *Gateway) atLevel(level uint32) bool { return g.status.Load().GetLevel() >= level }
+
 // Level returns the protocol level that is in force. The level in the last heartbeat may be too old to refuse anything by.
 func (g *Gateway) Level(ctx context.Context) (uint32, error) {
 	if level := g.status.Load().GetLevel(); level >= wire.Level { // it never falls

@@ -139,10 +139,13 @@ func (t *Attempt) callService(ctx context.Context, c *Call, request func() ([]*a
 	if ctx.Err() != nil {
 		return unavailable(ctx.Err())
 	}
-	if c.waits = append(c.waits, waits...); failure != nil {
-		return failure
+	if c.waits = append(c.waits, waits...); failure == nil {
+		return nil
 	}
-	return nil
+	// Nothing tells a read's bug from an outage behind it, and only a submitted workflow's failure is for good. Any other
+	// declines, and so is repaired if the read raised because of a stale answer.
+	failure.Retryable = failure.Retryable || failure.Raised && t.id.Grant != 0
+	return failure
 }
 
 // opaqueRead makes an opaque read, once nobody else has an effect under way on its resources.
@@ -281,8 +284,9 @@ func (t *Attempt) deliver(c *Call, job *wire.Job) (result *wire.Result, err erro
 	if bug, ok := errors.AsType[relay.KeepsRaising](err); ok {
 		failure := api.Errorf(api.Error_SERVICE_FAILED, "%s; it will be run until it returns, and then undone", bug.Reason)
 		// The cause may be a bug or an outage. A submitted workflow's next attempt waits until this call has been undone.
-		// Any other would leave another such call, or wait out its deadline behind this one, and hide the error.
-		failure.Retryable = t.id.Grant != 0
+		// An SDK's own retry would leave another such call, or wait out its deadline behind this one, and hide the error.
+		failure.Raised = true
+		failure.Retryable = t.id.Grant != 0 || t.gateway.atLevel(3) // from when the outcome can say that it raised
 		return nil, recurring{failure}
 	}
 	// A call that is unsafe to resend may be parked while its request is on its way. So the workflow hears of

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"sluice/api"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
@@ -154,6 +156,51 @@ func TestADeclineEndsThoughItsReadLiesUnderACallWithAFreshRequestID(t *testing.T
 			}
 			r.want("the end", end, "ABORTED REQUESTED")
 			r.want("the runs", a.run, 2)
+		})
+	}
+}
+
+// strict is an order book that refuses a line for an order that is not open.
+type strict struct {
+	*company
+	open map[string]bool
+}
+
+func (s strict) Send(ctx context.Context, deadline time.Time, c *driver.Call) driver.Answer {
+	if c.Tool.Name == "add_line" && !c.Undo && !s.open[gjson.GetBytes(c.Arguments, "key").String()] {
+		return driver.Answer{Kind: driver.Refused, Reason: "there is no such order"}
+	}
+	answer := s.company.Send(ctx, deadline, c)
+	if c.Tool.Name == "open_order" && c.Undo {
+		delete(s.open, string(c.Result))
+	} else if c.Tool.Name == "open_order" {
+		s.open[string(answer.Value)] = true
+	} else if c.Tool.Name == "profile" {
+		answer.Value = fmt.Appendf(nil, "[%d,%d]", s.profile, len(s.open))
+	}
+	return answer
+}
+
+// To repeat the read, the gateway cancels the order. The line that it then adds again is for the old one.
+func TestADeclineEndsThoughALaterCallIsRefusedOnceAnEarlierIDIsGone(t *testing.T) {
+	for _, changes := range []bool{false, true} {
+		onRig(t, "", func(r *rig) {
+			r.gateway.Relay.Reconfigure(r.gateway.Catalog(), map[string]driver.Driver{"company": strict{r.company, map[string]bool{}}})
+			r.dailyLimit = 10
+			r.move("ann", 100)
+			a, end, profile := r.begin("a"), "REPAIR", ""
+			for end == "REPAIR" {
+				profile = a.call("profile", "ann", 0)
+				r.want("the line", a.call("add_line", a.call("open_order", "ann", 0), 1), "null")
+				r.want("the charge", a.callFresh("charge", "ann", 50), "REFUSED")
+				if changes && a.run == 2 {
+					r.profile = 7
+				}
+				end = a.decline()
+			}
+			r.want("the end", end, "ABORTED REQUESTED")
+			r.want("what the last run read", profile, fmt.Sprintf("[%d,0]", r.profile))
+			r.want("the orders that are left", r.count("open_order ann 0")-r.count("undo open_order ann 0"), 0)
 		})
 	}
 }

@@ -104,9 +104,15 @@ func (t *Attempt) recheck(ctx context.Context, reason string) (recheckStep, erro
 // answeredAlike reports whether the gateway has made a reversible call of a declining run again, and got the same yes or no.
 // The rest of the answer may differ, as when it holds an id that the service gives each request. The first answer
 // was still true when the pass began, since the call then had its resources, and the decline rests on that moment.
-func (t *Attempt) answeredAlike(c *Call, told tag, answer *api.Answer) bool {
-	remade := t.declining && t.remaking && t.rechecks.passes > 1 && c.reversible != nil
-	return remade && answer != nil && tag(answer.Tag).kind() == told.kind()
+//
+// Once an earlier call has got another id, a yes may even become a no. The gateway has
+// cancelled order 1 and opened order 2, but the call that it repeats adds its line to order 1.
+func (t *Attempt) answeredAlike(c *Call, told tag, answer *api.Answer, afterAnotherID bool) bool {
+	if remade := t.declining && t.remaking && t.rechecks.passes > 1 && c.reversible != nil; !remade || answer == nil {
+		return false
+	}
+	kind := tag(answer.Tag).kind()
+	return kind == told.kind() || afterAnotherID && kind == refusedTag && c.Op == nil
 }
 
 // readStands makes an opaque read again, and reports whether it gets the result that it had. It need not queue

@@ -111,7 +111,7 @@ func (t *Attempt) keepAlive() {
 }
 
 func (t *Attempt) keepAliveBody() *wire.Command_KeepAlive {
-	return &wire.Command_KeepAlive{KeepAlive: &wire.KeepAlive{Absent: t.absent && !t.sealed}}
+	return &wire.Command_KeepAlive{KeepAlive: &wire.KeepAlive{Absent: t.absent && !t.sealed, Stalled: t.stalls > 0}}
 }
 
 func (t *Attempt) refreshOpaqueReads(ctx context.Context) {

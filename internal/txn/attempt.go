@@ -61,6 +61,9 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 		return m.Query(body.Query)
 	case *wire.Command_KeepAlive:
 		t.Absent = body.KeepAlive.Absent && !t.MultiGateway
+		if row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant); row != nil && m.log.Level() >= 3 {
+			m.submissions.SetStalled(row, body.KeepAlive.Stalled)
+		}
 		return &wire.Reply{}
 	default:
 		w := m.scratch.waits.Next()
@@ -184,7 +187,7 @@ func (m *Machine) abortRun(t *attempts.Attempt, reason *api.Error, tools wire.To
 	m.end(t, outcome)
 	// A function that hangs in a live worker may never release its grant.
 	if row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant); row != nil && reason.GetCode() == api.Error_DEADLINE {
-		m.submissions.Lose(row, reason.Message)
+		m.submissions.TimeOut(row, reason.Message)
 	}
 	return outcome
 }

@@ -15,7 +15,7 @@ func runUntilParked(t *testing.T, play func(w *world, attempt string)) (attempts
 	for _, line := range []string{"grant w", "take w", "submit a"} {
 		w.step(line)
 	}
-	for row := w.machine.submissions.Get("a"); row.State != api.Submission_PARKED && row.Starts < 50; took += 2 * time.Second {
+	for row := w.machine.submissions.Get("a"); row.State != api.Submission_PARKED && row.Starts < 34; took += 2 * time.Second {
 		if row.State == api.Submission_RUNNING {
 			attempts++
 			attempt := fmt.Sprint("a.", attempts)
@@ -40,19 +40,51 @@ func TestASubmissionIsParkedAfterFiveAbortsThatMayRecur(t *testing.T) {
 	}
 }
 
-func TestASubmissionThatKeepsBeingCompensatedIsSlowedAndThenParked(t *testing.T) {
-	attempts, took := runUntilParked(t, func(w *world, attempt string) {
-		for _, line := range []string{attempt + ": call charge pay/1", "drain", "release a RETRY by=w", "drain"} {
-			w.step(line)
+func chargeAndMeetAnOutage(w *world, attempt string) {
+	for _, line := range []string{attempt + ": call charge pay/1", "drain", "release a RETRY by=w", "drain"} {
+		w.step(line)
+	}
+}
+
+func TestASubmissionThatKeepsBeingCompensatedIsSlowedAndNeverParked(t *testing.T) {
+	if attempts, took := runUntilParked(t, chargeAndMeetAnOutage); attempts < 33 || took < time.Hour {
+		t.Errorf("it made %d attempts in %v", attempts, took)
+	}
+}
+
+func TestAnOperatorCanHastenASubmissionThatHasBeenSlowed(t *testing.T) {
+	runUntilParked(t, func(w *world, attempt string) {
+		chargeAndMeetAnOutage(w, attempt)
+		if row := w.machine.submissions.Get("a"); row.Compensated == 15 {
+			retry := &api.SteerRequest{Workflow: "a", Action: api.SteerRequest_RETRY}
+			w.log(1, &wire.Command{Body: &wire.Command_Steer{Steer: retry}}, func(*wire.Reply) {})
+			if wait := row.DueMs - w.machine.log.WallMs; wait > 1 {
+				t.Errorf("it must wait for another %d ms", wait)
+			}
 		}
 	})
-	if attempts != 30 || took < 15*time.Minute {
-		t.Errorf("it was parked after %d attempts, which took %v", attempts, took)
+}
+
+func TestRunningOutOfTimeIsALossUnlessTheAttemptWasStalled(t *testing.T) {
+	for _, story := range []struct {
+		stalled  []bool
+		attempts uint32
+	}{{nil, 5}, {[]bool{true}, 33}, {[]bool{true, false}, 5}} {
+		attempts, _ := runUntilParked(t, func(w *world, attempt string) {
+			for _, stalled := range story.stalled {
+				keepAlive := &wire.Command_KeepAlive{KeepAlive: &wire.KeepAlive{Stalled: stalled}}
+				w.flow(attempt).do(&wire.Command{Body: keepAlive}, func(*wire.Reply) {})
+			}
+			w.step("release a HUNG by=w")
+		})
+		if attempts != story.attempts {
+			t.Errorf("after %v it made %d attempts, and not %d", story.stalled, attempts, story.attempts)
+		}
 	}
 }
 
 func TestASubmissionThatChangesNothingIsRetriedWithoutLimit(t *testing.T) {
-	if attempts, _ := runUntilParked(t, func(w *world, _ string) { w.step("release a RETRY by=w") }); attempts < 49 {
+	if attempts, _ := runUntilParked(t, func(w *world, _ string) { w.step("release a RETRY by=w") }); attempts < 33 {
 		t.Errorf("it was parked after %d attempts", attempts)
 	}
 }

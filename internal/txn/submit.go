@@ -118,7 +118,7 @@ func (m *Machine) releaseGrant(r *api.Release, buried []*wire.BuriedRead) {
 	}
 	switch {
 	case r.Kind == api.Release_HUNG:
-		m.submissions.Lose(row, r.Reason)
+		m.submissions.TimeOut(row, r.Reason)
 	case r.Kind == api.Release_FAIL && m.fail(row, api.Errorf(api.Error_FAILED, "%s", r.Reason)):
 	default:
 		m.submissions.Retry(row, r.Reason, int64(r.RetryAfterMs))
@@ -192,6 +192,8 @@ func (m *Machine) steer(r *api.SteerRequest) *wire.Reply {
 	case api.SteerRequest_RETRY:
 		if row.State == api.Submission_PARKED {
 			m.submissions.Unpark(row)
+		} else {
+			m.submissions.Hasten(row)
 		}
 	}
 	return &wire.Reply{Submission: m.submissions.Describe(row)}

@@ -252,6 +252,7 @@ func (d *session) answer(key attemptKey, t *openAttempt, call *gateway.Call, res
 			}
 		})
 		defer overdue.Stop()
+		defer t.WatchForStall()()
 	}
 	first(t.Answer(d.ctx, call))
 }
@@ -283,6 +284,7 @@ func (d *session) commit(r *api.CommitRequest) (*api.CommitResponse, error) {
 		}
 	}
 	asked := d.Recorder.Now()
+	defer t.WatchForStall()()
 	response, err := t.Commit(d.ctx, r)
 	if response != nil && t.Asked() {
 		t.seen.Discount(asked)

@@ -95,7 +95,7 @@ const (
 	Retry    // it had no effect and never will, but another request may
 	Mismatch // the record Key is at another Version, or holds another Value
 	NotSeen  // a Lookup found nothing, so far
-	Failed   // a read got neither a result nor a refusal, and asking again would not help
+	Failed   // a read got neither a result nor a refusal, and its caller should hear of that at once
 )
 
 // Answer is the fate of one request. Nothing in it holds a secret.
@@ -113,6 +113,8 @@ type Answer struct {
 	// Particular says that the service is up, and that a Retry or a NoAnswer is its reply to this
 	// very request, such as a mail server's 450 for one recipient. Other failures may be an outage.
 	Particular bool
+	// Raised says that a read has Failed with an error of the tool's own code, as it also does in an outage behind that.
+	Raised bool
 	// NotSent says that no byte of a Retry left the gateway, so that not even a proxy can have passed it on.
 	NotSent bool
 

@@ -146,7 +146,9 @@ func (c *Relay) Read(ctx context.Context, call *catalog.Call) (*wire.Result, []*
 	case failure != nil:
 		return nil, e.waits, failure
 	case answer.Kind == driver.Failed:
-		return nil, e.waits, e.failed(false, "%s", answer.Reason)
+		failure = e.failed(false, "%s", answer.Reason)
+		failure.Raised = answer.Raised
+		return nil, e.waits, failure
 	case answer.Kind == driver.Done && len(answer.Value) == 0:
 		return nil, e.waits, e.failed(false, "its answer is longer than max_answer, %d bytes", e.service.MaxAnswer)
 	}

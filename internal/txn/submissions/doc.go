@@ -11,7 +11,7 @@
 //
 // A submission's states, with the methods that lead to each:
 //
-//	WAITING            for its due time and a worker              Add, Resume, Retry, Lose, Answer, Unpark
+//	WAITING            for its due time and a worker              Add, Resume, Retry, Lose, TimeOut, Answer, Unpark
 //	RUNNING            under a grant                              Dispatch
 //	AWAITING_APPROVAL  its seal waits for a person                AwaitApproval
 //	APPROVED           its seal is being decided, with no worker  Approve

@@ -27,18 +27,13 @@ func (s *Table) requeue(row *Row, afterMs int64, change func()) {
 
 // Retry has a submission run again, after an attempt that failed for a reason that may pass.
 //
-// That is without limit, unless the attempts make reversible calls. A workflow that charges, and then
-// finds its next service down for good, would charge and refund its customer every two seconds for ever.
+// That is without limit, since an outage may last for any time. But a workflow that charges, and then finds its next
+// service down, must not charge and refund its customer every two seconds, so its pause keeps growing.
 func (s *Table) Retry(row *Row, reason string, afterMs int64) {
-	if row.Compensated >= parkAfterCompensated {
-		s.move(row, api.Submission_PARKED, func() {
-			row.Reason = fmt.Sprintf("%d of its attempts have made reversible calls, which were undone. The last: %s", row.Compensated, reason)
-		})
-		return
-	}
 	pause := min(int64(firstRetryMs)<<min(row.Retries, 20), maxRetryMs)
 	if row.Compensated > slowAfterCompensated {
-		pause = min(int64(maxRetryMs)<<(row.Compensated-slowAfterCompensated), maxSlowRetryMs)
+		n := int64(min(row.Compensated-slowAfterCompensated, 1000))
+		pause = min(maxRetryMs*n*n, maxSlowRetryMs)
 	}
 	// The jitter is a hash of the submission's position, since every replica must draw the same.
 	s.requeue(row, afterMs+pause/2+int64(row.Born*2654435761%uint64(pause/2)), func() {
@@ -49,6 +44,18 @@ func (s *Table) Retry(row *Row, reason string, afterMs int64) {
 
 // Lose counts an attempt whose worker died or hung. The workflow may be the cause, so it is not run for ever.
 func (s *Table) Lose(row *Row, reason string) { s.lose(row, reason, "may be what stops its workers") }
+
+// TimeOut ends the grant of a submission whose attempt has run out of time. That is a loss, unless it was being kept waiting.
+func (s *Table) TimeOut(row *Row, reason string) {
+	if row.Stalled {
+		s.Retry(row, reason+", while it waited for a service or another workflow", 0)
+	} else {
+		s.Lose(row, reason)
+	}
+}
+
+// SetStalled takes a gateway's word on whether a running submission is being kept waiting.
+func (s *Table) SetStalled(row *Row, stalled bool) { s.rows.Edit(row.Workflow).Stalled = stalled }
 
 // LoseToRecurrence counts an attempt that ended in a way in which all the next ones may end too.
 func (s *Table) LoseToRecurrence(row *Row, reason string) { s.lose(row, reason, "makes no progress") }
@@ -104,6 +111,13 @@ func (s *Table) Park(row *Row, reason string) {
 // Unpark takes an operator's word that a parked submission may run.
 func (s *Table) Unpark(row *Row) {
 	s.requeue(row, 0, func() { row.Lost, row.Retries, row.Outrun, row.Compensated, row.WastedAnswers = 0, 0, 0, 0, 0 })
+}
+
+// Hasten takes an operator's word that a submission which has been slowed down may run now.
+func (s *Table) Hasten(row *Row) {
+	if row.State == api.Submission_WAITING && row.Compensated > slowAfterCompensated {
+		s.requeue(row, 1, func() { row.Retries, row.Compensated = 0, 0 })
+	}
 }
 
 // ParkDue parks every submission whose time has come.

@@ -27,11 +27,9 @@ const (
 	maxRetryMs  = 2000
 	firstLossMs = 1000
 
-	// Once so many attempts have been compensated, the pause grows to maxSlowRetryMs, and then the workflow
-	// is parked. That takes a quarter of an hour at least, and so outlasts most outages.
+	// Once so many attempts have been compensated, the pause grows to maxSlowRetryMs, which takes about ten hours.
 	slowAfterCompensated = 10
-	parkAfterCompensated = 30
-	maxSlowRetryMs       = 120_000
+	maxSlowRetryMs       = 3_600_000
 )
 
 // Row is one submission.
@@ -173,7 +171,7 @@ func (s *Table) End(workflow string, outcome *api.Outcome) {
 func (s *Table) move(row *Row, state api.Submission_State, change func()) {
 	s.rows.Edit(row.Workflow)
 	s.unindex(row)
-	row.State, row.Grant, row.Lease, row.Question = state, 0, 0, nil
+	row.State, row.Grant, row.Lease, row.Question, row.Stalled = state, 0, 0, nil, false
 	change()
 	s.index(row)
 	if needsPerson(row) {

@@ -1,6 +1,7 @@
 """Agents inside an app's workflows, with its functions as their tools. See test_agents.py for scripts."""
 
 import itertools
+import os
 import threading
 
 import agents
@@ -175,3 +176,25 @@ def test_a_function_that_returns_an_object_is_not_taken_for_a_replaced_result(ap
     model = ScriptedModel([[function_call("count", '{"amount": 2}', call_id="1")], agents_output("Two.")])
     app.run(lambda: runner.run_sync(agents.Agent(name="clerk", model=model, tools=[count]), "Add.").final_output)
     assert count_of(app, add) == 2
+
+
+def test_a_submitted_agent_is_shown_a_read_functions_error_and_code_outlives_it():
+    app = sluice.App(os.environ["FUNCTIONS_GATEWAYS"], connect_timeout=MAX_WAIT_SECONDS)
+    shown, runs = [], itertools.count(1)
+
+    @app.read
+    def track_parcel(parcel: str) -> int:
+        """Finds a parcel."""
+        if parcel != "3":
+            raise ConnectionResetError(f"no answer about {parcel}")
+        return 3
+
+    @app.workflow
+    def find_parcel() -> int:
+        model = pydantic_model([[("track_parcel", {"parcel": "x"})], "Not found."], shown)
+        Agent(model, tools=[track_parcel], capabilities=[Recorded()]).run_sync("Find it.")
+        return track_parcel(str(next(runs)))
+
+    with app:
+        assert find_parcel.start().result(MAX_WAIT_SECONDS) == 3
+    assert "no answer about x" in str(shown)

@@ -217,7 +217,8 @@ function exactly(text: string, parsed: unknown): unknown {
 }
 
 function refusalOf(agents: Agents, error: unknown): Refusal {
-  if (error instanceof CallError && error.cause.retryable) agents.run.abort(error); // nothing a model can mend, so the workflow is tried again
+  // Nothing that a model can mend, so the workflow is tried again.
+  if (error instanceof CallError && error.cause.retryable && !error.cause.raised) agents.run.abort(error);
   const message = `${describe(error)}. The call changed nothing.`;
   if (error instanceof RefusedError) return new Refusal(message, error.status || undefined, error.body ?? undefined);
   if (error instanceof Refused) return new Refusal(message, undefined, error.data ?? undefined);

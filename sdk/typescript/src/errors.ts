@@ -13,6 +13,8 @@ export class SluiceError extends Error {
     /** Another attempt may succeed. */
     readonly retryable = false,
     readonly retryAfterMs = 0,
+    /** A tool's own code has failed, which may be an outage, a bug, or a mistake in its arguments. */
+    readonly raised = false,
   ) {
     super(message);
   }
@@ -159,7 +161,7 @@ export function causeOf(error: unknown): SluiceError | undefined {
 
 export function fromWire(e: WireError | undefined): SluiceError {
   if (!e) return new SluiceError("CODE_UNSPECIFIED", "the gateway's response does not fit the request");
-  return new SluiceError((Error_Code[e.code] ?? "CODE_UNSPECIFIED") as Code, e.message, e.retryable, e.retryAfterMs);
+  return new SluiceError((Error_Code[e.code] ?? "CODE_UNSPECIFIED") as Code, e.message, e.retryable, e.retryAfterMs, e.raised);
 }
 
 export function describe(error: unknown): string {

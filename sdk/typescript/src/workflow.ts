@@ -179,6 +179,7 @@ async function runBranch(job: Job, context: Context, branch: number): Promise<En
     const ending = await runAttempt(job, context, { id: job.assignment?.attempt ?? randomInt(1, 2 ** 32), branch, number: job.assignment?.given.start ?? number });
     ending.repairs = repairs += ending.repairs;
     const cause = causeOf(ending.failure?.error);
+    if (cause?.raised) return ending; // another attempt at once would wait for that call, and hide its error
     if (!cause?.retryable || inDoubt(ending) || number >= (job.maxAttempts || defaultMaxAttempts)) return ending;
     const backoffMs = Math.min(firstBackoffMs * 2 ** (number - 1), maxBackoffMs);
     if (!(await context.sleep(cause.retryAfterMs + jitter(backoffMs)))) return ending;

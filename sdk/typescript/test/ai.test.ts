@@ -244,3 +244,20 @@ test("an agent that is not recorded changes nothing through a tool of its own, w
   await app.run(() => generate(recorded(settings(scripted([["pay", {}]], "Paid."), { tools }))));
   await order.settlesAs("charge()");
 });
+
+test("a submitted agent is shown a read function's error, and code outlives it", async (t) => {
+  const app = new App({ gateways: process.env.GATEWAYS!.split(","), signal: AbortSignal.timeout(120_000) });
+  t.after(() => app.stop());
+  const track = app.read("track_parcel", z.object({ parcel: z.string() }), ({ parcel }) => {
+    if (parcel !== "3") throw new Error(`no answer about ${parcel}`);
+    return 3;
+  });
+  const model = scripted([["track_parcel", { parcel: "x" }]], "Not found.");
+  let runs = 0;
+  const find = app.workflow(`w${randomUUID().replaceAll("-", "")}`, z.void(), async () => {
+    if (++runs === 1) await generate(recorded(settings(model, { tools: tools(track) })));
+    return track({ parcel: String(runs) });
+  });
+  assert.equal(await (await find.start()).result(AbortSignal.timeout(120_000)), 3);
+  assert.match(JSON.stringify(model.doGenerateCalls[1].prompt), /no answer about x/);
+});

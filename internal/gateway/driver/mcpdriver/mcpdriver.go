@@ -90,7 +90,7 @@ func (d *Driver) failed(call *driver.Call, err error) driver.Answer {
 	if call.Request().Refused.Match(http.StatusOK, body) != nil {
 		answer.Kind = driver.Refused
 	} else if call.Tool.Tier == catalog.Read {
-		answer.Kind = driver.Failed
+		answer.Kind, answer.Raised = driver.Failed, true
 	}
 	return answer
 }
@@ -116,7 +116,7 @@ func (d *Driver) answer(call *driver.Call, result *mcp.CallToolResult, value []b
 	if refused && !done {
 		answer.Kind = driver.Refused
 	} else if failed && call.Tool.Tier == catalog.Read {
-		answer.Kind = driver.Failed
+		answer.Kind, answer.Raised = driver.Failed, result.IsError
 	}
 	value = d.secrets.Hide(value)
 	answer.Value, answer.Particular = d.bounded(value), true

@@ -31,7 +31,7 @@ func answerOf(r *api.Return, tool *catalog.Tool) driver.Answer {
 	case r.Invocation == 0: // the gateway's own word that the worker did not answer
 		answer.MayComeLater = r == gatewayLost
 	case tool.Tier == catalog.Read:
-		answer.Kind = driver.Failed
+		answer.Kind, answer.Raised = driver.Failed, true
 	default:
 		answer.Particular = true
 	}

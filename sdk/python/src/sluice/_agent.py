@@ -364,7 +364,7 @@ class AgentRun:
                 value = await body()
                 use.result = (describe_answer(value) if isinstance(value, Placeholder) else value,)
         except (Refused, RefusedError, CallError, BadKey) as error:
-            if isinstance(error, CallError) and error.retryable:
+            if isinstance(error, CallError) and error.retryable and not error.raised:
                 with self.unwinding():
                     self.tx.abort(error)
             self.check()
@@ -426,7 +426,7 @@ class AgentRun:
             try:
                 return describe_answer(await call._result(style))
             except CallError as error:
-                if error.retryable:
+                if error.retryable and not error.raised:
                     self.tx.abort(error)  # nothing a model can mend, so the workflow is tried again
                 raise
 

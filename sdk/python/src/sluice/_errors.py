@@ -42,6 +42,9 @@ class Code(IntEnum):
 class SluiceError(Exception):
     """The base of every error here. `retry_after` is in seconds."""
 
+    raised = False
+    """A tool's own code has failed, which may be an outage, a bug, or a mistake in its arguments."""
+
     def __init__(self, message: str, code: Code = Code.UNSPECIFIED, retryable: bool = False, retry_after: float = 0):
         super().__init__(message)
         self.code, self.retryable, self.retry_after = code, retryable, retry_after
@@ -50,6 +53,7 @@ class SluiceError(Exception):
         self.__cause__ = cause
         if isinstance(cause, SluiceError):
             self.code, self.retryable, self.retry_after = cause.code, cause.retryable, cause.retry_after
+            self.raised = cause.raised
 
 
 class ClosedError(SluiceError):
@@ -151,7 +155,9 @@ class CommittedError(SluiceError):
 
 def from_wire(error: pb.Error) -> SluiceError:
     message = error.message or "the gateway's response does not fit the request"
-    return SluiceError(message, Code(error.code), error.retryable, error.retry_after_ms / 1000)
+    failure = SluiceError(message, Code(error.code), error.retryable, error.retry_after_ms / 1000)
+    failure.raised = error.raised
+    return failure
 
 
 def retry_after(error: BaseException | None) -> float | None:

@@ -111,6 +111,8 @@ class Workflow:
                 self._committed = ending.outcome
                 self._stop(SluiceError("another attempt of it has committed"))
             after = retry_after(ending.error)
+            if isinstance(ending.error, SluiceError) and ending.error.raised:
+                break  # another attempt at once would wait for that call, and hide its error
             if after is None or number >= (self._options.get("max_attempts") or DEFAULT_MAX_ATTEMPTS):
                 break
             await self._style.wait(self._stopped, min(after + jitter(backoff), self._give_up_at - time.monotonic()))
