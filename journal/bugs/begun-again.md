@@ -19,4 +19,9 @@ A peek can be stale, so a seal also lists the calls that its gateway knows, and 
 
 ## Cost
 
-New fields in `Seal` and `Reply`, which a replica ignores below level 3.
+New fields in `Seal` and `Reply`, which are not sent below level 3.
+
+## The attempt to break it
+
+The fix was read, and no way round it was found. But gateways sent `Seal.dropped` at level 2, where replicas of two builds store a seal that waits, and one of them does not know that field.
+It is now sent only from level 3, which `TestNothingNewIsSentToTheLogBelowLevelThree` checks.

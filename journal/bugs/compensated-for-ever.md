@@ -10,13 +10,18 @@ Only attempts that lost their worker or their time were counted.
 
 ## Fix
 
-From level 3, a submission counts the attempts whose reversible calls had to be undone. After ten its pause grows to two minutes, and at thirty it is parked, and not failed.
-A workflow whose attempts change nothing is still retried without limit. [docs/errors.md](../../docs/errors.md) has every ending.
+From level 3, a submission counts the attempts whose reversible calls had to be undone. After ten its pause grows with the square of their number, up to an hour. `sluice submissions retry` ends that pause.
+It is not parked, since an outage must be retried without limit. Endings that are known to make no progress do park it, after five. [docs/errors.md](../../docs/errors.md) has every ending.
 
 ## Tests
 
-`TestASubmissionThatKeepsBeingCompensatedIsSlowedAndThenParked` and `TestASubmissionThatChangesNothingIsRetriedWithoutLimit` in `internal/txn`.
+`TestASubmissionThatKeepsBeingCompensatedIsSlowedAndNeverParked`, `TestAnOperatorCanHastenASubmissionThatHasBeenSlowed` and `TestASubmissionThatChangesNothingIsRetriedWithoutLimit` in `internal/txn`.
 
 ## Cost
 
-An outage of over a quarter of an hour can park such workflows, which an operator must then retry. After a shorter one they may start up to two minutes late.
+Such a workflow may start about a minute after an outage of a minute has ended, and up to an hour after one of ten hours. Each attempt still makes and undoes its calls: about 70 times in the first day of an outage.
+
+## The attempt to break it
+
+The first fix parked the workflow at its thirtieth attempt, so an outage of a quarter of an hour broke the promise of retries without limit. That was replaced by the growing pause, and its test now expects no parking.
+To make no call at all during an outage, Sluice would have to know beforehand which service the next run will need, so that was not attempted.

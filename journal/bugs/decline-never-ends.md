@@ -20,3 +20,8 @@ An attempt whose answers do differ on every pass, or that its decider finds stal
 ## Cost
 
 Such a call is refused three times before its workflow fails.
+
+## The attempt to break it
+
+Declines were run whose reads lie under their own calls, with fresh request ids and with ids that the service gives. What they found is in [decline-under-own-call](decline-under-own-call.md).
+Gateways sent `Abort.may_recur` at level 2 as well, and now do not.

@@ -14,12 +14,17 @@ To repeat the read, the gateway undoes the later calls and makes them again. The
 When the gateway makes a declining run's calls again, only each yes or no must be the same. The first answers were true when the pass began, since their calls then had their resources, and the reads are checked on both sides of that moment.
 If anything else needs a repair, the function is told of these answers too.
 
-A later call that the service refuses once its earlier id is gone still needs a repair on each pass. Such a workflow is parked after five attempts.
+Once an earlier call has got another id, a later yes may also become a no, since the repeated call names an id that is gone. An entry on an account may not.
 
 ## Tests
 
-`TestADeclineEndsThoughItsReadLiesUnderACallWithAFreshRequestID` in `internal/gateway`, and the trial `shapes` of the outside check.
+`TestADeclineEndsThoughItsReadLiesUnderACallWithAFreshRequestID` and `TestADeclineEndsThoughALaterCallIsRefusedOnceAnEarlierIDIsGone` in `internal/gateway`, and the trial `shapes` of the outside check.
 
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A workflow was run that reads, opens an order, adds a line under its id, and gives up after a refused charge. The order book refused the repeated line, so the decline ended as `OVERLOADED`. That is mended above.
+The same test changes the read between two passes, and the function is then run again on the new value.

@@ -20,3 +20,8 @@ A gateway keeps an attempt alive while its call or its commit waits for a servic
 ## Cost
 
 An attempt that waits for a service now holds others up until that call fails or its deadline comes, and not for `idle` at most.
+
+## The attempt to break it
+
+The changed tests were read, and are as strict. `absent_callers` differs only in its words, the stub's new `Send` drops what that test does not look at, and the dead caller's test has the same assertions and has lost its retry.
+Running an attempt that waits for a service up to its deadline showed [outage-parks-submission](outage-parks-submission.md).

@@ -13,15 +13,15 @@ The new debit replaced the old one, and so undid all later calls. Their answers 
 - No answer to a reversible call is order independent. So all three SDKs, unchanged, send every such call once a run differs from the last.
 - A replacement that comes late does not undo later calls that its own run has asked for.
 - Eight repairs in a row that no other workflow, program or person has caused abort the attempt (`gateway/futile.go`). A hold that is too old by the end of every run was a second such loop. A submitted workflow counts that as a lost attempt.
-- A submitted workflow whose attempts keep ending with calls to undo is slowed after ten, and parked after thirty.
+- A submitted workflow whose attempts keep ending with calls to undo is [slowed](compensated-for-ever.md) after ten.
 
 We did not have the review make the missing calls. A call that returns a new id would then change its answer in every run.
 
 ## Tests
 
-`TestRepairNeverEnds` in `internal/lab/repro`, the scenario `repair-with-a-fresh-request-id`, which all three SDKs play, `internal/gateway/futile_test.go`, `TestALateReplacementDoesNotUndoALaterCallThatItsRunHasAskedFor`, and `TestASubmissionThatKeepsBeingCompensatedIsSlowedAndThenParked`.
+`TestRepairNeverEnds` in `internal/lab/repro`, the scenario `repair-with-a-fresh-request-id`, which all three SDKs play, `internal/gateway/futile_test.go`, `TestALateReplacementDoesNotUndoALaterCallThatItsRunHasAskedFor`, and `TestASubmissionThatKeepsBeingCompensatedIsSlowedAndNeverParked`.
 The simulator's seeds from 4·10^12 on have such ids, and fail if any attempt meets the bound.
 
 ## Cost
 
-A repair that differs from its last run pays a round trip to the gateway for each later reversible call. A submitted workflow that makes reversible calls is parked by an outage of over a quarter of an hour, and may start up to two minutes after a shorter one has ended. `SubmissionRow` and `Abort` each have a new field, which count from level 3.
+A repair that differs from its last run pays a round trip to the gateway for each later reversible call. `SubmissionRow` and `Abort` each have a new field, which count from level 3.

@@ -20,3 +20,8 @@ Three tests in `internal/node/known_limits_test.go`, and two in `internal/gatewa
 ## Cost
 
 An invalid call takes a logged query, and is not answered while there is no leader.
+
+## The attempt to break it
+
+This was only read. `Query.version_only` is sent at level 2 too, which is safe: it changes a reply and no state, and the gateway takes either form of that reply.
+`TestACallIsNotRunAgainOnceALateAnswerHasSettledIt` is stricter without its wait, since its call must now find a tool that was declared a moment ago.
