@@ -4803,11 +4803,14 @@ func (x *ListSubmissionsResponse) GetSubmissions() []*Submission {
 
 // Error is also attached to a gRPC status as a detail, and is the body of an HTTP error.
 type Error struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          Error_Code             `protobuf:"varint,1,opt,name=code,proto3,enum=sluice.v1.Error_Code" json:"code,omitempty"`
-	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Retryable     bool                   `protobuf:"varint,3,opt,name=retryable,proto3" json:"retryable,omitempty"` // another attempt may succeed
-	RetryAfterMs  uint32                 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Code         Error_Code             `protobuf:"varint,1,opt,name=code,proto3,enum=sluice.v1.Error_Code" json:"code,omitempty"`
+	Message      string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Retryable    bool                   `protobuf:"varint,3,opt,name=retryable,proto3" json:"retryable,omitempty"` // another attempt may succeed
+	RetryAfterMs uint32                 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// A tool's own code has raised an error, which may be an outage, a bug, or a mistake in the arguments. Even if it is
+	// retryable, show it to the model that made the call, and leave the retry of a workflow that is run directly to its caller.
+	Raised        bool `protobuf:"varint,5,opt,name=raised,proto3" json:"raised,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4868,6 +4871,13 @@ func (x *Error) GetRetryAfterMs() uint32 {
 		return x.RetryAfterMs
 	}
 	return 0
+}
+
+func (x *Error) GetRaised() bool {
+	if x != nil {
+		return x.Raised
+	}
+	return false
 }
 
 type ListToolsRequest struct {
@@ -9049,12 +9059,13 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x121\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x1b.sluice.v1.Submission.StateR\x05state\"R\n" +
 	"\x17ListSubmissionsResponse\x127\n" +
-	"\vsubmissions\x18\x01 \x03(\v2\x15.sluice.v1.SubmissionR\vsubmissions\"\xe5\x03\n" +
+	"\vsubmissions\x18\x01 \x03(\v2\x15.sluice.v1.SubmissionR\vsubmissions\"\xfd\x03\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.sluice.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
 	"\tretryable\x18\x03 \x01(\bR\tretryable\x12$\n" +
-	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\xd2\x02\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x16\n" +
+	"\x06raised\x18\x05 \x01(\bR\x06raised\"\xd2\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\x10\n" +

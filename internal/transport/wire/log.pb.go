@@ -4120,7 +4120,8 @@ func (x *Refusal) GetWorkflow() string {
 // KeepAlive says that an attempt is making calls that need no logging, or that its unary caller has gone or is back.
 type KeepAlive struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Absent        bool                   `protobuf:"varint,1,opt,name=absent,proto3" json:"absent,omitempty"` // the caller has shown no sign of life for the idle limit
+	Absent        bool                   `protobuf:"varint,1,opt,name=absent,proto3" json:"absent,omitempty"`     // the caller has shown no sign of life for the idle limit
+	Stalled       bool                   `protobuf:"varint,810,opt,name=stalled,proto3" json:"stalled,omitempty"` // under a grant: see gateway/stall.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4158,6 +4159,13 @@ func (*KeepAlive) Descriptor() ([]byte, []int) {
 func (x *KeepAlive) GetAbsent() bool {
 	if x != nil {
 		return x.Absent
+	}
+	return false
+}
+
+func (x *KeepAlive) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
 	}
 	return false
 }
@@ -8195,9 +8203,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\fread_digests\x18\xe7\x01 \x03(\fR\vreadDigests\";\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05bound\x18\x01 \x01(\tR\x05bound\x12\x1a\n" +
-	"\bworkflow\x18\x02 \x01(\tR\bworkflow\"#\n" +
+	"\bworkflow\x18\x02 \x01(\tR\bworkflow\">\n" +
 	"\tKeepAlive\x12\x16\n" +
-	"\x06absent\x18\x01 \x01(\bR\x06absent\"e\n" +
+	"\x06absent\x18\x01 \x01(\bR\x06absent\x12\x19\n" +
+	"\astalled\x18\xaa\x06 \x01(\bR\astalled\"e\n" +
 	"\x05Abort\x12(\n" +
 	"\x06reason\x18\x01 \x01(\v2\x10.sluice.v1.ErrorR\x06reason\x12\x14\n" +
 	"\x05tools\x18\x02 \x01(\fR\x05tools\x12\x1c\n" +
