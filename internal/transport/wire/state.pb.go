@@ -674,6 +674,7 @@ type SubmissionRow struct {
 	FurthestProgress uint32                 `protobuf:"varint,415,opt,name=furthest_progress,json=furthestProgress,proto3" json:"furthest_progress,omitempty"` // the most at any pause
 	WastedAnswers    uint32                 `protobuf:"varint,416,opt,name=wasted_answers,json=wastedAnswers,proto3" json:"wasted_answers,omitempty"`          // the answers since then after which it made refused calls again, and got no further
 	Compensated      uint32                 `protobuf:"varint,810,opt,name=compensated,proto3" json:"compensated,omitempty"`                                   // its attempts whose reversible calls had to be undone at their end
+	Stalled          bool                   `protobuf:"varint,811,opt,name=stalled,proto3" json:"stalled,omitempty"`                                           // as in the last KeepAlive under its present grant
 	Starts           uint32                 `protobuf:"varint,11,opt,name=starts,proto3" json:"starts,omitempty"`
 	Lost             uint32                 `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
 	Retries          uint32                 `protobuf:"varint,13,opt,name=retries,proto3" json:"retries,omitempty"` // in a row
@@ -863,6 +864,13 @@ func (x *SubmissionRow) GetCompensated() uint32 {
 		return x.Compensated
 	}
 	return 0
+}
+
+func (x *SubmissionRow) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 func (x *SubmissionRow) GetStarts() uint32 {
@@ -3595,7 +3603,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"resumed_at\x18\x9a\x03 \x01(\x04R\tresumedAt\x12&\n" +
 	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x12(\n" +
 	"\x0frefusal_digests\x18\x9c\x03 \x03(\x06R\x0erefusalDigests\x12)\n" +
-	"\x10repeats_in_place\x18\x9d\x03 \x01(\bR\x0erepeatsInPlace\"\xcd\a\n" +
+	"\x10repeats_in_place\x18\x9d\x03 \x01(\bR\x0erepeatsInPlace\"\xe8\a\n" +
 	"\rSubmissionRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12#\n" +
 	"\rdue_before_ms\x18\xcd\x06 \x01(\x03R\vdueBeforeMs\x12\x1d\n" +
@@ -3620,7 +3628,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\bprogress\x18\x9e\x03 \x01(\rR\bprogress\x12,\n" +
 	"\x11furthest_progress\x18\x9f\x03 \x01(\rR\x10furthestProgress\x12&\n" +
 	"\x0ewasted_answers\x18\xa0\x03 \x01(\rR\rwastedAnswers\x12!\n" +
-	"\vcompensated\x18\xaa\x06 \x01(\rR\vcompensated\x12\x16\n" +
+	"\vcompensated\x18\xaa\x06 \x01(\rR\vcompensated\x12\x19\n" +
+	"\astalled\x18\xab\x06 \x01(\bR\astalled\x12\x16\n" +
 	"\x06starts\x18\v \x01(\rR\x06starts\x12\x12\n" +
 	"\x04lost\x18\f \x01(\rR\x04lost\x12\x18\n" +
 	"\aretries\x18\r \x01(\rR\aretries\x12\x16\n" +

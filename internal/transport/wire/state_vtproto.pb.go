@@ -664,6 +664,18 @@ func (m *SubmissionRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.Stalled {
+		i--
+		if m.Stalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Compensated != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Compensated))
 		i--
@@ -3605,6 +3617,9 @@ func (m *SubmissionRow) SizeVT() (n int) {
 	}
 	if m.Compensated != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Compensated))
+	}
+	if m.Stalled {
+		n += 3
 	}
 	if m.DueSetMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DueSetMs))
@@ -6774,6 +6789,26 @@ func (m *SubmissionRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 811:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stalled = bool(v != 0)
 		case 840:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DueSetMs", wireType)
