@@ -18,6 +18,7 @@ In all three SDKs, and so in the MCP server, an attempt that is given up always 
 
 Five scripted tests in `client` pinned that no abort follows a commit. They now expect the abort, and what the caller is told is unchanged: `TestWorkflowsFailWhileEveryGatewayRefusesTheToken`,
 `TestAnUnansweredCommitIsSettledEvenAfterTheLeaseIsLost`, `TestAnUnansweredCommitIsNeverCalledAborted`, `TestABranchThatHearsOfItsOwnWinSecondHandStillWins` and `TestOneBranchInDoubtPutsTheWorkflowInDoubt`.
+One test in TypeScript's `client.test.ts` pinned that such a commit goes on. Its caller is still told that the outcome is unknown, and it now expects an abort, with no write and no effect.
 
 ## Cost
 

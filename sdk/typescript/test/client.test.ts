@@ -89,7 +89,7 @@ test("a signal aborts the workflow, and its function cannot commit by ignoring t
   await expectEffects("signal", ["charge()", "refund()"]);
 });
 
-test("a commit that is left unanswered is unknown, and goes on to commit", async () => {
+test("a commit that is left unanswered is unknown, and is withdrawn if it is still waiting", async () => {
   const [begun, released] = [new Latch(), new Latch()];
   const older = client.run({ id: "doubt/older", scope: ["stock/doubt"] }, () => (begun.set(), released.promise));
   await begun.promise;
@@ -101,10 +101,13 @@ test("a commit that is left unanswered is unknown, and goes on to commit", async
     return "booked";
   });
   await assert.rejects(younger, UnknownOutcomeError);
+  const state = async () => (await client.outcome("doubt")).state;
+  for (const deadline = Date.now() + timeoutMs; (await state()) !== "ABORTED" && Date.now() < deadline; ) await sleep(10);
   released.set();
   await older;
-  await expectEffects("doubt", ["book()"]);
-  assert.equal((await client.outcome("doubt")).result, "booked");
+  assert.equal(await state(), "ABORTED");
+  assert.equal((await client.run({ id: "doubt/later" }, (tx) => tx.call("get", { key: "doubt" }))).value, 10);
+  await expectEffects("doubt", []);
 });
 
 test("close ends open workflows and later ones", async () => {
