@@ -37,7 +37,15 @@ func TestATableThatStopsBeingPlain(t *testing.T) {
 		"a partial index":                 "CREATE INDEX ON plain (n) WHERE enters(n)",
 		"an exclusion constraint":         "ALTER TABLE plain ADD EXCLUDE (n WITH =) WHERE (enters(n))",
 		"a generated column":              "ALTER TABLE plain ADD note bool GENERATED ALWAYS AS (enters(n)) STORED",
-		"a domain":                        "CREATE DOMAIN amount int CHECK (enters(VALUE)); ALTER TABLE plain ALTER n TYPE amount",
+		"an array of a domain":            "CREATE DOMAIN mark int CHECK (enters(VALUE)); ALTER TABLE plain ADD marks mark[]; ALTER TABLE plain ALTER marks SET DEFAULT ARRAY[1]",
+		"a domain's default":              "CREATE DOMAIN mark bool DEFAULT " + enterSQL + "; ALTER TABLE plain ADD note mark",
+		"an inherited check":              "CREATE TABLE parent (); ALTER TABLE plain INHERIT parent; ALTER TABLE parent ADD CHECK (" + enterSQL + ")",
+		"a query in a default":            "ALTER TABLE plain ADD note text; ALTER TABLE plain ALTER note SET DEFAULT query_to_xml('SELECT enters(1)', true, true, '')",
+		"an operator class": `CREATE FUNCTION order_of(int, int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT btint4cmp($1, $2) * enters($1)::int';
+			CREATE OPERATOR CLASS entering FOR TYPE int USING btree AS OPERATOR 1 <, OPERATOR 3 =, FUNCTION 1 order_of(int, int);
+			CREATE INDEX ON plain (n entering)`,
+		"a trigger's condition": "CREATE TRIGGER t BEFORE INSERT ON plain FOR EACH ROW WHEN (NOT enters(new.n)) EXECUTE FUNCTION suppress_redundant_updates_trigger()",
+		"a domain":              "CREATE DOMAIN amount int CHECK (enters(VALUE)); ALTER TABLE plain ALTER n TYPE amount",
 		"a parent's partition key": `CREATE TABLE parent (k text, n int) PARTITION BY LIST (enters(n));
 			ALTER TABLE parent ATTACH PARTITION plain FOR VALUES IN (true)`,
 	} {

@@ -27,7 +27,17 @@ func TestEdgesOfTheLane(t *testing.T) {
 		"a partition that becomes unlogged is noticed":       partitionBecomesUnlogged,
 		"a citext key outside the search path finds its row": citextElsewhere,
 		"a workflow's search path does not move its records": pathWithinAnIntent,
+		"nor does it change their types":                     typesUnderAnotherPath,
 		"a table is followed into another schema":            tableChangesSchema,
+		"a check's notifications are not merged":             notifications("ALTER TABLE stock ADD CHECK (" + tellSQL + ") NOT VALID"),
+		"nor are those of a check's function": notifications("CREATE FUNCTION tell() RETURNS bool LANGUAGE sql AS $$ SELECT " + tellSQL +
+			" $$; ALTER TABLE stock ADD CHECK (tell()) NOT VALID"),
+		"nor a domain's": notifications("CREATE DOMAIN told int CHECK (" + tellSQL + "); ALTER TABLE stock ALTER n TYPE told"),
+		"nor those of a trigger's condition": notifications("CREATE TRIGGER tell BEFORE UPDATE ON stock FOR EACH ROW WHEN (" + tellSQL +
+			") EXECUTE FUNCTION suppress_redundant_updates_trigger()"),
+		"nor those of a foreign key's action": notifications(followerSchema + trigger("tell", "AFTER UPDATE ON follower", "NOTIFY labels")),
+		"nor a default's":                     notificationsOfInserts("ALTER TABLE stock ADD told bool; ALTER TABLE stock ALTER told SET DEFAULT " + tellSQL),
+		"nor those of a domain's default":     notificationsOfInserts("CREATE DOMAIN told bool DEFAULT " + tellSQL + "; ALTER TABLE stock ADD told told"),
 	})
 }
 
@@ -41,6 +51,8 @@ func TestEdgesOutsideTheLane(t *testing.T) {
 		"a password is taken out of a result":          passwordInResult,
 		"another try is not granted for ever":          askedAgainForEver,
 		"but it is granted":                            askedAgainThrice,
+		"a read gets it after 40001":                   readAskedAgain("40001"),
+		"and after 55P03":                              readAskedAgain("55P03"),
 		"the clock is told from a row that is changed": clockOrBusyRow,
 		"a closed lane takes no intent":                closedLane,
 		"a frozen relay does not keep its lane open":   closedUnderFrozenRelay,
@@ -88,7 +100,20 @@ func absentAfterEarlierDelete(l *lab) {
 	l.wantRecord("stock/a", `{"n":1}`)
 }
 
+const tellSQL = "pg_notify('labels', '')::text = ''"
+
+const followerSchema = `UPDATE stock SET n = 0 WHERE k = 'b'; ALTER TABLE stock ADD UNIQUE (n);
+	CREATE TABLE follower (n int REFERENCES stock (n) ON UPDATE CASCADE); INSERT INTO follower SELECT n FROM stock;`
+
 func notifications(notifier string) func(*lab) {
+	return threeNotifications(notifier, func(l *lab, _ string) steps { return steps{l.add("stock/a", 1)} })
+}
+
+func notificationsOfInserts(notifier string) func(*lab) {
+	return threeNotifications(notifier, func(l *lab, key string) steps { return steps{l.put("stock/"+key, `{"n":1}`)} })
+}
+
+func threeNotifications(notifier string, intent func(l *lab, key string) steps) func(*lab) {
 	return func(l *lab) {
 		l.start(stockSchema, stockConfig)
 		add := steps{l.add("stock/a", 1)}
@@ -99,7 +124,7 @@ func notifications(notifier string) func(*lab) {
 		defer listener.Release()
 		_, err = listener.Exec(l.Context(), "LISTEN labels")
 		l.must(err)
-		l.decide("accepted accepted accepted", add, add, add)
+		l.decide("accepted accepted accepted", intent(l, "x"), intent(l, "y"), intent(l, "z"))
 		l.db.Run(l, "NOTIFY labels, 'last'")
 		ctx, cancel := context.WithTimeout(l.Context(), maxWait)
 		defer cancel()
@@ -153,7 +178,7 @@ func raisedCodes(l *lab) {
 	} {
 		for _, tool := range []string{"look", "act"} {
 			if tool == "look" && want == driver.Retry {
-				continue // the driver itself tries a read again: see askedAgainForEver
+				continue // the driver itself tries a read again: see readAskedAgain
 			}
 			if got := l.send(tool, fmt.Sprintf(`{"code":%q}`, code)); got.Kind != want {
 				l.Errorf("%s with %s: got %+v, want kind %d", tool, code, got, want)
@@ -204,6 +229,22 @@ func askedAgainThrice(l *lab) {
 	l.want("SELECT n FROM stock WHERE k = 'a'", "99")
 }
 
+// A read cannot count its tries in a sequence, so its first try waits at the gate and then raises the code.
+func readAskedAgain(code string) func(*lab) {
+	return func(l *lab) {
+		l.start(`CREATE TABLE gate (); CREATE FUNCTION shy() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+			IF EXISTS (SELECT FROM gate) THEN RETURN 7; END IF; PERFORM wait(); RAISE 'again' USING ERRCODE = '`+code+`'; END $$;`+
+			strings.TrimPrefix(gateSchema, "CREATE TABLE gate ();"), statement("look", "read", "SELECT shy()", ""))
+		answered := make(chan driver.Answer, 1)
+		go func() { answered <- l.send("look", "{}") }()
+		l.awaitGate()
+		l.openGate()
+		if got := <-answered; got.Kind != driver.Done || !strings.Contains(string(got.Value), "7") {
+			l.Errorf("got %+v", got)
+		}
+	}
+}
+
 func pathWithinAnIntent(l *lab) {
 	l.start(stockSchema+"CREATE SCHEMA tenant; CREATE TABLE tenant.stock (LIKE stock INCLUDING ALL); INSERT INTO tenant.stock TABLE stock",
 		stockConfig, statement("enter", "bufferable", "SELECT set_config('search_path', $1, true)", "params = ['{path}']"))
@@ -211,6 +252,19 @@ func pathWithinAnIntent(l *lab) {
 		l.one("accepted", l.call("enter", path), l.add("stock/a", 1))
 	}
 	l.want("SELECT n FROM public.stock WHERE k = 'a' UNION ALL SELECT n FROM tenant.stock WHERE k = 'a'", "102;100")
+}
+
+func typesUnderAnotherPath(l *lab) {
+	l.start(`CREATE TYPE mood AS ENUM ('calm', 'cross'); CREATE DOMAIN price numeric(8,2); CREATE TABLE moods (k mood PRIMARY KEY, was mood[], n price);
+		CREATE SCHEMA tenant; CREATE TYPE tenant.mood AS ENUM ('other'); CREATE DOMAIN tenant.price numeric(8,0); CREATE SCHEMA postgres`,
+		collection("moods", "was", "n"), statement("enter", "bufferable", "SELECT set_config('search_path', $1, true)", "params = ['{path}']"))
+	for i, path := range []string{`{"path":"tenant, public"}`, `{"path":"tenant"}`} {
+		value := fmt.Sprintf(`{"was":["cross"],"n":%d.25}`, i)
+		l.one("accepted", l.call("enter", path), l.put("moods/calm", value))
+		l.wantRecord("moods/calm", value)
+	}
+	l.db.Run(l, "ALTER TYPE mood SET SCHEMA postgres")
+	l.one("accepted", l.put("moods/cross", `{"n":1}`))
 }
 
 func tableChangesSchema(l *lab) {

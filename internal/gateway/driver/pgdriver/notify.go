@@ -13,23 +13,29 @@ import (
 // each ask for a label would have one printed. So a transaction takes at most one intent that may notify.
 //
 // The server does not say whether a statement has notified, so the driver goes by text. A statement may notify if it
-// says so. If any function or rule in the database does, so may every intent that runs the user's code.
+// says so. If any code in the database does, so may every intent that writes, unless it uses only plain tables.
 
 // notifyPattern means the same to Go and to PostgreSQL. Its second word is the function of the extension tcn.
 const notifyPattern = `(?i)notify|triggered_change_notification`
 
 var notifying = regexp.MustCompile(notifyPattern)
 
-// notifiersSQL returns a version of the user's functions and rules, whose OIDs start at 16384.
-// Unless that version is $1, it also searches them, as text and as parsed.
-const notifiersSQL = `SELECT version, CASE WHEN version <> $1 THEN
-		EXISTS (SELECT FROM pg_proc p WHERE oid >= 16384 AND p::text ~ pattern) OR
-		EXISTS (SELECT FROM pg_rewrite WHERE oid >= 16384 AND ev_action::text ~ pattern) END
-	FROM (SELECT concat((SELECT sum(xmin::text::int8) FROM pg_proc WHERE oid >= 16384), '/',
-			(SELECT sum(xmin::text::int8) FROM pg_rewrite WHERE oid >= 16384)) AS version,
-		'` + notifyPattern + `|:funcid ' || 'pg_catalog.pg_notify'::regproc::oid || ' ' AS pattern OFFSET 0) code`
+// codeSQL lists all that the user has given the database to run, as text or as parsed. The user's OIDs start at 16384.
+// An index or a generated column cannot call pg_notify, except through a function.
+const codeSQL = `(SELECT xmin, p::text FROM pg_proc p WHERE oid >= 16384
+	UNION ALL SELECT xmin, ev_action::text || ev_qual::text FROM pg_rewrite WHERE oid >= 16384
+	UNION ALL SELECT xmin, adbin::text FROM pg_attrdef
+	UNION ALL SELECT xmin, conbin::text FROM pg_constraint WHERE oid >= 16384 AND conbin IS NOT NULL
+	UNION ALL SELECT xmin, typdefaultbin::text FROM pg_type WHERE oid >= 16384 AND typdefaultbin IS NOT NULL
+	UNION ALL SELECT xmin, tgqual::text FROM pg_trigger WHERE tgqual IS NOT NULL
+	UNION ALL SELECT xmin, concat(polqual, polwithcheck) FROM pg_policy) code (written_by, body)`
 
-// notifiers is what a session has found out about the database's functions and rules.
+// notifiersSQL returns a version of that code. Unless that version is $1, it also searches the code.
+const notifiersSQL = `SELECT version, CASE WHEN version <> $1 THEN EXISTS (SELECT FROM ` + codeSQL + ` WHERE body ~ pattern) END
+	FROM (SELECT (SELECT concat(count(*), '/', sum(written_by::text::int8)) FROM ` + codeSQL + `) AS version,
+		'` + notifyPattern + `|:funcid ' || 'pg_catalog.pg_notify'::regproc::oid || ' ' AS pattern OFFSET 0) present`
+
+// notifiers is what a session has found out about the database's code.
 type notifiers struct {
 	version string
 	exist   bool
@@ -45,7 +51,10 @@ func (n *notifiers) refresh() query {
 }
 
 func (t *transaction) mayNotify(a *attempt) bool {
-	return t.codeNotifies && a.userWrites || slices.ContainsFunc(a.Steps, func(step driver.Step) bool {
+	if t.codeNotifies && !a.isPlain() && slices.ContainsFunc(a.Steps, writes) {
+		return true
+	}
+	return slices.ContainsFunc(a.Steps, func(step driver.Step) bool {
 		return step.Call != nil && writes(step) && notifying.MatchString(step.Call.Request().Statement.SQL)
 	})
 }

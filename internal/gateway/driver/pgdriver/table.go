@@ -26,11 +26,20 @@ const unloggedSQL = `CASE WHEN c.relpersistence <> 'p' THEN c.oid::regclass::tex
 const triggersSQL = `(EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal AND tgrelid = c.oid) OR c.relkind = 'p' AND
 	EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal AND tgrelid = ANY (ARRAY` + partitionsSQL + `)))`
 
+// typeSchemaSQL is the schema that format_type leaves out of the name of the type b, although a search path could change it.
+const typeSchemaSQL = `CASE WHEN b.typnamespace <> 'pg_catalog'::regnamespace AND pg_type_is_visible(b.oid)
+	THEN b.typnamespace::regnamespace || '.' ELSE '' END`
+
+// usersTypesSQL lists the user's types in the table c, and those below its domains.
+const usersTypesSQL = `WITH RECURSIVE chain (type) AS (SELECT atttypid FROM pg_attribute WHERE attrelid = c.oid AND atttypid >= 16384
+	UNION ALL SELECT (SELECT typbasetype FROM pg_type WHERE oid = type) FROM chain WHERE type >= 16384) SELECT type FROM chain`
+
 // fingerprintSQL is an expression that changes whenever the description of the table named $1 does.
 const fingerprintSQL = `(SELECT concat_ws(' ', c.oid, c.relnamespace::regnamespace, c.relrowsecurity, c.relhassubclass,
 		` + unloggedSQL + `, ` + triggersSQL + `,
 		has_any_column_privilege(c.oid, 'UPDATE'), has_table_privilege(c.oid, 'DELETE'),
 		ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum),
+		ARRAY(SELECT pg_type.xmin FROM pg_type WHERE oid = ANY (ARRAY(` + usersTypesSQL + `)) ORDER BY oid),
 		ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = c.oid AND indisvalid ORDER BY 1),
 		ARRAY(SELECT oid FROM pg_trigger WHERE tgrelid = c.oid ORDER BY tgname),
 		ARRAY(SELECT oid FROM pg_rewrite WHERE ev_class = c.oid ORDER BY rulename),
@@ -57,8 +66,9 @@ const describeSQL = `SELECT json_build_object(
 	'Alias', (SELECT min(key) FROM json_each_text($3::json), to_regclass(value) other WHERE other = c.oid
 		OR other IN (SELECT pg_partition_ancestors(c.oid)) OR c.oid IN (SELECT pg_partition_ancestors(other))),
 	'All', (SELECT json_agg(json_build_object(
-			'Name', a.attname, 'Declared', format_type(a.atttypid, a.atttypmod), 'Domain', a.atttypid <> b.oid,
-			'Base', format_type(b.oid, -1), 'BaseName', b.typname, 'OID', b.oid::int8, 'Modifier', base.modifier,
+			'Name', a.attname, 'Declared', (SELECT ` + typeSchemaSQL + ` FROM pg_type b WHERE oid = a.atttypid) || format_type(a.atttypid, a.atttypmod),
+			'Domain', a.atttypid <> b.oid,
+			'Base', ` + typeSchemaSQL + ` || format_type(b.oid, -1), 'BaseName', b.typname, 'OID', b.oid::int8, 'Modifier', base.modifier,
 			'Schema', b.typnamespace::regnamespace::text, 'Category', b.typcategory, 'NotNull', a.attnotnull,
 			'HasDefault', a.atthasdef OR a.attidentity <> '' OR a.atttypid <> b.oid,
 			'Generated', a.attgenerated <> '', 'Identity', a.attidentity <> '',
