@@ -12,7 +12,7 @@ sending. The home then ignored the operator's word, which named an earlier round
 
 ## Fix
 
-From protocol level 3 the orderer does not list an inherited effect of a service that it has already had resent. The home is certain to send it, and reports it again if
+From protocol level 3 the orderer does not list an inherited effect of a service that it has had resent since that home's last `RESTORED`. The home is certain to send it, and reports it again if
 it is parked again.
 
 ## Tests
@@ -22,3 +22,9 @@ The script `home_parks_an_effect_as_it_is_resent`, and the trial `resend_race` o
 ## Cost
 
 A change of rule, behind level 3.
+
+## The attempt to break it
+
+The fix asked whether any home might be withholding the service. So if a second home was recovered while the first one's news was on its way, the effect was listed again,
+and could be given up while it was being sent. The script `home_is_recovered_as_another_resends` showed that, and the orderer now keeps the resent services for each home, in the new field `HomeRow.resent`.
+A second recovery of the same home, and a restore of the orderer, were only read: both park the effect anew.

@@ -538,6 +538,7 @@ type HomeRow struct {
 	Home            *Home                  `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
 	Load            []*api.ServiceStatus   `protobuf:"bytes,2,rep,name=load,proto3" json:"load,omitempty"`                                               // as it last said
 	MustAcknowledge uint64                 `protobuf:"varint,3,opt,name=must_acknowledge,json=mustAcknowledge,proto3" json:"must_acknowledge,omitempty"` // the first chunk after the orderer's last restore
+	Resent          []string               `protobuf:"bytes,4,rep,name=resent,proto3" json:"resent,omitempty"`                                           // from level 3, the services of the RESENDs that it has been fed since its last RESTORED
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -591,6 +592,13 @@ func (x *HomeRow) GetMustAcknowledge() uint64 {
 		return x.MustAcknowledge
 	}
 	return 0
+}
+
+func (x *HomeRow) GetResent() []string {
+	if x != nil {
+		return x.Resent
+	}
+	return nil
 }
 
 // MapRow is a period in which outcomes and effects were spread over a certain number of homes.
@@ -1066,11 +1074,12 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\tpaused_by\x18\x05 \x01(\x06R\bpausedBy\x12&\n" +
 	"\x0fpaused_until_us\x18\x06 \x01(\x03R\rpausedUntilUs\x12\x1a\n" +
 	"\bwithheld\x18\a \x03(\tR\bwithheld\x12\x16\n" +
-	"\x06sweeps\x18\x0f \x01(\x04R\x06sweeps\"\x89\x01\n" +
+	"\x06sweeps\x18\x0f \x01(\x04R\x06sweeps\"\xa1\x01\n" +
 	"\aHomeRow\x12%\n" +
 	"\x04home\x18\x01 \x01(\v2\x11.sluice.wire.HomeR\x04home\x12,\n" +
 	"\x04load\x18\x02 \x03(\v2\x18.sluice.v1.ServiceStatusR\x04load\x12)\n" +
-	"\x10must_acknowledge\x18\x03 \x01(\x04R\x0fmustAcknowledge\"X\n" +
+	"\x10must_acknowledge\x18\x03 \x01(\x04R\x0fmustAcknowledge\x12\x16\n" +
+	"\x06resent\x18\x04 \x03(\tR\x06resent\"X\n" +
 	"\x06MapRow\x12\x14\n" +
 	"\x05homes\x18\x01 \x01(\rR\x05homes\x12\x19\n" +
 	"\bended_at\x18\x02 \x01(\x04R\aendedAt\x12\x1d\n" +

@@ -518,6 +518,15 @@ func (m *HomeRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Resent) > 0 {
+		for iNdEx := len(m.Resent) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Resent[iNdEx])
+			copy(dAtA[i:], m.Resent[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Resent[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if m.MustAcknowledge != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MustAcknowledge))
 		i--
@@ -1148,6 +1157,12 @@ func (m *HomeRow) SizeVT() (n int) {
 	}
 	if m.MustAcknowledge != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MustAcknowledge))
+	}
+	if len(m.Resent) > 0 {
+		for _, s := range m.Resent {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2732,6 +2747,38 @@ func (m *HomeRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resent", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Resent = append(m.Resent, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -151,7 +151,7 @@ func (d *Dispatcher) takeReturn(home uint32, item *wire.Item) {
 		d.result.Kind = item.Result
 		d.finished(item.Effect, cmp.Or(item.Loaded, &d.result))
 	case wire.Item_PARKED:
-		if !d.isResent(item.Effect) {
+		if !d.isResent(home, item.Effect) {
 			d.noteAwaited(item.Effect.Id, BuiltIn) // so that its proxy goes when it finishes
 			d.owner.Parked(d.Outbox.ParkProxy(item.Effect, home))
 		}

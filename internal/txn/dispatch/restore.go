@@ -56,6 +56,7 @@ func (d *Dispatcher) Restored(loss *wire.Loss) {
 // feedLoss marks the end of all that a lost history can have sent from a home: see home/restore.go.
 func (d *Dispatcher) feedLoss(home uint32, loss *wire.Loss) {
 	d.send(home, &wire.Item{Kind: wire.Item_RESTORED, Loss: loss})
+	d.row.Homes[home-1].Resent = nil
 	for _, t := range d.row.Tallies {
 		if t.Owed > 0 && !slices.Contains(d.row.Withheld, t.Service) {
 			d.row.Withheld = append(d.row.Withheld, t.Service)
@@ -71,8 +72,11 @@ func (d *Dispatcher) Resend(r *api.ResolveRequest) bool {
 		return builtIn
 	}
 	d.row.Withheld = slices.Delete(d.row.Withheld, i, i+1)
-	for _, f := range d.feeds {
+	for i, f := range d.feeds {
 		f.Send(&wire.Item{Kind: wire.Item_RESEND, Resolve: r})
+		if home := d.row.Homes[i]; d.owner.Level() >= 3 && !slices.Contains(home.Resent, r.Service) {
+			home.Resent = append(home.Resent, r.Service)
+		}
 	}
 	for _, e := range d.Outbox.ListParked(0, d.Outbox.CountParked()) {
 		if e.Links.Proxy && e.Links.Inherited && e.Service == r.Service {
@@ -87,8 +91,10 @@ func (d *Dispatcher) Resend(r *api.ResolveRequest) bool {
 //
 //	a home parks an inherited mail, and returns that     the orderer feeds a RESEND, and then hears of the mail, and lists it
 //	the home sends the mail                              an operator gives it up, and is told that it will not be sent
-func (d *Dispatcher) isResent(parked *wire.Effect) bool {
-	return d.owner.Level() >= 3 && parked.Links.Inherited && !slices.Contains(d.row.Withheld, parked.Service)
+//
+// That is kept for each home, since the recovery of another has the service withheld again.
+func (d *Dispatcher) isResent(home uint32, parked *wire.Effect) bool {
+	return parked.Links.Inherited && slices.Contains(d.row.Homes[home-1].Resent, parked.Service)
 }
 
 // NoteRewind stops the orderer until it is recovered.
