@@ -391,7 +391,7 @@ In one more run of that overload, for 50 s, we logged each time that the gateway
 - A slow service that holds three quarters of a gateway's files counts as an overload. One that answers nothing is held to a quarter of that, once its first requests have timed out. Connections of other drivers than HTTP/1.1 are not in the budget.
 - Three replicas on one core once lost their leader in the first wave, at an earlier rule. No lease was lost.
 - If a busy gateway dies, its workers take 2 s to leave it. One that stalled in the last second counts as busy.
-- While a starved gateway has all that it can do on kept HTTP connections, a new one is not served at all, even for `/health`. Its caller may then be taken for absent.
+- While a starved gateway has all that it can do on kept HTTP connections, new ones share [one place in each lap](bugs/new-connection-starved.md). Behind a flood of those, a caller may still be taken for absent.
 - An HTTP client that closes its sending half is taken for gone if its request waits for over 100 ms in a starved gateway.
 - A worker's new connection still waits to be accepted behind a flood's. TLS handshakes are paced only by the accepts, and unary gRPC is parsed before its turn. A flood of those was not tried.
 - A heartbeat is read after what its own worker sent before it, and takes two slices of running time. A gateway that gets no CPU for a second is left, as a dead one is.

@@ -25,7 +25,7 @@ const (
 	Connections
 	// Requests are unary ones, on connections that are known to be in use.
 	Requests
-	// FirstRequests get only the places that Requests leave. Otherwise all would wait until
+	// FirstRequests get the places that Requests leave, and at least one. With more, all would wait until
 	// their callers gave up and connected again, which costs more than a request does.
 	FirstRequests
 	// Refreshes are of open attempts.
@@ -143,7 +143,7 @@ func (t *Scheduler) places(class Class) int {
 	case !t.starved():
 		return perRound
 	case class == FirstRequests:
-		return max(0, perStarvedRound[class]-len(t.waiting[Requests]))
+		return max(1, perStarvedRound[class]-len(t.waiting[Requests]))
 	}
 	return perStarvedRound[class]
 }

@@ -146,9 +146,19 @@ func TestAStarvedProcessServesKeptConnectionsFirstAndShutsOutNothingElse(t *test
 	turns := open(t)
 	starve(turns)
 	rounds := queue(turns, 12, tasks, Connections, Requests, FirstRequests, Refreshes, Deliveries)
-	for i, firsts := range []int{0, 4, 8} {
+	for i, firsts := range []int{1, 4, 7} {
 		if rounds[i][FirstRequests] != firsts || min(rounds[i][tasks], rounds[i][Connections], rounds[i][Refreshes], rounds[i][Deliveries]) == 0 {
 			t.Errorf("round %d started %v", i, rounds[i])
+		}
+	}
+}
+
+func TestAStarvedProcessServesANewConnectionInEveryRound(t *testing.T) {
+	turns := open(t)
+	starve(turns)
+	for i, round := range queue(turns, 100, Requests, FirstRequests)[:10] {
+		if round[FirstRequests] != 1 || round[Requests] != perStarvedRound[Requests] {
+			t.Errorf("round %d started %v", i, round)
 		}
 	}
 }
