@@ -10,8 +10,8 @@ PostgreSQL merges the equal notifications of a transaction, and workflows share 
 
 ## Fix
 
-A transaction takes at most one intent that may notify. The server does not say who has notified, so the driver goes by text: the statement's own, and that of every function and rule in the database.
-If one of those has the word, every intent that runs the user's code may notify, which covers triggers. The search is repeated only when the functions or rules have changed.
+A transaction takes at most one intent that may notify. The server does not say who has notified, so the driver goes by text: the statement's own, and that of every function, rule, default, check, policy and trigger's condition in the database.
+If one of those notifies, so may every intent that writes, unless it uses only [plain tables](postgres-backlog.md). The search is repeated only when that code has changed.
 
 Within one workflow, a call that would do nothing but repeat a notification fails, and the error names the safe ways. An irreversible tool sends each.
 The equal notifications that one workflow's functions and triggers make are still merged, as in any transaction. Code that is compiled, or that builds the word at run time, is not seen.
@@ -22,9 +22,14 @@ The equal notifications that one workflow's functions and triggers make are stil
 
 ## Cost
 
-One more small statement in each shared transaction. In a database that notifies, each workflow with a statement, a delete or a trigger costs a `COMMIT`, whether or not it is the one that notifies.
+One more statement in each shared transaction, which reads seven catalogs and so grows with the schema. In a database that notifies, each workflow that writes with a statement, or to a table that is not plain, costs a `COMMIT`, whether or not it is the one that notifies.
 
 ## The attempt to break it
 
 One workflow that called `pg_notify` twice with one payload committed, and PostgreSQL would send one notification. No statement can prevent that within a transaction, so the second call now fails, which `TestPGEdgeWorkflowNotifiesTwice` shows.
-A statement that also does other work is not refused, since its notification is usually a mere wake-up. By reading, a notification from a default, a check or a foreign key's action on update can still be merged with another workflow's.
+A statement that also does other work is not refused, since its notification is usually a mere wake-up.
+
+Notifications from a default, a check, a domain, a trigger's condition and a foreign key's action were still merged across workflows. Seven new cases in `TestEdgesOfTheLane` showed that, and it is fixed.
+
+Those of one workflow's own triggers stay merged. A workflow's writes must be one SQL transaction to be atomic, and PostgreSQL sends one of a transaction's equal notifications, whoever makes it.
+So the trigger does what it does for any other program that makes those writes together, and no write or call is dropped. A trigger that must be heard for each row puts the row's key in its payload.

@@ -26,3 +26,5 @@ A request that the application keeps putting off is refused after 5 s, with the 
 A trigger that always raises `40001`, as a check of a row's version does, still had a reversible call sent until its key expired, with its resource blocked. That is fixed in `pgdriver/again.go`,
 and `askedAgainForEver` in `TestEdgesOutsideTheLane` was seen to fail without it. An irreversible effect or an undo is still retried for as long as its service allows, since it is owed.
 `raisedCodes` no longer expects `Retry` for a read with those codes, because the driver now makes the tries itself.
+A second reader found that this left nothing to show that a read gets another try at all, since `askedAgainForEver` also passes if it is refused at once.
+`readAskedAgain` now shows it for both codes, and the test is as strict as it was.

@@ -19,3 +19,8 @@ The statements name the schema in which the table was found. The table's fingerp
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The statements still named a column's type without its schema. Where the workflow's path had another enum of that name, its write was refused for good.
+Types are now named in full, and the fingerprint covers them, so a type that is moved is followed. `typesUnderAnotherPath` in `TestEdgesOfTheLane` failed without that.
