@@ -33,3 +33,5 @@ Notifications from a default, a check, a domain, a trigger's condition and a for
 
 Those of one workflow's own triggers stay merged. A workflow's writes must be one SQL transaction to be atomic, and PostgreSQL sends one of a transaction's equal notifications, whoever makes it.
 So the trigger does what it does for any other program that makes those writes together, and no write or call is dropped. A trigger that must be heard for each row puts the row's key in its payload.
+
+With the wider search, `BenchmarkLane` with batches of 60 took 7,697 and 6,446 intents a second, against 7,704 and 6,963 before, in alternating runs on a crowded machine and a schema of a few tables.
