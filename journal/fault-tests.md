@@ -132,3 +132,8 @@ since what matters is mostly a silence, and not slowness.
 | `TestAHomeIsAddedBackedUpAndRestoredAsTheGuideSays` | Found by reading. It required `sluice status` to succeed one line before it waited for the restored home, and until then that command rightly fails | The same two checks, in the other order |
 
 A sixth turned up on the way. `AddHome` gave up after 5 s with "finds no leader ... replica 1 is LEADER", and called that the operator's mistake. It now waits for as long as a replica says that it leads.
+
+## The console's test with 20,000 open workflows
+
+On a machine with four times as many busy threads as cores, the console showed 19,608 open workflows. The test's set-up had not looked at the answers to its Begins.
+It now sends again a Begin that is refused as `OVERLOADED`, as an SDK does, and fails on any other error. Its checks are unchanged.

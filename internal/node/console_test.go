@@ -199,16 +199,31 @@ func TestTheConsoleStaysSmallWith20000OpenWorkflows(t *testing.T) {
 		ctx, hangUp := context.WithCancel(t.Context()) // which leaves the attempts open in the log
 		work := c.lineTo(ctx, c.gateways[1])
 		must(t, work.refusal)
+		begin := func(i uint64) *api.Request {
+			begin := &api.BeginRequest{Workflow: fmt.Sprint("w-", i), Scope: []string{fmt.Sprint("stock/", i)}}
+			return &api.Request{Id: i, Body: &api.Request_Begin{Begin: begin}}
+		}
 		batch := &api.WorkRequest{}
 		for i := first; i < first+atOnce; i++ {
-			begin := &api.BeginRequest{Workflow: fmt.Sprint("w-", i), Scope: []string{fmt.Sprint("stock/", i)}}
-			batch.Requests = append(batch.Requests, &api.Request{Id: uint64(i), Body: &api.Request_Begin{Begin: begin}})
+			batch.Requests = append(batch.Requests, begin(uint64(i)))
 		}
-		must(t, work.Write(batch))
-		for answered := 0; answered < atOnce; {
-			responses := &api.WorkResponse{}
-			must(t, work.Read(responses))
-			answered += len(responses.Responses)
+		for len(batch.Requests) > 0 {
+			must(t, work.Write(batch))
+			refused, pause := &api.WorkRequest{}, uint32(0) // a gateway on a busy machine may turn some away
+			for answered := 0; answered < len(batch.Requests); {
+				responses := &api.WorkResponse{}
+				must(t, work.Read(responses))
+				answered += len(responses.Responses)
+				for _, r := range responses.Responses {
+					if err := r.GetError(); err.GetCode() == api.Error_OVERLOADED {
+						refused.Requests, pause = append(refused.Requests, begin(r.Id)), max(pause, err.RetryAfterMs)
+					} else if err != nil {
+						t.Fatalf("w-%d was not begun: %v", r.Id, err)
+					}
+				}
+			}
+			time.Sleep(time.Duration(pause) * time.Millisecond)
+			batch = refused
 		}
 		hangUp()
 	}

@@ -191,7 +191,10 @@ func compact(r response) []byte {
 	case len(r.body) == 0:
 		return slices.Clone(null)
 	}
-	value, err := jsontext.AppendFormat(nil, driver.Mend(r.body))
+	value, err := jsontext.AppendFormat(nil, r.body)
+	if err != nil {
+		value, err = jsontext.AppendFormat(nil, driver.Mend(r.body))
+	}
 	if err != nil {
 		return template.AppendString(nil, string(r.body))
 	}
