@@ -23,7 +23,7 @@ func init() {
 		one("suspects-run-together", table+"grants.go", "h.suspects == 0", "true"),
 		one("poison-is-never-parked", table+"states.go", "case lost >= parkAfter:", "case false:"),
 		one("answer-fits-any-question", table+"steps.go", " || !bytes.Equal(row.Question.Key, answer.Key)", ""),
-		one("hung-workflow-keeps-its-grant", "internal/txn/attempt.go", "m.submissions.Lose(row, reason.Message)", ""),
+		one("hung-workflow-keeps-its-grant", "internal/txn/attempt.go", "m.submissions.TimeOut(row, reason.Message)", ""),
 		one("grants-never-expire", "internal/txn/machine.go", "m.expireGrants()", ""),
 		one("old-worker-is-not-fenced", detach, "\treturn suspended(id)\n}", "\treturn nil\n}"),
 		one("approval-needs-its-worker", detach, "\tt.Id.Lease = 0\n\tm.submissions.AwaitApproval", "\tm.submissions.AwaitApproval"),
