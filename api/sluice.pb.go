@@ -4810,7 +4810,7 @@ type Error struct {
 	RetryAfterMs uint32                 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// A tool's own code has raised an error, which may be an outage, a bug, or a mistake in the arguments. Even if it is
 	// retryable, show it to the model that made the call, and leave the retry of a workflow that is run directly to its caller.
-	Raised        bool `protobuf:"varint,5,opt,name=raised,proto3" json:"raised,omitempty"`
+	Raised        *bool `protobuf:"varint,5,opt,name=raised,proto3,oneof" json:"raised,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4874,8 +4874,8 @@ func (x *Error) GetRetryAfterMs() uint32 {
 }
 
 func (x *Error) GetRaised() bool {
-	if x != nil {
-		return x.Raised
+	if x != nil && x.Raised != nil {
+		return *x.Raised
 	}
 	return false
 }
@@ -9059,13 +9059,13 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x121\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x1b.sluice.v1.Submission.StateR\x05state\"R\n" +
 	"\x17ListSubmissionsResponse\x127\n" +
-	"\vsubmissions\x18\x01 \x03(\v2\x15.sluice.v1.SubmissionR\vsubmissions\"\xfd\x03\n" +
+	"\vsubmissions\x18\x01 \x03(\v2\x15.sluice.v1.SubmissionR\vsubmissions\"\x8d\x04\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.sluice.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
 	"\tretryable\x18\x03 \x01(\bR\tretryable\x12$\n" +
-	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x16\n" +
-	"\x06raised\x18\x05 \x01(\bR\x06raised\"\xd2\x02\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x1b\n" +
+	"\x06raised\x18\x05 \x01(\bH\x00R\x06raised\x88\x01\x01\"\xd2\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\x10\n" +
@@ -9093,7 +9093,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\tSUSPENDED\x10\x12\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x13\x12\r\n" +
-	"\tFORGOTTEN\x10\x14\"\x12\n" +
+	"\tFORGOTTEN\x10\x14B\t\n" +
+	"\a_raised\"\x12\n" +
 	"\x10ListToolsRequest\":\n" +
 	"\x11ListToolsResponse\x12%\n" +
 	"\x05tools\x18\x01 \x03(\v2\x0f.sluice.v1.ToolR\x05tools\"\xc2\x01\n" +
@@ -9820,6 +9821,7 @@ func file_api_sluice_proto_init() {
 	file_api_sluice_proto_msgTypes[22].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[25].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[31].OneofWrappers = []any{}
+	file_api_sluice_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

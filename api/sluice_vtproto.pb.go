@@ -3768,9 +3768,9 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Raised {
+	if m.Raised != nil {
 		i--
-		if m.Raised {
+		if *m.Raised {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -8887,7 +8887,7 @@ func (m *Error) SizeVT() (n int) {
 	if m.RetryAfterMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryAfterMs))
 	}
-	if m.Raised {
+	if m.Raised != nil {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -19643,7 +19643,8 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Raised = bool(v != 0)
+			b := bool(v != 0)
+			m.Raised = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -73,7 +73,7 @@ func (t *Attempt) giveUp(ctx context.Context, cause error) (err error) {
 	if t.gateway.atLevel(3) {
 		_, abort.MayRecur = errors.AsType[recurring](cause)
 	} else {
-		reason.Raised = false // a replica of the last release would store a field that it does not know
+		reason.Raised = nil // a replica of the last release would store a field that it does not know
 	}
 	t.unlocked(func() { outcome, err = t.gateway.abort(ctx, t.id, abort) })
 	if err != nil {

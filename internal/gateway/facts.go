@@ -144,7 +144,7 @@ func (t *Attempt) callService(ctx context.Context, c *Call, request func() ([]*a
 	}
 	// Nothing tells a read's bug from an outage behind it, and only a submitted workflow's failure is for good. Any other
 	// declines, and so is repaired if the read raised because of a stale answer.
-	failure.Retryable = failure.Retryable || failure.Raised && t.id.Grant != 0
+	failure.Retryable = failure.Retryable || failure.GetRaised() && t.id.Grant != 0
 	return failure
 }
 
@@ -285,7 +285,7 @@ func (t *Attempt) deliver(c *Call, job *wire.Job) (result *wire.Result, err erro
 		failure := api.Errorf(api.Error_SERVICE_FAILED, "%s; it will be run until it returns, and then undone", bug.Reason)
 		// The cause may be a bug or an outage. A submitted workflow's next attempt waits until this call has been undone.
 		// An SDK's own retry would leave another such call, or wait out its deadline behind this one, and hide the error.
-		failure.Raised = true
+		failure.Raised = new(true)
 		failure.Retryable = t.id.Grant != 0 || t.gateway.atLevel(3) // from when the outcome can say that it raised
 		return nil, recurring{failure}
 	}

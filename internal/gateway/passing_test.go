@@ -113,7 +113,7 @@ func TestNothingNewIsSentToTheLogBelowLevelThree(t *testing.T) {
 		b := r.begin("b").attempt
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		r.must(b.giveUp(r.Context(), recurring{&api.Error{Code: api.Error_SERVICE_FAILED, Raised: true}}))
-		r.want("the outcome says that it raised", b.outcome.Error.Raised, false)
+		r.must(b.giveUp(r.Context(), recurring{&api.Error{Code: api.Error_SERVICE_FAILED, Raised: new(true)}}))
+		r.want("the outcome says that it raised", b.outcome.Error.Raised != nil, false)
 	})
 }

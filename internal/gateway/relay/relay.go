@@ -147,7 +147,9 @@ func (c *Relay) Read(ctx context.Context, call *catalog.Call) (*wire.Result, []*
 		return nil, e.waits, failure
 	case answer.Kind == driver.Failed:
 		failure = e.failed(false, "%s", answer.Reason)
-		failure.Raised = answer.Raised
+		if answer.Raised {
+			failure.Raised = new(true)
+		}
 		return nil, e.waits, failure
 	case answer.Kind == driver.Done && len(answer.Value) == 0:
 		return nil, e.waits, e.failed(false, "its answer is longer than max_answer, %d bytes", e.service.MaxAnswer)
