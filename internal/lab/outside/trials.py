@@ -135,7 +135,7 @@ def wild_waits(c, seconds):
     c.people.pace = 1.5
     c.services("/control", holdLifetime=6)
     side_by_side(c, seconds, Services(c, 0, ["outage"], down=["post", "host", "board"], rest=(4, 10)), Replicas(c, 0, ["kill", "restart"], rest=(6, 12)),
-                 Gateways(c, ["kill", "restart", "reconfigure"], rest=(3, 8)), Workers(c, ["kill", "resets"], rest=(3, 8)))
+                 added_home(c, 1, 0.4, menu=["kill"], rest=(5, 10)), Gateways(c, ["kill", "restart", "reconfigure"], rest=(3, 8)), Workers(c, ["kill", "resets"], rest=(3, 8)))
 
 
 def holds(c, seconds):
@@ -177,9 +177,13 @@ def upgrade(c, seconds):
         c.judge("an upgrade can be made under load", not c.cli("upgrade", "finish", "--gateway", c.address(gateway))[0], f"{gateway} said that it had finished, while some nodes were old")
     for name in nodes[:2] + nodes[6:]:
         replace(name, c.tools.binary)
+    c.services("/control", down=["post", "shop"])  # so that effects, questions and approvals of the old level are left for the new
+    c.people.pace = 8
+    time.sleep(4)
     c.log("fault", lane="upgrade", fault="finish")
     c.judge("an upgrade can be made under load", *c.cli("upgrade", "finish", "--gateway", c.address("g1")))
-    c.env = {}
+    c.services("/control", down=[])
+    c.env, c.people.pace = {}, 0.3
     for name in c.workers:
         c.kill(name)
         c.start(name)

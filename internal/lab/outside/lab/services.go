@@ -46,6 +46,7 @@ type settings struct {
 	Noise        float64 // the share of requests that are lost, late, unanswered and so on
 	Down         []string
 	HoldLifetime float64
+	OneHold      bool // a seat that is held cannot be held again
 }
 
 // world is the outside services. Each protects itself only as far as its dedupe setting says that it must.
@@ -283,6 +284,9 @@ func (w *world) apply(tool string, args object, arrived float64) reply {
 	n, answer := number(args["n"]), object{"id": len(w.effects)}
 	if w.fenced[memo] {
 		return reply{504, object{}}
+	}
+	if last := w.byMemo[tool+memo]; w.OneHold && tool == "hold" && last != nil && !last.undone && now()-last.at < w.HoldLifetime {
+		return reply{422, object{"why": "the seat is held"}}
 	}
 	switch tool {
 	case "hold", "pay", "h_swap", "h_pay":
