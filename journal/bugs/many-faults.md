@@ -19,3 +19,7 @@ The error names the first 16 by their location, and counts the rest.
 ## Cost
 
 A caller with over 16 faults sees the others once it has mended those.
+
+## The attempt to break it
+
+Read, and its test run under `-race`. Only the 16 faults that are named are spelled out. Nothing was found.

@@ -19,3 +19,7 @@ From level 3, one entry tells one token's workers of about 16 MiB of their grant
 ## Cost
 
 A protocol level. Workers that have lost large grants together may need a few round trips to hear of them.
+
+## The attempt to break it
+
+Read: the count is cleared in every entry and decides nothing below level 3, so a replica that restarts agrees with the others. Its test was run under `-race`. Nothing was found.

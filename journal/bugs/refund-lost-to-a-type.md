@@ -21,3 +21,7 @@ The scenario `a-result-that-would-change`, which every SDK plays, and `test_an_u
 ## Cost
 
 A gateway of the previous release ignores the reason, so until it is replaced it gives the workflow the plain JSON, as it always did.
+
+## The attempt to break it
+
+Only read. The reason stays with the value when a call is forwarded or answered late, and a result that an operator gives has no reason, so it is not taken for lost.

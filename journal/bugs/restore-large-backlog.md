@@ -22,7 +22,7 @@ Such a step still holds the whole backlog in memory.
 
 ## Cost
 
-A checkpoint of over 1 GiB is written twice. A replica that crashed in the middle of one must be restarted with this release.
+A checkpoint of over 1 GiB is written twice. A replica that crashed in the middle of one must be restarted with this release, and [the previous one refuses it](staged-checkpoint-put-back.md).
 
 ## The attempt to break it
 

@@ -21,3 +21,7 @@ In TypeScript a group is the steps that are called before any starts. In Go and 
 ## Cost
 
 A step during which an earlier or a later step ends is paid for again unless it is pure, as when two chains of steps run side by side. A group takes one more record in Go and Python. Steps on goroutines or threads side by side are now paid for once, and so are those of a group that had ended when their worker died.
+
+## The attempt to break it
+
+Read in all three SDKs, for a member of a group that is new, changed or lost, and for a pure one. The Go tests were run under `-race`. Nothing was found.

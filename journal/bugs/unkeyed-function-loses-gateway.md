@@ -23,3 +23,7 @@ A gateway that sees a worker's connection break still parks the call at once. Th
 ## Cost
 
 If the function's worker died with its gateway, and the caller is another worker, that caller hears of the doubt after the function's `timeout` and not at once.
+
+## The attempt to break it
+
+Read: every path on which such a function is sent. A job that is handed back keeps its logged send, and only a refusal, or a request that no worker ran, marks that send as harmless. No second run was found. The test passed three times under `-race`.

@@ -37,28 +37,41 @@ func (s *Store) write(c *core.Checkpoint) error {
 	if sizeOf(c.Rows) <= cmp.Or(s.cfg.MaxBatch, maxBatch) {
 		return s.db.write(c.Rows, &c.At)
 	}
-	if err := s.db.stage(c); err != nil {
+	if err := s.db.stage(c.Rows); err != nil {
 		return err
 	}
 	s.unstaging.Lock()
 	defer s.unstaging.Unlock()
-	err := s.db.unstage()
+	err := s.db.commitStaged(c.At)
+	if err == nil {
+		err = s.db.unstage()
+	}
 	s.mixed = err != nil
 	return err
 }
 
-func (db *database) stage(c *core.Checkpoint) error {
-	for i, chunk := range c.Rows {
+func (db *database) stage(rows core.Rows) error {
+	for i, chunk := range rows {
 		key := binary.BigEndian.AppendUint64([]byte(string(firstChunkKey)), uint64(i))
 		if err := db.guard(func() error { return db.Set(key, chunk, pebble.NoSync) }); err != nil {
 			return err
 		}
 	}
-	at, err := binary.Append(nil, binary.LittleEndian, c.At)
-	if err != nil {
+	return nil
+}
+
+// commitStaged writes the marker, and makes the position unreadable until unstage has ended. So the previous release,
+// which knows nothing of the marker, refuses the store. Otherwise:
+//
+//	half of the chunks are applied, and the power fails     the previous release is put back
+//	it takes the rows for those of the old position         and applies the entries after that a second time
+func (db *database) commitStaged(at core.Position) error {
+	marker, err := binary.Append(nil, binary.LittleEndian, at)
+	batch := db.NewBatch()
+	if err := errors.Join(err, batch.Set(stagedKey, marker, nil), batch.Set(positionKey, []byte{0}, nil)); err != nil {
 		return err
 	}
-	return db.guard(func() error { return db.Set(stagedKey, at, pebble.NoSync) })
+	return db.guard(func() error { return errors.Join(batch.Commit(pebble.NoSync), batch.Close()) })
 }
 
 // unstage applies the staged chunks if they are committed, and removes them. It writes nothing if there are none.

@@ -2,11 +2,11 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"sluice/internal/replica/core"
@@ -53,14 +53,16 @@ func TestALargeCheckpointIsSavedAllOrNothing(t *testing.T) {
 		at   func(*database) error
 		want string
 	}{
-		"before the marker": {func(db *database) error { return db.Delete(stagedKey, pebble.NoSync) }, before},
-		"after the marker":  {func(*database) error { return nil }, after},
-		"half applied":      {func(db *database) error { return db.write(c.Rows[:largeRows/2], nil) }, after},
+		"before the marker": {func(*database) error { return nil }, before},
+		"after the marker":  {func(db *database) error { return db.commitStaged(c.At) }, after},
+		"half applied": {func(db *database) error {
+			return errors.Join(db.commitStaged(c.At), db.write(c.Rows[:largeRows/2], nil))
+		}, after},
 	} {
 		fs := vfs.NewCrashableMem()
 		s, _ := open(t, fs)
 		must(t, s.Save(checkpoint(1, map[string][]byte{"a": {'1'}})))
-		must(t, s.db.stage(c))
+		must(t, s.db.stage(c.Rows))
 		must(t, crash.at(s.db))
 		must(t, s.db.flush())
 		s, at := open(t, fs.CrashClone(vfs.CrashCloneCfg{}))
@@ -70,5 +72,21 @@ func TestALargeCheckpointIsSavedAllOrNothing(t *testing.T) {
 		if chunk, _ := get(s.db, append([]byte("chunk/"), make([]byte, 8)...)); chunk != nil {
 			t.Errorf("%s: a staged chunk is left", name)
 		}
+	}
+}
+
+// The previous release reads the position, and knows nothing of the marker.
+func TestAStagedCheckpointHasNoPositionUntilItIsApplied(t *testing.T) {
+	s, _ := open(t, vfs.NewCrashableMem())
+	must(t, s.Save(checkpoint(1, map[string][]byte{"a": {'1'}})))
+	c := largeCheckpoint()
+	must(t, s.db.stage(c.Rows))
+	must(t, s.db.commitStaged(c.At))
+	if at, err := position(s.db); err == nil {
+		t.Errorf("rows that may be a mix of two checkpoints pass for those of %v", at)
+	}
+	must(t, s.db.unstage())
+	if at, err := position(s.db); err != nil || at != c.At {
+		t.Errorf("the position is %v, %v", at, err)
 	}
 }
