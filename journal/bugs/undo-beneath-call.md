@@ -19,3 +19,8 @@ Each call holds its attempt's latch (`gateway/latch.go`). A call that must undo 
 ## Cost
 
 In a repair, a call that replaces another waits for the calls that are under way, and the others wait until it is answered. First runs are not affected.
+
+## The attempt to break it
+
+The latch and the simulator's new seeds were read, and no fault was found. The simulator's worker stops guessing after a wrong guess, which hides nothing, since all three SDKs do the same.
+Its checks are unchanged, apart from one that is new. No further case was written.
