@@ -18,9 +18,10 @@ A result is copied once. From level 3, one with 16 paths or more is indexed, so 
 
 ## Cost
 
-A protocol level. Among 16 paths or more, one of over 64 segments finds nothing, so its effect is parked.
+A protocol level.
 
 ## The attempt to break it
 
-The index was read against the scan, for every path that a placeholder can spell. They differ only beyond 64 segments, which the cost above admits.
+The index was read against the scan, for every path that a placeholder can spell. They differed only beyond 64 segments, where the index found nothing, so an effect was parked after its commit.
+What lies that deep is now indexed whole, in one pass (`TestAnIndexedResultHasWhatAScanFindsAtAnyDepth`).
 The test was run. It now runs only without the race detector, in `make test-stalls`, which `make test` includes; its workload and limits are unchanged, and the statements that its function has gained are true.

@@ -19,8 +19,8 @@ const maxReferencedBytes = 2 << 20
 const (
 	// indexFrom is the number of paths from which a result is indexed, and no longer scanned for each of them.
 	indexFrom = 16
-	// maxIndexedDepth bounds how often one byte of a result is scanned.
-	maxIndexedDepth = 64
+	// maxLazyDepth bounds how often one byte of a result is scanned. What lies deeper is indexed whole, in one pass.
+	maxLazyDepth = 64
 )
 
 // Reference gives the first effect of a chain the result of the call that decided its commit.
@@ -75,12 +75,13 @@ type part struct {
 	elements []part
 }
 
-// find returns the text at a placeholder's path, or "" if there is none or it lies too deep.
+// find returns the text at a placeholder's path, or "" if there is none.
 func (p *part) find(path string) string {
-	if strings.Count(path, ".") >= maxIndexedDepth {
-		return ""
-	}
+	depth := 0
 	for segment := range strings.SplitSeq(path, ".") {
+		if depth++; depth > maxLazyDepth && !p.scanned {
+			p.scanWhole(p.text)
+		}
 		p.scan()
 		if i, err := strconv.ParseUint(segment, 10, 31); err == nil && int(i) < len(p.elements) {
 			p = &p.elements[i]
@@ -107,6 +108,35 @@ func (p *part) scan() {
 			if p.members[name.Str] == nil {
 				p.members[name.Str] = &part{text: member.Raw}
 			}
+		}
+	}
+}
+
+// scanWhole makes p the value that text starts with, with all that lies within it, and returns the text that follows.
+func (p *part) scanWhole(text string) (rest string) {
+	const between = " \t\r\n,:"
+	text, p.scanned = strings.TrimLeft(text, between), true
+	if text == "" || text[0] != '[' && text[0] != '{' {
+		p.text = text[:min(max(len(gjson.Parse(text).Raw), 1), len(text))]
+		return text[len(p.text):]
+	}
+	for rest = text[1:]; ; {
+		if rest = strings.TrimLeft(rest, between); rest == "" || rest[0] == ']' || rest[0] == '}' {
+			rest = rest[min(1, len(rest)):]
+			p.text = text[:len(text)-len(rest)]
+			return rest
+		}
+		first := new(part)
+		if rest = first.scanWhole(rest); text[0] == '[' {
+			p.elements = append(p.elements, *first)
+			continue
+		}
+		name, member := gjson.Parse(first.text).Str, new(part)
+		if rest = member.scanWhole(rest); p.members == nil {
+			p.members = map[string]*part{}
+		}
+		if p.members[name] == nil {
+			p.members[name] = member
 		}
 	}
 }
