@@ -93,11 +93,11 @@ func serve(ctx context.Context, cfg Config, sockets <-chan net.Conn) error {
 	return failure
 }
 
-// stuckAfter is how long a replica that has failed waits for its goroutines.
-const stuckAfter = 5 * time.Second
+// These are how long a replica waits for its goroutines once it has failed, and once it has been told to stop.
+const stuckAfter, stuckAfterStop = 5 * time.Second, 20 * time.Second
 
-// awaitWorkers reports false if the replica has failed, and some goroutine does not end. A Pebble that cannot write its
-// manifest keeps its mutex for ever, so any use of it may block, even the closing of an iterator.
+// awaitWorkers reports false if the replica has failed or stopped, and some goroutine does not end. A Pebble that cannot write
+// its manifest keeps its mutex for ever, so any use of it may block, even the closing of an iterator. That may follow a stop.
 func (s *server) awaitWorkers() bool {
 	ended := make(chan struct{})
 	go func() {
@@ -109,14 +109,14 @@ func (s *server) awaitWorkers() bool {
 		return true
 	case <-s.ctx.Done():
 	}
-	var stuck <-chan time.Time
-	if !errors.Is(context.Cause(s.ctx), errStopped) {
-		stuck = time.After(stuckAfter)
+	limit := stuckAfter
+	if errors.Is(context.Cause(s.ctx), errStopped) {
+		limit = stuckAfterStop
 	}
 	select {
 	case <-ended:
 		return true
-	case <-stuck:
+	case <-time.After(limit):
 		return false
 	}
 }

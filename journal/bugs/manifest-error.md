@@ -22,4 +22,5 @@ None.
 
 ## The attempt to break it
 
-It was read, and not run with new cases. The wait has no limit if the replica was told to stop before its disk failed. Whoever stops it must then kill it, which loses nothing.
+It was read, and not run with new cases. The wait had no limit if the replica was told to stop before its disk failed. It now ends after 20 s, with an error, which loses no more than a crash does
+(`TestAReplicaThatWasToldToStopDoesNotWaitForEverForItsDisk`).
