@@ -37,21 +37,28 @@ func (m *Machine) undo(t *attempts.Attempt, chosen func(*attempts.Call) bool) {
 	}
 }
 
-// maxCallsToCompare bounds the work of unansweredAndApart.
-const maxCallsToCompare = 256
+// maxPairsToCompare bounds the work of unansweredAndApart.
+const maxPairsToCompare = 256 * 256
 
 // unansweredAndApart returns the calls that have no answer, and touch nothing that another call or an undo of their attempt does.
 // Their undos need no ordering key. Otherwise a charge of card/2 that keeps failing would hold up the refund of card/1.
 func (m *Machine) unansweredAndApart(t *attempts.Attempt) (apart map[*attempts.Call]bool) {
-	if m.log.Level() < 3 || t.Undoing > 0 || len(t.PendingCalls) > maxCallsToCompare {
+	if m.log.Level() < 3 || t.Undoing > 0 {
 		return nil
 	}
+	pairs := 0
 	for _, c := range t.PendingCalls {
+		if c.Result != nil {
+			continue
+		}
+		if pairs += len(t.PendingCalls); pairs > maxPairsToCompare {
+			break
+		}
 		touches := func(name string) bool {
 			return slices.ContainsFunc(c.Resources, func(own string) bool { return frontier.Overlap(own, name) })
 		}
 		overlaps := func(other *attempts.Call) bool { return other != c && slices.ContainsFunc(other.Resources, touches) }
-		if c.Result == nil && !slices.ContainsFunc(t.PendingCalls, overlaps) {
+		if !slices.ContainsFunc(t.PendingCalls, overlaps) {
 			if apart == nil {
 				apart = map[*attempts.Call]bool{}
 			}

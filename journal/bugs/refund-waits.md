@@ -29,6 +29,7 @@ in the same order as before. A failing call is logged again every 10 s by defaul
 
 The refund still waited without limit when both calls had resources under one first segment, as two charges of different cards do. Every tool must now name its resources, so that is the usual case.
 An unanswered call that overlaps no other call of its attempt now holds up no undo once it has stalled (`unanswered_call_holds_up_no_refund_of_its_tool`, from level 3). Undos of calls that overlap keep their strict order,
-and so do those of an attempt that has over 256 calls or owes an undo already. The first script was seen to fail with the fix taken out.
+and so do those of an attempt that owes an undo already, which is [refund-waits-for-neighbour](refund-waits-for-neighbour.md).
+An attempt of over 256 calls was left out too. The work is now bounded by the pairs that are compared (`TestARefundWaitsForNoUnansweredCallOfALongAttempt`). The first script was seen to fail with the fix taken out.
 
-That second fix was only read. It is behind level 3, and the undo still follows its own call. Nothing was found.
+The fix for calls that overlap no other was only read. It is behind level 3, and the undo still follows its own call. Nothing was found.
