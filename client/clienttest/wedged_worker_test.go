@@ -19,14 +19,21 @@ import (
 
 // A function hangs in one worker, which still sends its heartbeats. A call with a key
 // must then be run by the healthy worker, though that is connected to another gateway.
-func TestACallThatHangsInOneGatewaysWorkerGoesToAnother(t *testing.T) { testWedgedWorker(t, false) }
+func TestACallThatHangsInOneGatewaysWorkerGoesToAnother(t *testing.T) {
+	testWedgedWorker(t, catalog.Irreversible)
+}
 
 // A workflow waits for this call, which goes first to its own worker.
 func TestAReversibleCallThatHangsInOneGatewaysWorkerGoesToAnother(t *testing.T) {
-	testWedgedWorker(t, true)
+	testWedgedWorker(t, catalog.Reversible)
 }
 
-func testWedgedWorker(t *testing.T, reversible bool) {
+func TestAReadThatHangsInOneGatewaysWorkerGoesToAnother(t *testing.T) {
+	testWedgedWorker(t, catalog.Read)
+}
+
+func testWedgedWorker(t *testing.T, tier catalog.Tier) {
+	reversible := tier == catalog.Reversible
 	tools, err := catalog.Parse("config", nil)
 	must(t, err)
 	var listeners [3]net.Listener
@@ -68,6 +75,8 @@ func testWedgedWorker(t *testing.T, reversible bool) {
 		}
 		if tool := (client.Tool{Name: "send", Keyed: true, Timeout: time.Second, Resources: []string{}, NeverRefuses: !reversible}); reversible {
 			client.Reversible(app, tool, send, func(context.Context, bool, letter) error { return nil })
+		} else if tier == catalog.Read {
+			client.Read(app, client.Tool{Name: "send", Timeout: time.Second, Resources: []string{}}, send)
 		} else {
 			client.Irreversible(app, tool, send)
 		}

@@ -14,15 +14,15 @@ A gateway that had forwarded a call did the same when the other gateway was lost
 Such a relay hands the job back four times a second (`awaitWorker`), until the worker's answer has settled it or its send has timed out. After a refusal the call is made again, since that run had no effect.
 If the workflow stops asking for the call, as when its worker died with the gateway, the call is parked about a second later. Every level has these commands, so the fix needs none.
 
-A gateway that sees a worker's connection break still parks the call at once. The worker is then most likely dead, and to wait would hold up all that its caller has touched.
+A gateway that sees a worker's connection break waits in the same way, since that worker may live too.
 
 ## Tests
 
-`TestAWorkflowInAFunctionWithNoKeyOutlivesAGateway` in `sdk/scenarios`, with real processes.
+`TestAWorkflowInAFunctionWithNoKeyOutlivesAGateway` and `TestAWorkflowInAFunctionWithNoKeyOutlivesItsWorkersConnection` in `sdk/scenarios`, with real processes.
 
 ## Cost
 
-If the function's worker died with its gateway, and the caller is another worker, that caller hears of the doubt after the function's `timeout` and not at once.
+If the function's worker died, and the caller is another worker, that caller hears of the doubt after the function's `timeout` and not at once. It keeps what it has touched meanwhile.
 
 ## The attempt to break it
 

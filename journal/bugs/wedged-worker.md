@@ -26,6 +26,10 @@ A change of rule, behind level 3.
 ## The attempt to break it
 
 A reversible call still went to the wedged worker until its workflow's deadline, because its own gateway runs it and the outbox does not choose (`TestAReversibleCallThatHangsInOneGatewaysWorkerGoesToAnother`).
-Every other resend of a call that hangs in all of a gateway's workers is now forwarded to another gateway. A read has no key to be known by, so it fails, retryably, and is not moved. Both added tests were seen to fail with the fix taken out.
+Every other resend of a call that hangs in all of a gateway's workers is now forwarded to another gateway. Both added tests were seen to fail with the fix taken out.
 
 That second fix was read, and its test run under `-race`. A call falls back to a local worker only if it was never forwarded, so one send cannot run in both places.
+
+A read has no key to be known by, so each attempt's read went to the wedged worker again. A function's reads now avoid a worker in which one has timed out, for a minute or until it answers,
+and are forwarded if all of a gateway's workers are avoided. The read that hangs still fails, retryably.
+`TestAReadThatHangsInOneGatewaysWorkerGoesToAnother` and `TestReadsAvoidAWorkerInWhichOneHasHungUntilItAnswers` show it.

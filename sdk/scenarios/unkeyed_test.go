@@ -2,6 +2,8 @@ package scenarios
 
 import (
 	"context"
+	"io"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,14 +20,20 @@ type unkeyedOrder struct {
 type unkeyedCall struct {
 	rig          *Rig
 	timeout      time.Duration
+	breakable    bool
 	runs, undone atomic.Int32
 	end          chan error
 	outcome      chan error
+	cut          func() // breaks the connection of the function's worker
 }
 
 // startUnkeyedCall has the function's worker on the first gateway. If forwarded, the caller is another worker, on the second.
 func startUnkeyedCall(t *testing.T, binary, config string, timeout time.Duration, forwarded bool) *unkeyedCall {
 	u := &unkeyedCall{rig: Start(t, binary, config), timeout: timeout, end: make(chan error), outcome: make(chan error, 1)}
+	return u.start(t, forwarded)
+}
+
+func (u *unkeyedCall) start(t *testing.T, forwarded bool) *unkeyedCall {
 	host := u.startWorker(t, 0)
 	caller := host
 	if forwarded {
@@ -60,7 +68,11 @@ func (u *unkeyedCall) startWorker(t *testing.T, gateway int) *client.Client {
 			u.undone.Add(1)
 			return nil
 		})
-	worker, err := app.Start(t.Context(), client.Config{Gateways: []string{u.rig.Gateways[gateway].Addr}})
+	addr := u.rig.Gateways[gateway].Addr
+	if u.breakable {
+		addr, u.cut = breakable(t, addr)
+	}
+	worker, err := app.Start(t.Context(), client.Config{Gateways: []string{addr}})
 	must(t, err)
 	t.Cleanup(worker.Close)
 	return worker
@@ -129,4 +141,56 @@ func TestAWorkflowInAFunctionWithNoKeyOutlivesAGateway(t *testing.T) {
 		u.rig.Gateways[0].Kill()
 		Await(t, "the call to be parked", func() bool { return len(u.parked(t)) == 1 })
 	})
+}
+
+// breakable returns an address that leads to a gateway, and what breaks the connections that have been made to it.
+func breakable(t *testing.T, gateway string) (addr string, cut func()) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	made := make(chan net.Conn, 100)
+	go func() {
+		for {
+			near, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			far, err := net.Dial("tcp", gateway)
+			if err != nil {
+				near.Close()
+				continue
+			}
+			made <- near
+			go func() { _, _ = io.Copy(near, far); near.Close() }()
+			go func() { _, _ = io.Copy(far, near); far.Close() }()
+		}
+	}()
+	return listener.Addr().String(), func() {
+		for range len(made) {
+			(<-made).Close()
+		}
+	}
+}
+
+func TestAWorkflowInAFunctionWithNoKeyOutlivesItsWorkersConnection(t *testing.T) {
+	t.Parallel()
+	binary := Build(t, "sluice/cmd/sluice")
+	for name, forwarded := range map[string]bool{"own": false, "forwarded": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := &unkeyedCall{
+				rig: Start(t, binary, "runtime.lease = '1m'"), timeout: time.Hour, breakable: true, end: make(chan error), outcome: make(chan error, 1),
+			}
+			u.start(t, forwarded).cut()
+			select {
+			case err := <-u.outcome:
+				t.Fatalf("the workflow has ended: %v", err)
+			case <-time.After(2 * time.Second): // for which the function runs on
+			}
+			u.end <- nil
+			must(t, <-u.outcome)
+			u.rig.Drain(t)
+			equal(t, "its runs and undos", []int32{u.runs.Load(), u.undone.Load()}, []int32{1, 0})
+		})
+	}
 }

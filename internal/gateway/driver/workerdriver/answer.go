@@ -29,7 +29,7 @@ func answerOf(r *api.Return, tool *catalog.Tool) driver.Answer {
 	case r.Kind == api.Return_RETRY:
 		answer.Kind, answer.Particular, answer.RetryAfter = driver.Retry, true, time.Duration(r.RetryAfterMs)*time.Millisecond
 	case r.Invocation == 0: // the gateway's own word that the worker did not answer
-		answer.MayComeLater = r == gatewayLost
+		answer.MayComeLater = r == gatewayLost || r.Message == streamEnded.Message // which may have been forwarded
 	case tool.Tier == catalog.Read:
 		answer.Kind, answer.Raised = driver.Failed, true
 	default:

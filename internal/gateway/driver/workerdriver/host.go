@@ -12,6 +12,8 @@ import (
 const (
 	defaultSlots = 16
 	maxSlots     = 1 << 14
+	// avoidFor is how long reads avoid a worker in which one has hung, unless that worker answers one meanwhile.
+	avoidFor = time.Minute
 )
 
 // These mean that no worker was given the call.
@@ -19,6 +21,8 @@ var (
 	errNotOffered = errors.New("no live worker offers it")
 	errNoSlot     = errors.New("every worker that offers it is busy")
 )
+
+var streamEnded = &api.Return{Message: "its worker's stream ended while it ran"}
 
 // Stream is a worker's connection.
 type Stream struct {
@@ -43,6 +47,7 @@ type slots struct {
 	host        *Host
 	limit       int
 	jobs, calls int
+	avoidUntil  time.Time // for reads, which have no key to be known by
 }
 
 // request is an invocation that needs a worker.
@@ -63,6 +68,10 @@ type running struct {
 	abandoned bool             // nobody waits for it any more
 	replaced  bool             // a later run under the same key has its slot
 }
+
+func (r *request) isRead() bool { return r.invocation.Key == "" && len(r.invocation.Ticket) == 0 }
+
+func (s *slots) avoided() bool { return !s.avoidUntil.IsZero() && time.Now().Before(s.avoidUntil) }
 
 func (s *slots) used(r *request) *int {
 	if r.awaited {
@@ -164,7 +173,7 @@ func (h *Host) End() {
 	h.workers.mu.Lock()
 	defer h.workers.mu.Unlock()
 	for _, r := range h.running {
-		r.returned <- &api.Return{Message: "its worker's stream ended while it ran"}
+		r.returned <- streamEnded
 	}
 	h.running = nil
 	delete(h.workers.hosts, h)
@@ -183,6 +192,7 @@ func (h *Host) Return(returned *api.Return) (finished bool) {
 		return false
 	}
 	h.release(returned.Invocation)
+	r.slots.avoidUntil = time.Time{}
 	r.returned <- returned
 	return !r.unkeyed && !r.abandoned
 }
@@ -221,6 +231,9 @@ func (w *Workers) run(ctx context.Context, r *request) (*api.Return, error) {
 		return <-started.returned, nil
 	}
 	started.abandoned = true
+	if r.isRead() && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		started.slots.avoidUntil = time.Now().Add(avoidFor)
+	}
 	return &api.Return{Message: "it did not return within its timeout"}, nil
 }
 
@@ -273,9 +286,17 @@ func (w *Workers) takeSlot(r *request) (started *running, freed <-chan struct{})
 }
 
 // choose returns the calling worker, for which this is an ordinary call of its own function, or else the least busy.
-// A call that is run again goes first to a worker in which it has hung less often.
+// A call that is run again goes first to a worker in which it has hung less often, and a read to one in which none has hung of late.
 func (o *offered) choose(r *request) *slots {
 	chosen := o.prefer(r)
+	if chosen != nil && r.isRead() {
+		for _, s := range o.slots {
+			if chosen.avoided() && *s.used(r) < s.limit && s.avoidUntil.Before(chosen.avoidUntil) {
+				chosen = s
+			}
+		}
+		return chosen
+	}
 	if chosen == nil || !r.again {
 		return chosen
 	}

@@ -201,3 +201,23 @@ func TestACallThatHasHungInOneWorkerGoesToAnotherWithFewerSlots(t *testing.T) {
 		}
 	})
 }
+
+func TestReadsAvoidAWorkerInWhichOneHasHungUntilItAnswers(t *testing.T) {
+	play(t, func(t *testing.T, r *rig) {
+		healthy := make(chan *api.Invocation, 1)
+		r.Connect(Stream{
+			Invoke: func(i *api.Invocation) bool { healthy <- i; return true }, HangUp: func() {}, Lease: func() uint64 { return 6 },
+		}).Offer([]catalog.Declared{catalog.Describe(post)}, 1)
+		read := func() {
+			r.Send(driver.WithCaller(t.Context(), 5), time.Now().Add(100*time.Millisecond), &driver.Call{Tool: r.tool})
+		}
+		read()
+		if read(); len(r.invoked) != 1 || len(healthy) != 1 {
+			t.Fatalf("the worker in which it hangs was given %d reads, and the other %d", len(r.invoked), len(healthy))
+		}
+		r.host.Return(&api.Return{Invocation: (<-r.invoked).Id, Kind: api.Return_DONE, ValueJson: "1"})
+		if read(); len(r.invoked) != 1 {
+			t.Error("a worker that has answered is still avoided")
+		}
+	})
+}

@@ -179,9 +179,18 @@ func (w *Workers) Send(ctx context.Context, deadline time.Time, call *driver.Cal
 
 // place runs a request here, or forwards it if a workflow waits for it and no worker here offers it.
 // Every other resend of a call that hangs in all the workers here is forwarded too, since the outbox does not choose its gateway.
+// So is a read while all the workers here are avoided.
 func (w *Workers) place(ctx context.Context, deadline time.Time, r *request, sends uint32) (*api.Return, error) {
 	if r.awaited && sends%2 == 1 && w.hangsInAll(r) {
 		if returned, err := w.forward(ctx, deadline, r); err != errNotOffered {
+			return returned, err
+		}
+	}
+	if r.awaited && r.isRead() && w.avoidsAll(r) {
+		if returned, err := w.forward(ctx, deadline, r); err != errNotOffered {
+			if returned.Invocation == 0 { // no worker there has answered, so those here are no worse
+				w.stopAvoiding(r)
+			}
 			return returned, err
 		}
 	}
@@ -197,6 +206,23 @@ func (w *Workers) hangsInAll(r *request) bool {
 	defer w.mu.Unlock()
 	o := w.offered[r.function]
 	return o != nil && !slices.ContainsFunc(o.slots, func(s *slots) bool { return s.hung(r) == 0 })
+}
+
+func (w *Workers) avoidsAll(r *request) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	o := w.offered[r.function]
+	return o != nil && !slices.ContainsFunc(o.slots, func(s *slots) bool { return !s.avoided() })
+}
+
+func (w *Workers) stopAvoiding(r *request) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if o := w.offered[r.function]; o != nil {
+		for _, s := range o.slots {
+			s.avoidUntil = time.Time{}
+		}
+	}
 }
 
 func (w *Workers) invocationOf(call *driver.Call, deadline time.Time) *api.Invocation {
