@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -216,6 +217,12 @@ func merge(endings []ending) ending {
 	return merged
 }
 
+// isCrowdedOut reports whether a branch has to wait for others of its id to end, which uses up none of its attempts.
+func isCrowdedOut(err error) bool {
+	var e *api.Error
+	return errors.As(err, &e) && e.Code == api.Error_OVERLOADED && strings.HasSuffix(e.Message, " are open already")
+}
+
 func (w *workflow) runBranch(ctx context.Context, branch int) ending {
 	repairs, backoff := 0, firstBackoff
 	for number := 1; ; number++ {
@@ -227,6 +234,9 @@ func (w *workflow) runBranch(ctx context.Context, branch int) ending {
 		repairs += end.repairs
 		end.repairs = repairs
 		after, retryable := Retryable(end.err)
+		if w.Branches > 1 && isCrowdedOut(end.err) {
+			number--
+		}
 		if !retryable || raised(end.err) || end.unknown() || number >= cmp.Or(w.MaxAttempts, defaultMaxAttempts) || !sleep(ctx, after+jitter(backoff)) {
 			return end
 		}

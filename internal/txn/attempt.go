@@ -103,6 +103,7 @@ func moved(t *attempts.Attempt) *wire.Reply {
 
 // maxBranches bounds the open attempts of one id, since every command of the id looks at all of them.
 // A branch that is refused may be tried again, and is then told of the commit if another has won.
+// The SDKs know the refusal by the end of its message, and do not count it as an attempt.
 const maxBranches = 128
 
 // unwelcome says why an attempt that has just opened cannot go on.

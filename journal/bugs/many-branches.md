@@ -18,9 +18,10 @@ From level 3 an id has at most 128 open attempts. One more is aborted as `OVERLO
 
 ## Cost
 
-A protocol level. A branch beyond 128 tries again each second, and each try is one of its `MaxAttempts`.
+A protocol level. A branch beyond 128 tries again after a pause, until another has ended.
 
 ## The attempt to break it
 
-By reading, a refused branch does not wait for its turn without end: it fails if 128 others stay open for all its attempts. The guide now says so, and the safe way is a higher `MaxAttempts`.
+A refused branch failed if 128 others stayed open for all its attempts. The SDKs no longer count that refusal against a workflow that has branches
+(`TestABranchThatWaitsForItsTurnUsesUpNoAttempt`, and its like in Python and TypeScript).
 `TestTheOpenAttemptsOfOneIDAreBounded` was seen to fail without the bound. The other test was run. It now runs only without the race detector, in `make test-stalls`, which `make test` includes; its workload and limits are unchanged.

@@ -180,8 +180,10 @@ async function runBranch(job: Job, context: Context, branch: number): Promise<En
     ending.repairs = repairs += ending.repairs;
     const cause = causeOf(ending.failure?.error);
     if (cause?.raised) return ending; // another attempt at once would wait for that call, and hide its error
+    // To wait for other branches of its id to end uses up none of its attempts.
+    if ((job.branches ?? 1) > 1 && cause?.code === "OVERLOADED" && cause.message.endsWith(" are open already")) number--;
     if (!cause?.retryable || inDoubt(ending) || number >= (job.maxAttempts || defaultMaxAttempts)) return ending;
-    const backoffMs = Math.min(firstBackoffMs * 2 ** (number - 1), maxBackoffMs);
+    const backoffMs = Math.min(firstBackoffMs * 2 ** Math.max(number - 1, 0), maxBackoffMs);
     if (!(await context.sleep(cause.retryAfterMs + jitter(backoffMs)))) return ending;
   }
 }

@@ -134,6 +134,17 @@ test("when every branch fails, so does the workflow", async () => {
   await assert.rejects(running, (error) => error instanceof AggregateError && error.errors.filter((e) => e instanceof RefusedError).length === 2);
 });
 
+test("a branch that waits for its turn uses up no attempt", async () => {
+  const full = new Latch();
+  let ran = 0;
+  await client.run({ id: "race", branches: 140, maxAttempts: 1, beginFirst: true, scope: ["prize"], timeoutMs: 60_000 }, async () => {
+    if (++ran === 140) return;
+    if (ran === 128) full.set();
+    await full.promise;
+    throw new Error("it has lost");
+  });
+});
+
 test("a request that is too large ends only its own workflow", async () => {
   const running = client.run({ id: "large" }, (tx) => tx.call("email", { order: "large", text: "x".repeat(17 << 20) }));
   await assert.rejects(running, (error) => causeOf(error)?.code === "TOO_LARGE");

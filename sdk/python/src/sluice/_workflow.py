@@ -1,6 +1,5 @@
 """Takes a function through its runs, attempts and branches to an outcome."""
 
-import itertools
 import math
 import secrets
 import time
@@ -99,8 +98,9 @@ class Workflow:
                 state.abandon(cause)
 
     async def _run_branch(self, branch: int) -> Ending:
-        repairs, backoff = 0, FIRST_BACKOFF_SECONDS
-        for number in itertools.count(1):
+        number, repairs, backoff = 0, 0, FIRST_BACKOFF_SECONDS
+        while True:
+            number += 1
             # Not `random`: workers that seed it alike would give their attempts the same id.
             info = Attempt(secrets.randbelow(2**32 - 1) + 1, branch, number)
             if self._assignment:
@@ -113,6 +113,8 @@ class Workflow:
             after = retry_after(ending.error)
             if isinstance(ending.error, SluiceError) and ending.error.raised:
                 break  # another attempt at once would wait for that call, and hide its error
+            if (self._options.get("branches") or 1) > 1 and _is_crowded_out(ending.error):
+                number -= 1
             if after is None or number >= (self._options.get("max_attempts") or DEFAULT_MAX_ATTEMPTS):
                 break
             await self._style.wait(self._stopped, min(after + jitter(backoff), self._give_up_at - time.monotonic()))
@@ -275,3 +277,8 @@ def _validate(id: str, options: Options) -> None:
     for name, value in options.items():
         if isinstance(value, int | float) and value < 0:
             raise SluiceError(f"{name} must not be negative", Code.INVALID)
+
+
+def _is_crowded_out(error: BaseException | None) -> bool:
+    """Whether a branch has to wait for others of its id to end, which uses up none of its attempts."""
+    return isinstance(error, SluiceError) and error.code == Code.OVERLOADED and str(error).endswith(" are open already")
