@@ -42,6 +42,7 @@ type attempt struct {
 	receipts     [][]byte
 	receiptBytes int
 	tx           *Tx     // the current run
+	stepped      bool    // it has begun a model step
 	commit       *commit // nil unless a commit is unanswered
 	outcome      *api.Outcome
 
@@ -309,7 +310,7 @@ func (t *attempt) sendAbort(s *stream) {
 	reason := reasonOf(cause)
 	request := &api.AbortRequest{
 		Workflow: t.workflow.ID, Attempt: t.info.ID,
-		Reason: reason,
+		Reason: reason, Stepless: t.details && !t.stepped,
 	}
 	if a := t.workflow.assignment; a != nil {
 		request.Grant = a.Grant

@@ -173,6 +173,7 @@ func (tx *Tx) beginStep(ctx context.Context, s *stepCall) (result []byte, inGrou
 	t := tx.attempt
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.stepped = true
 	if err := tx.usable(ctx); err != nil {
 		return nil, false, err
 	}

@@ -28,4 +28,6 @@ While `redact` is set, the history shows no service's answer to a delivery, and 
 The fix was broken through the SDKs, and that was run with Go's. All three left out a step's value of over 16 KiB, and the steps beyond 256, before the gateway could learn their secrets.
 They now send up to 1 MiB of such values and 4,096 steps, and a run is withheld whole if its worker has left anything out. That makes such commits larger while details are recorded.
 `TestHostileASecretOfAStepThatIsNotShownIsHiddenWhereTheRunQuotesIt` shows it, and Python and TypeScript each have a test of what they send.
-A run that ends with no commit and no decline still brings no steps, so the gateway never hears of a secret that only a step names. `docs/configuration.md` says so.
+A run that ends with no commit and no decline brings no steps, so it showed a secret that only a step had named. While `redact` is set, such a run on a stream is now withheld whole,
+unless its worker's abort says that it has begun no step (`AbortRequest.stepless`). So the history shows no values of a run whose worker died. A unary caller has no steps but those that it commits, and its runs are shown as before.
+`TestHostileASecretOfAStepIsHiddenThoughItsRunDoesNotCommit` shows it with the Go SDK.

@@ -200,7 +200,7 @@ func (d *session) removeLocked(key attemptKey) {
 		if t.refresh.Stop(); t.liveness != nil {
 			t.liveness.stop()
 		}
-		t.details.EndRun(nil, nil)
+		t.details.AbandonRun(nil, d.isUnary())
 		delete(d.attempts, key)
 		d.open.Add(-1)
 		d.caller.countAttempts(-1)
@@ -309,9 +309,12 @@ func (d *session) abort(r *api.AbortRequest) (*api.Outcome, error) {
 	defer d.remove(key)
 	outcome, err := t.Abort(d.ctx, r)
 	t.seen.End(outcome)
-	t.details.EndRun(outcome, nil)
+	t.details.AbandonRun(outcome, r.Stepless || d.isUnary())
 	return outcome, err
 }
+
+// isUnary reports whether the session's caller has no SDK, and so no steps but those that it puts in a commit.
+func (d *session) isUnary() bool { return d == d.caller.unary }
 
 // absent explains why an attempt is not on this session.
 func (d *session) absent(key attemptKey) (*api.Outcome, error) {
@@ -320,7 +323,7 @@ func (d *session) absent(key attemptKey) (*api.Outcome, error) {
 		return outcome, err
 	}
 	code, advice := api.Error_UNAVAILABLE, ""
-	if d == d.caller.unary {
+	if d.isUnary() {
 		code = api.Error_NOT_FOUND
 		advice = ". Ask the gateway that began it. If that one is gone, so are its calls: abort it, and begin another attempt"
 	}

@@ -33,6 +33,13 @@ func (k *Keeper) Begin(r *api.BeginRequest, describe func(*api.Outcome) *api.His
 
 // EndRun records the present run, unless that has been done. It keeps the steps, and outcome may be nil.
 func (t *Attempt) EndRun(outcome *api.Outcome, steps []*api.HistoryStep) {
+	t.endRun(outcome, steps, false)
+}
+
+// AbandonRun is EndRun for a run that has brought no steps. If it may have had some, then its secrets are not all known.
+func (t *Attempt) AbandonRun(outcome *api.Outcome, stepless bool) { t.endRun(outcome, nil, !stepless) }
+
+func (t *Attempt) endRun(outcome *api.Outcome, steps []*api.HistoryStep, stepsUnknown bool) {
 	if t == nil {
 		return
 	}
@@ -45,6 +52,7 @@ func (t *Attempt) EndRun(outcome *api.Outcome, steps []*api.HistoryStep) {
 	run.BeganMs, run.EndedMs, run.Steps = t.began.UnixMilli(), now.UnixMilli(), slices.Clone(steps[:min(len(steps), maxSteps)])
 	q := queuedDetail{workflow: t.workflow, detail: &wire.Detail{Run: run}}
 	f := fieldsOfDetail(q.detail)
+	f.unknown = stepsUnknown
 	if t.runs == 0 {
 		run.InputJson = t.input
 	} else {

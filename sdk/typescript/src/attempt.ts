@@ -43,6 +43,7 @@ export class OpenAttempt {
   readonly begun = new Latch(); // a Begin has been acknowledged
   readonly ended = new Latch(); // there is nothing more to send or to learn
   readonly steps = new Map<string, StepResult>();
+  stepped = false; // whether it has begun a model step
   slowestStepMs = 0;
   details?: boolean; // whether the cluster records them, once Begin has said
   run = new Run(this);
@@ -255,7 +256,7 @@ export class OpenAttempt {
     this.#stream = stream;
     this.#phase = "aborting";
     const reason = reasonOf(this.life.cause);
-    this.#send({ case: "abort", value: { ...this.#name, reason, grant: this.job.assignment?.given.grant } }, (response) => {
+    this.#send({ case: "abort", value: { ...this.#name, reason, grant: this.job.assignment?.given.grant, stepless: !this.stepped } }, (response) => {
       if (errorIn(response).retryable) return void this.#abortAgain();
       const outcome = response.case === "abort" ? response.value : undefined;
       this.#end(decided(outcome) && (outcome?.state !== COMMITTED || this.inputAccepted()) ? outcome : undefined);

@@ -110,6 +110,7 @@ export class Steps {
   async call<T>({ name, input, fn, pure, isModelRequest }: StepCall<T>): Promise<T> {
     const { run, owner } = this;
     run.check();
+    owner.stepped = true;
     const spellInput = () => encode(input, `the input of step ${name}`);
     const [inputJson, afterCalls, gifts, path] = [spellInput(), run.calls.length, this.#gifts, `the result of step ${name}`];
     const identity = JSON.stringify(name) + inputJson;

@@ -57,6 +57,7 @@ class AttemptState:
         self.slowest_step = 0.0
         self.details = link.details  # whether the cluster records them. Until Begin says, it is a guess
         self.assignment: Assignment | None = None  # set for a submitted workflow
+        self.stepped = False  # it has begun a model step
         # By id(), the arguments that a transactional function has changed, each with the run in which it did so.
         self.spent: dict[int, tuple[object, Run]] = {}
 
@@ -310,6 +311,7 @@ class AttemptState:
     def _send_abort(self) -> None:
         self._stream, self._phase = self._way(), "aborting"
         abort = pb.AbortRequest(**self._name, reason=reason_of(self.cause), grant=self._begin.grant)
+        abort.stepless = not self.stepped
         self._send(pb.Request(abort=abort), self._handle_abort)
 
     def _handle_abort(self, response: pb.Response) -> None:

@@ -68,6 +68,7 @@ class StepRecord:
         if outer := _enclosing.get():
             outer._has_inner_step = True  # skipping it would give the inner step's result to the next one like it
         with state.link.lock:
+            state.stepped = True
             run.step_counts[self._identity] += 1
             self._occurrence = run.step_counts[self._identity]
             self._key_input = input if pure else f"{self._identity[1]} {run.given.digest()}"
