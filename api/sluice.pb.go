@@ -3616,11 +3616,14 @@ func (x *Change) GetDescription() string {
 
 // AbortRequest validates nothing. To give up because of what a run has seen, use CommitRequest.decline.
 type AbortRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
-	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"` // need not have been begun on this gateway
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	Grant         uint64                 `protobuf:"varint,400,opt,name=grant,proto3" json:"grant,omitempty"` // as in BeginRequest
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Workflow string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Attempt  uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"` // need not have been begun on this gateway
+	Reason   string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Grant    uint64                 `protobuf:"varint,400,opt,name=grant,proto3" json:"grant,omitempty"` // as in BeginRequest
+	// The attempt has begun no model step. Otherwise a step may have named a secret that the run quotes,
+	// so while the history has `redact` set, it withholds a stream's run that ends with no commit.
+	Stepless      bool `protobuf:"varint,700,opt,name=stepless,proto3" json:"stepless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3681,6 +3684,13 @@ func (x *AbortRequest) GetGrant() uint64 {
 		return x.Grant
 	}
 	return 0
+}
+
+func (x *AbortRequest) GetStepless() bool {
+	if x != nil {
+		return x.Stepless
+	}
+	return false
 }
 
 type GetOutcomeRequest struct {
@@ -8931,12 +8941,13 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04tool\x18\x02 \x01(\tR\x04tool\x12%\n" +
 	"\x0earguments_json\x18\x03 \x01(\tR\rargumentsJson\x12 \n" +
-	"\vdescription\x18\x04 \x01(\tR\vdescription\"s\n" +
+	"\vdescription\x18\x04 \x01(\tR\vdescription\"\x90\x01\n" +
 	"\fAbortRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x15\n" +
-	"\x05grant\x18\x90\x03 \x01(\x04R\x05grant\"/\n" +
+	"\x05grant\x18\x90\x03 \x01(\x04R\x05grant\x12\x1b\n" +
+	"\bstepless\x18\xbc\x05 \x01(\bR\bstepless\"/\n" +
 	"\x11GetOutcomeRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\x8c\x03\n" +
 	"\aOutcome\x12.\n" +

@@ -493,16 +493,18 @@ class Change(_message.Message):
     def __init__(self, index: _Optional[int] = ..., tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., description: _Optional[str] = ...) -> None: ...
 
 class AbortRequest(_message.Message):
-    __slots__ = ("workflow", "attempt", "reason", "grant")
+    __slots__ = ("workflow", "attempt", "reason", "grant", "stepless")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
     GRANT_FIELD_NUMBER: _ClassVar[int]
+    STEPLESS_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     attempt: int
     reason: str
     grant: int
-    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., reason: _Optional[str] = ..., grant: _Optional[int] = ...) -> None: ...
+    stepless: bool
+    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., reason: _Optional[str] = ..., grant: _Optional[int] = ..., stepless: bool = ...) -> None: ...
 
 class GetOutcomeRequest(_message.Message):
     __slots__ = ("workflow",)
