@@ -254,6 +254,9 @@ func (m *Machine) raiseLevel(level uint32) *wire.Reply {
 	default:
 		wire.RequireLevel(level)
 		m.log.Settings.Level = level
+		if level == 3 {
+			m.countEarlierUndos()
+		}
 		m.dispatch.ShareSettings()
 	}
 	return &wire.Reply{Status: m.summary()}

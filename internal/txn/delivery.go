@@ -71,7 +71,7 @@ func (m *Machine) delivered(e *wire.Effect, result *wire.Result) {
 	if e.Links.Hold.GetResult() != nil && result.Kind != wire.Result_DONE {
 		m.releaseHold(e)
 	}
-	m.submissions.UndoEnded(e)
+	m.uncountUndo(e)
 	if t := m.attempts.BornAt(e.Links.Attempt); t != nil {
 		t.Edit()
 		t.Undoing--

@@ -39,6 +39,7 @@ type Machine struct {
 	submissions  *submissions.Table
 
 	configurations *table.Table[uint64, wire.Configuration, *wire.Configuration] // has one row
+	undoCounts     *table.Table[string, wire.UndoCountRow, *wire.UndoCountRow]   // by undoCountKey
 
 	recentWrites recentWrites
 
@@ -74,6 +75,7 @@ const (
 func Load(store table.Store) *Machine {
 	set := table.NewSet(store)
 	m := &Machine{Set: set, log: cluster.Load(set), configurations: table.Resident[uint64, wire.Configuration](set, 'f')}
+	m.undoCounts = table.Resident[string, wire.UndoCountRow](set, 'U')
 	m.leases = leases.Load(set, m.log)
 	m.submissions = submissions.Load(set, m.log, owner{m})
 	m.waitingLists = waitinglists.Load(set, m.log)

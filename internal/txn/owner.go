@@ -40,6 +40,8 @@ func (m owner) NewEffect(workflow, service string) *wire.Effect {
 	return m.newEffect(dispatch.BuiltIn, workflow, service)
 }
 
+func (m owner) CountUndo(e *wire.Effect) { m.countUndo(e) }
+
 func (m owner) Conclude(t *attempts.Attempt, v *wire.Verdict, result []byte) {
 	m.conclude(t, v, result)
 }

@@ -110,6 +110,9 @@ func (m *Machine) admitCall(t *attempts.Attempt, logCall *wire.LogCall, waited b
 		}
 		return m.askService(o.Resource), nil
 	}
+	if o := m.earlierUndos(t, p.Service); o != nil {
+		return nil, o
+	}
 	if !m.outbox.MayCall(p.Service) {
 		return nil, &claims.Blocker{Resource: p.Service, InServiceQueue: true}
 	}

@@ -86,6 +86,13 @@ func (w *world) stepCluster(verb string, a arguments) bool {
 		w.version = w.machine.configurationVersion()
 	case "miss-configuration":
 		w.version--
+	case "start-at-level":
+		for _, m := range []*Machine{w.machine, w.twin} {
+			m.log.Settings.Level = uint32(w.number(a.words[0]))
+		}
+		w.join(1)
+	case "raise-level":
+		w.log(1, &wire.Command{Body: &wire.Command_RaiseLevel{RaiseLevel: w.machine.log.Level() + 1}}, nil)
 	case "tick":
 		w.tick(w.duration(a.words[0]))
 	case "start-gateway":

@@ -86,9 +86,7 @@ func (m *Machine) compensate(t *attempts.Attempt, c *attempts.Call, after uint64
 		m.resources.Owe(e, c.Row(i))
 	}
 	t.Undoing++
-	if m.log.Level() >= 3 {
-		m.submissions.OweUndo(e)
-	}
+	m.countUndo(e)
 	if !apart {
 		e.Links.OrderingKeys = m.undoOrderingKeys(t, c)
 	}

@@ -32,3 +32,8 @@ After a wasted answer, the workflow's own later call can hide a change by anothe
 No workflow that quotes its booking could commit otherwise, since only the undo tells the two cases apart, and that changes the id. A read beneath a call has the same limit.
 
 An approval's preview is not treated in this way. One that quotes such an id still ends after four yeses, as it did before.
+
+## The attempt to break it
+
+Run on a node: a service that numbers its refusals, with 1, 3 and 12 questions. If the questions quote nothing, the workflow commits with no wasted answer.
+If they quote only the later booking's id, it is parked after eight answers, since no two refusals are the same. That is visible and loses nothing, but such a workflow must keep the id out of its questions.

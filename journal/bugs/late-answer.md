@@ -26,4 +26,5 @@ An answer that was given at level 2 has no digest, so its repeat after the end i
 
 ## The attempt to break it
 
-The fix was only read, and nothing was found in the digests of a commit, a failure and a cancellation. The changed tests lost their marks, and those of Python and TypeScript gained a check.
+Run on a node, through the Go client: six different answers at once, each repeated after a commit or a failure, and an answer to an unknown id. Only the answer that the workflow saw was confirmed.
+Homes and a denial were only read. The changed tests lost their marks, and those of Python and TypeScript gained a check.

@@ -13,18 +13,21 @@ An undo that was reissued under another id was missed too.
 ## Fix
 
 From level 3 the submission's row counts every undo of its id that is in the outbox, and each undo names the submission that counts it. A reissued undo takes over that place.
-A call in doubt has its undo behind it, so it counts too. The next grant waits for a count of 0. Undos from level 2 are not counted, so the old check stays beside the new one.
+A call in doubt has its undo behind it, so it counts too. The next grant waits for a count of 0. The undos that are owed when level 3 begins are counted then. The old check stays for level 2.
 
 ## Tests
 
 `TestASubmissionWaitsForACallInDoubtThatIsNotItsFirst`, `TestASubmissionWaitsForAHungCallThatIsNotItsFirst` and `TestASubmissionDoesNotChargeAgainWhileItsRefundIsFailing` in
-`internal/node`, the script `submission_waits_for_every_undo`, and the mutant `resumed-before-its-refund`.
+`internal/node`, the scripts `submission_waits_for_every_undo`, `submission_waits_for_a_reissued_undo` and `submission_waits_for_undos_from_level_2`, and the mutant `resumed-before-its-refund`.
 
 ## Cost
 
-A submission with a parked call or undo stays `WAITING` until an operator has resolved that. Its row and each of its undos have one more field.
+A submission with a parked call or undo stays `WAITING` until an operator has resolved that. Its row and each of its undos have one more field. The switch to level 3 reads the whole outbox once.
 
 ## The attempt to break it
 
-The count of undos was only read, with yields, reissues and cancellations in mind, and nothing was found. Its mutant is caught. The ported tests only state what their functions touch, and keep `charge_card` without a key.
+Run as scripts, each also across a checkpoint after every entry: undos that are reissued, postponed, parked, retried, given up or resolved; a call refused after its attempt ended; an undo by a repair;
+a paused and an approved attempt that yield; an operator's `retry`; a home; and a restore. These held. An attempt that ended at level 2 was still run again too early after the switch, which is now fixed.
+A workflow that is run directly had the same fault: see [retry-charges-before-its-refund](retry-charges-before-its-refund.md). The expiry of a paused attempt was only read.
+The mutant is caught. The ported tests only state what their functions touch, and keep `charge_card` without a key.
 The storm test has all the checks of the trial from which it came, and one more. It runs 20 people for 8 s instead of 40 for 25 s, so it is as strict but tries fewer cases.

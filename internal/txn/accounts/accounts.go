@@ -23,6 +23,8 @@ type Owner interface {
 	Yield(t *attempts.Attempt) bool
 	// NewEffect starts an effect in the built-in home.
 	NewEffect(workflow, service string) *wire.Effect
+	// CountUndo takes a compensation that is about to enter the outbox.
+	CountUndo(*wire.Effect)
 }
 
 // Table is all that is known of accounts, apart from their committed balances.

@@ -81,7 +81,7 @@ func (ac *Table) reissueUndo(e *wire.Effect) bool {
 	again.Undo, again.Payload, again.References, again.ConfigurationVersion = true, e.Payload, e.References, e.ConfigurationVersion
 	again.Links.Attempt, again.Links.Account, again.Links.Delta, again.Links.Reissued = e.Links.Attempt, true, e.Links.Delta, true
 	again.Detailed = e.Detailed
-	again.Links.Submission, e.Links.Submission = e.Links.Submission, 0
+	ac.owner.CountUndo(again)
 	ac.resources.Owe(again, r)
 	k.ReissuedUndos++
 	if t := ac.attempts.BornAt(e.Links.Attempt); t != nil {

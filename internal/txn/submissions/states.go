@@ -176,7 +176,7 @@ func (s *Table) CountCompensated(row *Row) { s.rows.Edit(row.Workflow).Compensat
 // AttemptEnded notes the end of an attempt of a submission, and the last of its compensations, if it has any.
 func (s *Table) AttemptEnded(row *Row, id *wire.Attempt, lastUndo uint64) {
 	s.rows.Edit(row.Workflow)
-	row.LastUndo = max(row.LastUndo, lastUndo) // only undos from before level 3 are not in OwedUndos
+	row.LastUndo = max(row.LastUndo, lastUndo) // before level 3, OwedUndos stays 0
 	if id.Grant != 0 && id.Grant == row.Grant {
 		row.ExpiresUs, row.Attempted = s.log.ClockUs+releaseWithinUs, true
 	}

@@ -1,0 +1,24 @@
+# A retry charged again before the first charge was refunded
+
+## How it showed
+
+A workflow that was run directly charged a card, and then failed with a retryable error. Its SDK tried it again at once, and it charged again while the refund was still owed.
+The same happened while the first charge was in doubt, and when the id was submitted after such an attempt. It was found in the attempt to break [submission-runs-again](submission-runs-again.md).
+
+## Cause
+
+Only a submission's grant waited for earlier undos. Any other call waited for them only by way of its resources, but entries on an account commute, and a tool may name no resource.
+
+## Fix
+
+From level 3 the log counts the undos that each id has in the outbox for each service. A new reversible call waits until that count is 0. A call in doubt has its undo behind it, so it counts too.
+The rule is in the log, so it holds for every SDK and for HTTP.
+
+## Tests
+
+`TestARetryDoesNotChargeAgainBeforeItsRefund` in `internal/node`, and the script `retry_waits_for_its_refund`.
+
+## Cost
+
+There is a new table, with a row for each id and service that is owed an undo. A retry's call waits for the refund, and so does that of another branch of the id.
+If the undo is parked, the call waits for an operator or until its attempt's time-out.
