@@ -1134,6 +1134,51 @@ func (x *WorkflowNameRow) GetName() string {
 	return ""
 }
 
+// UndoCountRow counts the compensations that one workflow has in the outbox for one service.
+type UndoCountRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndoCountRow) Reset() {
+	*x = UndoCountRow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndoCountRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndoCountRow) ProtoMessage() {}
+
+func (x *UndoCountRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndoCountRow.ProtoReflect.Descriptor instead.
+func (*UndoCountRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *UndoCountRow) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 type BlobRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Text          string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
@@ -1144,7 +1189,7 @@ type BlobRow struct {
 
 func (x *BlobRow) Reset() {
 	*x = BlobRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[10]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1201,7 @@ func (x *BlobRow) String() string {
 func (*BlobRow) ProtoMessage() {}
 
 func (x *BlobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[10]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1214,7 @@ func (x *BlobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobRow.ProtoReflect.Descriptor instead.
 func (*BlobRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BlobRow) GetText() string {
@@ -1202,7 +1247,7 @@ type ClaimsRow struct {
 
 func (x *ClaimsRow) Reset() {
 	*x = ClaimsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[11]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1259,7 @@ func (x *ClaimsRow) String() string {
 func (*ClaimsRow) ProtoMessage() {}
 
 func (x *ClaimsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[11]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1272,7 @@ func (x *ClaimsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimsRow.ProtoReflect.Descriptor instead.
 func (*ClaimsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClaimsRow) GetAttempt() uint64 {
@@ -1289,7 +1334,7 @@ type ReadQueueRow struct {
 
 func (x *ReadQueueRow) Reset() {
 	*x = ReadQueueRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[12]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1346,7 @@ func (x *ReadQueueRow) String() string {
 func (*ReadQueueRow) ProtoMessage() {}
 
 func (x *ReadQueueRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[12]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1359,7 @@ func (x *ReadQueueRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadQueueRow.ProtoReflect.Descriptor instead.
 func (*ReadQueueRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadQueueRow) GetReaders() uint32 {
@@ -1342,7 +1387,7 @@ type ApprovalRow struct {
 
 func (x *ApprovalRow) Reset() {
 	*x = ApprovalRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[13]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1399,7 @@ func (x *ApprovalRow) String() string {
 func (*ApprovalRow) ProtoMessage() {}
 
 func (x *ApprovalRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[13]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1412,7 @@ func (x *ApprovalRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRow.ProtoReflect.Descriptor instead.
 func (*ApprovalRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ApprovalRow) GetAttempt() uint64 {
@@ -1444,7 +1489,7 @@ type DecisionsRow struct {
 
 func (x *DecisionsRow) Reset() {
 	*x = DecisionsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[14]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1501,7 @@ func (x *DecisionsRow) String() string {
 func (*DecisionsRow) ProtoMessage() {}
 
 func (x *DecisionsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[14]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1514,7 @@ func (x *DecisionsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionsRow.ProtoReflect.Descriptor instead.
 func (*DecisionsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DecisionsRow) GetDecisions() []*api.ApprovalDecision {
@@ -1498,7 +1543,7 @@ type BalanceUseRow struct {
 
 func (x *BalanceUseRow) Reset() {
 	*x = BalanceUseRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[15]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1555,7 @@ func (x *BalanceUseRow) String() string {
 func (*BalanceUseRow) ProtoMessage() {}
 
 func (x *BalanceUseRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[15]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1568,7 @@ func (x *BalanceUseRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceUseRow.ProtoReflect.Descriptor instead.
 func (*BalanceUseRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BalanceUseRow) GetReadings() []*Reading {
@@ -1558,7 +1603,7 @@ type ContradictionsRow struct {
 
 func (x *ContradictionsRow) Reset() {
 	*x = ContradictionsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1615,7 @@ func (x *ContradictionsRow) String() string {
 func (*ContradictionsRow) ProtoMessage() {}
 
 func (x *ContradictionsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1628,7 @@ func (x *ContradictionsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContradictionsRow.ProtoReflect.Descriptor instead.
 func (*ContradictionsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ContradictionsRow) GetOtherWriters() []string {
@@ -1616,7 +1661,7 @@ type PendingIntent struct {
 
 func (x *PendingIntent) Reset() {
 	*x = PendingIntent{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1673,7 @@ func (x *PendingIntent) String() string {
 func (*PendingIntent) ProtoMessage() {}
 
 func (x *PendingIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1686,7 @@ func (x *PendingIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingIntent.ProtoReflect.Descriptor instead.
 func (*PendingIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PendingIntent) GetAttempt() uint64 {
@@ -1714,7 +1759,7 @@ type LaneRow struct {
 
 func (x *LaneRow) Reset() {
 	*x = LaneRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1771,7 @@ func (x *LaneRow) String() string {
 func (*LaneRow) ProtoMessage() {}
 
 func (x *LaneRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1784,7 @@ func (x *LaneRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneRow.ProtoReflect.Descriptor instead.
 func (*LaneRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LaneRow) GetService() string {
@@ -1838,7 +1883,7 @@ type RetryState struct {
 
 func (x *RetryState) Reset() {
 	*x = RetryState{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1895,7 @@ func (x *RetryState) String() string {
 func (*RetryState) ProtoMessage() {}
 
 func (x *RetryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1908,7 @@ func (x *RetryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryState.ProtoReflect.Descriptor instead.
 func (*RetryState) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RetryState) GetSince() uint64 {
@@ -1893,7 +1938,7 @@ type ApprovalRequest struct {
 
 func (x *ApprovalRequest) Reset() {
 	*x = ApprovalRequest{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1950,7 @@ func (x *ApprovalRequest) String() string {
 func (*ApprovalRequest) ProtoMessage() {}
 
 func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +1963,7 @@ func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRequest.ProtoReflect.Descriptor instead.
 func (*ApprovalRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ApprovalRequest) GetAsk() *Ask {
@@ -1960,7 +2005,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2017,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2030,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Claim) GetResource() string {
@@ -2032,7 +2077,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2089,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2102,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Wait) GetGateway() uint64 {
@@ -2183,7 +2228,7 @@ type ResourceRow struct {
 
 func (x *ResourceRow) Reset() {
 	*x = ResourceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2240,7 @@ func (x *ResourceRow) String() string {
 func (*ResourceRow) ProtoMessage() {}
 
 func (x *ResourceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2253,7 @@ func (x *ResourceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceRow.ProtoReflect.Descriptor instead.
 func (*ResourceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ResourceRow) GetName() string {
@@ -2341,7 +2386,7 @@ type ResourcesRow struct {
 
 func (x *ResourcesRow) Reset() {
 	*x = ResourcesRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2398,7 @@ func (x *ResourcesRow) String() string {
 func (*ResourcesRow) ProtoMessage() {}
 
 func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2411,7 @@ func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourcesRow.ProtoReflect.Descriptor instead.
 func (*ResourcesRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ResourcesRow) GetHorizon() uint64 {
@@ -2396,7 +2441,7 @@ type IndexRow struct {
 
 func (x *IndexRow) Reset() {
 	*x = IndexRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2453,7 @@ func (x *IndexRow) String() string {
 func (*IndexRow) ProtoMessage() {}
 
 func (x *IndexRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2466,7 @@ func (x *IndexRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRow.ProtoReflect.Descriptor instead.
 func (*IndexRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *IndexRow) GetCollection() string {
@@ -2465,7 +2510,7 @@ type OrderingKeyRow struct {
 
 func (x *OrderingKeyRow) Reset() {
 	*x = OrderingKeyRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2522,7 @@ func (x *OrderingKeyRow) String() string {
 func (*OrderingKeyRow) ProtoMessage() {}
 
 func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2535,7 @@ func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderingKeyRow.ProtoReflect.Descriptor instead.
 func (*OrderingKeyRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OrderingKeyRow) GetKey() string {
@@ -2552,7 +2597,7 @@ type BalanceTracker struct {
 
 func (x *BalanceTracker) Reset() {
 	*x = BalanceTracker{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2609,7 @@ func (x *BalanceTracker) String() string {
 func (*BalanceTracker) ProtoMessage() {}
 
 func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2622,7 @@ func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceTracker.ProtoReflect.Descriptor instead.
 func (*BalanceTracker) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BalanceTracker) GetUncommitted() int64 {
@@ -2741,7 +2786,7 @@ type Reconciliation struct {
 
 func (x *Reconciliation) Reset() {
 	*x = Reconciliation{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2798,7 @@ func (x *Reconciliation) String() string {
 func (*Reconciliation) ProtoMessage() {}
 
 func (x *Reconciliation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +2811,7 @@ func (x *Reconciliation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconciliation.ProtoReflect.Descriptor instead.
 func (*Reconciliation) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Reconciliation) GetStartedAt() uint64 {
@@ -2816,7 +2861,7 @@ type Unchanged struct {
 
 func (x *Unchanged) Reset() {
 	*x = Unchanged{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +2873,7 @@ func (x *Unchanged) String() string {
 func (*Unchanged) ProtoMessage() {}
 
 func (x *Unchanged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +2886,7 @@ func (x *Unchanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unchanged.ProtoReflect.Descriptor instead.
 func (*Unchanged) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Unchanged) GetResource() string {
@@ -2876,7 +2921,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +2933,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +2946,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Reading) GetAccount() string {
@@ -2936,7 +2981,7 @@ type OutcomeRow struct {
 
 func (x *OutcomeRow) Reset() {
 	*x = OutcomeRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2948,7 +2993,7 @@ func (x *OutcomeRow) String() string {
 func (*OutcomeRow) ProtoMessage() {}
 
 func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +3006,7 @@ func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRow.ProtoReflect.Descriptor instead.
 func (*OutcomeRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *OutcomeRow) GetOutcome() *api.Outcome {
@@ -3038,7 +3083,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3095,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3108,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Pointer) GetEffect() uint64 {
@@ -3098,7 +3143,7 @@ type ServiceRow struct {
 
 func (x *ServiceRow) Reset() {
 	*x = ServiceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3155,7 @@ func (x *ServiceRow) String() string {
 func (*ServiceRow) ProtoMessage() {}
 
 func (x *ServiceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3168,7 @@ func (x *ServiceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRow.ProtoReflect.Descriptor instead.
 func (*ServiceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ServiceRow) GetWithholding() bool {
@@ -3210,7 +3255,7 @@ type JobRow struct {
 
 func (x *JobRow) Reset() {
 	*x = JobRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3267,7 @@ func (x *JobRow) String() string {
 func (*JobRow) ProtoMessage() {}
 
 func (x *JobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3280,7 @@ func (x *JobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRow.ProtoReflect.Descriptor instead.
 func (*JobRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *JobRow) GetEffect() uint64 {
@@ -3291,7 +3336,7 @@ type PostponedRow struct {
 
 func (x *PostponedRow) Reset() {
 	*x = PostponedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3348,7 @@ func (x *PostponedRow) String() string {
 func (*PostponedRow) ProtoMessage() {}
 
 func (x *PostponedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3361,7 @@ func (x *PostponedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostponedRow.ProtoReflect.Descriptor instead.
 func (*PostponedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PostponedRow) GetEffect() uint64 {
@@ -3352,7 +3397,7 @@ type SpanRow struct {
 
 func (x *SpanRow) Reset() {
 	*x = SpanRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3364,7 +3409,7 @@ func (x *SpanRow) String() string {
 func (*SpanRow) ProtoMessage() {}
 
 func (x *SpanRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3377,7 +3422,7 @@ func (x *SpanRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRow.ProtoReflect.Descriptor instead.
 func (*SpanRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SpanRow) GetSpan() uint64 {
@@ -3414,7 +3459,7 @@ type RelayRow struct {
 
 func (x *RelayRow) Reset() {
 	*x = RelayRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3471,7 @@ func (x *RelayRow) String() string {
 func (*RelayRow) ProtoMessage() {}
 
 func (x *RelayRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3484,7 @@ func (x *RelayRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRow.ProtoReflect.Descriptor instead.
 func (*RelayRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RelayRow) GetGateway() uint64 {
@@ -3488,7 +3533,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3500,7 +3545,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3513,7 +3558,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Detour) GetService() string {
@@ -3656,7 +3701,9 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"timeout_us\x18\a \x01(\x03R\ttimeoutUs\"%\n" +
 	"\x0fWorkflowNameRow\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"Z\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"$\n" +
+	"\fUndoCountRow\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\"Z\n" +
 	"\aBlobRow\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12;\n" +
 	"\fburied_reads\x18\x9a\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\"\xfa\x01\n" +
@@ -3901,7 +3948,7 @@ func file_internal_transport_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_transport_wire_state_proto_rawDescData
 }
 
-var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*ClusterRow)(nil),           // 0: sluice.wire.ClusterRow
 	(*WaitingListsRow)(nil),      // 1: sluice.wire.WaitingListsRow
@@ -3913,86 +3960,87 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*Waiter)(nil),               // 7: sluice.wire.Waiter
 	(*TakerRow)(nil),             // 8: sluice.wire.TakerRow
 	(*WorkflowNameRow)(nil),      // 9: sluice.wire.WorkflowNameRow
-	(*BlobRow)(nil),              // 10: sluice.wire.BlobRow
-	(*ClaimsRow)(nil),            // 11: sluice.wire.ClaimsRow
-	(*ReadQueueRow)(nil),         // 12: sluice.wire.ReadQueueRow
-	(*ApprovalRow)(nil),          // 13: sluice.wire.ApprovalRow
-	(*DecisionsRow)(nil),         // 14: sluice.wire.DecisionsRow
-	(*BalanceUseRow)(nil),        // 15: sluice.wire.BalanceUseRow
-	(*ContradictionsRow)(nil),    // 16: sluice.wire.ContradictionsRow
-	(*PendingIntent)(nil),        // 17: sluice.wire.PendingIntent
-	(*LaneRow)(nil),              // 18: sluice.wire.LaneRow
-	(*RetryState)(nil),           // 19: sluice.wire.RetryState
-	(*ApprovalRequest)(nil),      // 20: sluice.wire.ApprovalRequest
-	(*Claim)(nil),                // 21: sluice.wire.Claim
-	(*Wait)(nil),                 // 22: sluice.wire.Wait
-	(*ResourceRow)(nil),          // 23: sluice.wire.ResourceRow
-	(*ResourcesRow)(nil),         // 24: sluice.wire.ResourcesRow
-	(*IndexRow)(nil),             // 25: sluice.wire.IndexRow
-	(*OrderingKeyRow)(nil),       // 26: sluice.wire.OrderingKeyRow
-	(*BalanceTracker)(nil),       // 27: sluice.wire.BalanceTracker
-	(*Reconciliation)(nil),       // 28: sluice.wire.Reconciliation
-	(*Unchanged)(nil),            // 29: sluice.wire.Unchanged
-	(*Reading)(nil),              // 30: sluice.wire.Reading
-	(*OutcomeRow)(nil),           // 31: sluice.wire.OutcomeRow
-	(*Pointer)(nil),              // 32: sluice.wire.Pointer
-	(*ServiceRow)(nil),           // 33: sluice.wire.ServiceRow
-	(*JobRow)(nil),               // 34: sluice.wire.JobRow
-	(*PostponedRow)(nil),         // 35: sluice.wire.PostponedRow
-	(*SpanRow)(nil),              // 36: sluice.wire.SpanRow
-	(*RelayRow)(nil),             // 37: sluice.wire.RelayRow
-	(*Detour)(nil),               // 38: sluice.wire.Detour
-	(*Identity)(nil),             // 39: sluice.wire.Identity
-	(*Settings)(nil),             // 40: sluice.wire.Settings
-	(*Mark)(nil),                 // 41: sluice.wire.Mark
-	(*api.Resolution)(nil),       // 42: sluice.v1.Resolution
-	(*Digest)(nil),               // 43: sluice.wire.Digest
-	(*Attempt)(nil),              // 44: sluice.wire.Attempt
-	(api.Submission_State)(0),    // 45: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 46: sluice.v1.Question
-	(*BuriedRead)(nil),           // 47: sluice.wire.BuriedRead
-	(*api.ApprovalDecision)(nil), // 48: sluice.v1.ApprovalDecision
-	(*Base)(nil),                 // 49: sluice.wire.Base
-	(*api.Error)(nil),            // 50: sluice.v1.Error
-	(*Ask)(nil),                  // 51: sluice.wire.Ask
-	(*Op)(nil),                   // 52: sluice.wire.Op
-	(*Command)(nil),              // 53: sluice.wire.Command
-	(*api.Outcome)(nil),          // 54: sluice.v1.Outcome
-	(*Offers)(nil),               // 55: sluice.wire.Offers
+	(*UndoCountRow)(nil),         // 10: sluice.wire.UndoCountRow
+	(*BlobRow)(nil),              // 11: sluice.wire.BlobRow
+	(*ClaimsRow)(nil),            // 12: sluice.wire.ClaimsRow
+	(*ReadQueueRow)(nil),         // 13: sluice.wire.ReadQueueRow
+	(*ApprovalRow)(nil),          // 14: sluice.wire.ApprovalRow
+	(*DecisionsRow)(nil),         // 15: sluice.wire.DecisionsRow
+	(*BalanceUseRow)(nil),        // 16: sluice.wire.BalanceUseRow
+	(*ContradictionsRow)(nil),    // 17: sluice.wire.ContradictionsRow
+	(*PendingIntent)(nil),        // 18: sluice.wire.PendingIntent
+	(*LaneRow)(nil),              // 19: sluice.wire.LaneRow
+	(*RetryState)(nil),           // 20: sluice.wire.RetryState
+	(*ApprovalRequest)(nil),      // 21: sluice.wire.ApprovalRequest
+	(*Claim)(nil),                // 22: sluice.wire.Claim
+	(*Wait)(nil),                 // 23: sluice.wire.Wait
+	(*ResourceRow)(nil),          // 24: sluice.wire.ResourceRow
+	(*ResourcesRow)(nil),         // 25: sluice.wire.ResourcesRow
+	(*IndexRow)(nil),             // 26: sluice.wire.IndexRow
+	(*OrderingKeyRow)(nil),       // 27: sluice.wire.OrderingKeyRow
+	(*BalanceTracker)(nil),       // 28: sluice.wire.BalanceTracker
+	(*Reconciliation)(nil),       // 29: sluice.wire.Reconciliation
+	(*Unchanged)(nil),            // 30: sluice.wire.Unchanged
+	(*Reading)(nil),              // 31: sluice.wire.Reading
+	(*OutcomeRow)(nil),           // 32: sluice.wire.OutcomeRow
+	(*Pointer)(nil),              // 33: sluice.wire.Pointer
+	(*ServiceRow)(nil),           // 34: sluice.wire.ServiceRow
+	(*JobRow)(nil),               // 35: sluice.wire.JobRow
+	(*PostponedRow)(nil),         // 36: sluice.wire.PostponedRow
+	(*SpanRow)(nil),              // 37: sluice.wire.SpanRow
+	(*RelayRow)(nil),             // 38: sluice.wire.RelayRow
+	(*Detour)(nil),               // 39: sluice.wire.Detour
+	(*Identity)(nil),             // 40: sluice.wire.Identity
+	(*Settings)(nil),             // 41: sluice.wire.Settings
+	(*Mark)(nil),                 // 42: sluice.wire.Mark
+	(*api.Resolution)(nil),       // 43: sluice.v1.Resolution
+	(*Digest)(nil),               // 44: sluice.wire.Digest
+	(*Attempt)(nil),              // 45: sluice.wire.Attempt
+	(api.Submission_State)(0),    // 46: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 47: sluice.v1.Question
+	(*BuriedRead)(nil),           // 48: sluice.wire.BuriedRead
+	(*api.ApprovalDecision)(nil), // 49: sluice.v1.ApprovalDecision
+	(*Base)(nil),                 // 50: sluice.wire.Base
+	(*api.Error)(nil),            // 51: sluice.v1.Error
+	(*Ask)(nil),                  // 52: sluice.wire.Ask
+	(*Op)(nil),                   // 53: sluice.wire.Op
+	(*Command)(nil),              // 54: sluice.wire.Command
+	(*api.Outcome)(nil),          // 55: sluice.v1.Outcome
+	(*Offers)(nil),               // 56: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
-	39, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	40, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	41, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
-	42, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	43, // 4: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	40, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	41, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	42, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
+	43, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	44, // 4: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
 	2,  // 5: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
 	3,  // 6: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	44, // 7: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
-	22, // 8: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	45, // 9: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
-	46, // 10: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	45, // 7: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	23, // 8: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
+	46, // 9: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	47, // 10: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
 	7,  // 11: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
 	7,  // 12: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	47, // 13: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	21, // 14: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	21, // 15: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	20, // 16: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	48, // 17: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	29, // 18: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	48, // 19: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	30, // 20: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	49, // 21: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	50, // 22: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	22, // 23: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	51, // 24: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	52, // 25: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	53, // 26: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	28, // 27: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	54, // 28: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	19, // 29: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	55, // 30: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	38, // 31: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	48, // 13: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	22, // 14: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	22, // 15: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	21, // 16: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	49, // 17: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	30, // 18: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	49, // 19: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	31, // 20: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	50, // 21: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	51, // 22: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	23, // 23: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	52, // 24: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	53, // 25: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	54, // 26: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	29, // 27: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	55, // 28: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	20, // 29: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	56, // 30: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	39, // 31: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
 	32, // [32:32] is the sub-list for method output_type
 	32, // [32:32] is the sub-list for method input_type
 	32, // [32:32] is the sub-list for extension type_name
@@ -4006,15 +4054,15 @@ func file_internal_transport_wire_state_proto_init() {
 		return
 	}
 	file_internal_transport_wire_log_proto_init()
-	file_internal_transport_wire_state_proto_msgTypes[22].OneofWrappers = []any{}
-	file_internal_transport_wire_state_proto_msgTypes[27].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_state_proto_rawDesc), len(file_internal_transport_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
