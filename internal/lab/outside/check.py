@@ -348,7 +348,10 @@ class Check:
             elif effect["id"] not in owned:
                 self.rule("what does not commit is undone once", effect["id"] in undos, "never undone", effect)
             if effect["tool"] in UNKEYED:
-                self.rule("an effect without a key appears at most once, or is parked", len(made[effect["tool"], effect["args"]["memo"]]) == 1, "twice", effect)
+                # Sluice may undo a call, and then make a new one with the same arguments. A call that is sent twice has no undo in between.
+                earlier = [other for other in made[effect["tool"], effect["args"]["memo"]] if other["id"] != effect["id"] and other["t"] <= effect["t"]]
+                withdrawn = all(any(undo["t"] < effect["arrived"] and not undo.get("by_hand") for undo in undos.get(other["id"], ())) for other in earlier)
+                self.rule("an effect without a key appears at most once, or is parked", withdrawn, "twice", effect)
         for write in of(self.r.services, "write"):
             if isinstance(value := write["value"], dict):
                 self.rule("nothing held appears without its commit", (write["key"], value["by"], value.get("n")) in written, write)
