@@ -16,7 +16,8 @@ test: lint generated vulnerabilities prerequisites
 test: test-repro
 test-repro: postgres sdk/python/.venv/installed typescript
 	go vet -tags repro ./internal/lab/repro
-	go test -count 1 -timeout 30m -tags repro -parallel $$(( $$(getconf _NPROCESSORS_ONLN) / 4 + 1 )) ./internal/lab/repro $(ARGS)
+	go test -count 1 -timeout 30m -tags repro -parallel $$(( $$(getconf _NPROCESSORS_ONLN) / 4 + 1 )) ./internal/lab/repro -skip PostgresBacklog $(ARGS)
+	test -n "$(ARGS)" || go test -count 1 -timeout 30m -tags repro ./internal/lab/repro -run PostgresBacklog
 
 # The tests that bound how long large work holds others up. They are left out under the race detector, and run one at a time.
 test: test-stalls

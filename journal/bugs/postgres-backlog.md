@@ -1,5 +1,8 @@
 # At Tidewater's load on PostgreSQL, waits reached seconds
 
+**Open.** The fix below halved the lane's statements, and did not end the backlog. At full load the p99 was 5.2 s and 3.6 s, and a third run on a crowded host tipped into an overload.
+1ecd375 had 3.7 to 5.4 s in [the same comparison](../cost-of-the-fixes.md). So d253b01 is not the cause, or not the only one. The next suspect is 06f16b6, as the end of "Fix" explains, and after that a bisection at full load.
+
 ## How it showed
 
 In eight runs of `workloads/postgres.toml` the p99 of the added wait was 3 to 32 s, against 47 to 68 ms at 3b041d9. In the one quiet run only `ship-split` waited long.
@@ -41,7 +44,7 @@ and each of the lane's round trips waits for one. At a small scale, the noise hi
 ## Tests
 
 `TestAPlainIntentCostsFewStatements` counts the statements. `TestATableThatStopsBeingPlain` has eleven ways to give a table code or a deferred constraint while the lane runs.
-The script `row_queue_holds_up_nobody_else` pins the rule for bystanders, which held before too. The backlog itself shows only in `sluice bench workloads/postgres.toml` on an idle machine.
+The script `row_queue_holds_up_nobody_else` pins the rule for bystanders, which held before too. `TestPostgresBacklog` in `internal/lab/repro` runs the workload at full load, and is expected to fail.
 
 ## Cost
 
