@@ -13,6 +13,7 @@ import (
 	"sluice/api"
 	"sluice/client"
 	"sluice/client/clienttest"
+	"sluice/internal/lab/knownbug"
 )
 
 const hotelConfig = `
@@ -172,6 +173,17 @@ func TestAPersonMayMendOneRefusalAfterAnother(t *testing.T) {
 	})
 	status, answers := h.answerAll(func(int) { h.add(1) })
 	if status.State != api.Submission_COMMITTED {
+		t.Fatalf("after %d answers it is %v", answers, status)
+	}
+}
+
+// The question quotes only the booking, which need not change. But no two refusals are the same, so each is taken for news.
+func TestAQuestionMayQuoteABookingThatFollowsANumberedRefusal(t *testing.T) {
+	if knownbug.Open(t, "numbered-refusal") {
+		return
+	}
+	status, answers := startHotel(t, true, questions(1, true)).answerAll(func(int) {})
+	if status.Outcome.GetResultJson() != "3" {
 		t.Fatalf("after %d answers it is %v", answers, status)
 	}
 }
