@@ -137,3 +137,4 @@ A sixth turned up on the way. `AddHome` gave up after 5 s with "finds no leader 
 
 On a machine with four times as many busy threads as cores, the console showed 19,608 open workflows. The test's set-up had not looked at the answers to its Begins.
 It now sends again a Begin that is refused as `OVERLOADED`, as an SDK does, and fails on any other error. Its checks are unchanged.
+A second reader found it as strict, by reading: the console must still show exactly 20,000, and no limit was changed.

@@ -142,6 +142,9 @@ No limit, rate or seed was changed.
 - **"An effect without a key appears at most once" assumed that one memo is one call.** To validate a decline, Sluice may undo a call and make a new one with the same arguments.
   The five cases were all a call, its undo, the call and its undo. An effect may now recur only if Sluice itself had undone the earlier one before the next arrived.
   A call that is sent twice has no undo in between, and a new forgery shows that the rule catches it.
+  A second reader checked the one case whose record was kept, in `homes`. Sluice sent two undos, each with its own call's receipt, so those were two calls and no violation. The other four records were gone.
+  The new rule let a copy pass that lands after the undo, which only the rule for undos then caught. Now the later effect must also be kept by a commit, or be undone.
+  With that, the kept record passes this rule, and a forged copy breaks it both before and after the undo. The other records were not checked again.
 
 ## How the check was ported and widened
 

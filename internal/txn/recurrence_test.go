@@ -11,11 +11,15 @@ import (
 
 // runUntilParked has a live worker play each attempt of a submission, and returns how many that took.
 func runUntilParked(t *testing.T, play func(w *world, attempt string)) (attempts uint32, took time.Duration) {
+	return runUntilParkedOrStarted(t, 50, play)
+}
+
+func runUntilParkedOrStarted(t *testing.T, starts uint32, play func(w *world, attempt string)) (attempts uint32, took time.Duration) {
 	w := newWorld(t)
 	for _, line := range []string{"grant w", "take w", "submit a"} {
 		w.step(line)
 	}
-	for row := w.machine.submissions.Get("a"); row.State != api.Submission_PARKED && row.Starts < 34; took += 2 * time.Second {
+	for row := w.machine.submissions.Get("a"); row.State != api.Submission_PARKED && row.Starts < starts; took += 2 * time.Second {
 		if row.State == api.Submission_RUNNING {
 			attempts++
 			attempt := fmt.Sprint("a.", attempts)
@@ -46,8 +50,9 @@ func chargeAndMeetAnOutage(w *world, attempt string) {
 	}
 }
 
+// It has fewer starts than the others, since the hours of its pauses are played tick by tick.
 func TestASubmissionThatKeepsBeingCompensatedIsSlowedAndNeverParked(t *testing.T) {
-	if attempts, took := runUntilParked(t, chargeAndMeetAnOutage); attempts < 33 || took < time.Hour {
+	if attempts, took := runUntilParkedOrStarted(t, 34, chargeAndMeetAnOutage); attempts < 33 || took < time.Hour {
 		t.Errorf("it made %d attempts in %v", attempts, took)
 	}
 }
@@ -69,7 +74,7 @@ func TestRunningOutOfTimeIsALossUnlessTheAttemptWasStalled(t *testing.T) {
 	for _, story := range []struct {
 		stalled  []bool
 		attempts uint32
-	}{{nil, 5}, {[]bool{true}, 33}, {[]bool{true, false}, 5}} {
+	}{{nil, 5}, {[]bool{true}, 49}, {[]bool{true, false}, 5}} {
 		attempts, _ := runUntilParked(t, func(w *world, attempt string) {
 			for _, stalled := range story.stalled {
 				keepAlive := &wire.Command_KeepAlive{KeepAlive: &wire.KeepAlive{Stalled: stalled}}
@@ -84,7 +89,7 @@ func TestRunningOutOfTimeIsALossUnlessTheAttemptWasStalled(t *testing.T) {
 }
 
 func TestASubmissionThatChangesNothingIsRetriedWithoutLimit(t *testing.T) {
-	if attempts, _ := runUntilParked(t, func(w *world, _ string) { w.step("release a RETRY by=w") }); attempts < 33 {
+	if attempts, _ := runUntilParked(t, func(w *world, _ string) { w.step("release a RETRY by=w") }); attempts < 49 {
 		t.Errorf("it was parked after %d attempts", attempts)
 	}
 }

@@ -25,3 +25,6 @@ Such a workflow may start about a minute after an outage of a minute has ended, 
 
 The first fix parked the workflow at its thirtieth attempt, so an outage of a quarter of an hour broke the promise of retries without limit. That was replaced by the growing pause, and its test now expects no parking.
 To make no call at all during an outage, Sluice would have to know beforehand which service the next run will need, so that was not attempted.
+
+A second reader checked the changed test. Its new expectation is the promise, and its 34 starts pass the old limit of 30. It also passed once with 50, in 13 s.
+But the shared loop had been cut from 50 starts to 34 for every test, which loosened `TestASubmissionThatChangesNothingIsRetriedWithoutLimit`. All the others have 50 again.

@@ -22,3 +22,10 @@ The rule is in the log, so it holds for every SDK and for HTTP.
 
 There is a new table, with a row for each id and service that is owed an undo. A retry's call waits for the refund, and so does that of another branch of the id.
 If the undo is parked, the call waits for an operator or until its attempt's time-out.
+
+## The attempt to break it
+
+Run as scripts, each also with a restart after every entry: two branches that each want the service at which the other is owed an undo; an undo that needs the money which the waiting branch has spent;
+a waiter at the head of a service's queue, and of an account's; a parked refund, which is then given up; and a call that is refused after its attempt has ended.
+No deadlock was found, and nobody in a queue was held up. An undo that needs the waiter's money aborts the waiter. Behind a parked refund, the attempt ends with `DEADLINE`, which does not name that refund.
+The scripts are `branches_wait_for_each_others_undos`, `wait_for_a_refund_holds_up_no_queue` and `wait_for_a_parked_refund_ends`. Homes and approvals were not tried.

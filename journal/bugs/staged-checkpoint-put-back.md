@@ -31,3 +31,7 @@ Replies differ on purpose in the time of day, the level that a join is told, and
 differed only in [adopted-intent](adopted-intent.md), where the previous one panics. Gateways send four new fields at level 2 (`lists_dropped`, `dropped`, `may_recur` and `shares_with_opposites`), which decide nothing there, and leave the same rows in both releases.
 
 Another 1,141 seeds began at level 2, with the switch set for their first four seconds. None failed.
+
+## The attempt to break it
+
+Only the change to `TestALargeCheckpointIsSavedAllOrNothing` was read. It is as strict: each of its three crashes leaves what the new code would leave at that point, and must recover to the same rows and position as before.

@@ -27,3 +27,7 @@ If the function's worker died, and the caller is another worker, that caller hea
 ## The attempt to break it
 
 Read: every path on which such a function is sent. A job that is handed back keeps its logged send, and only a refusal, or a request that no worker ran, marks that send as harmless. No second run was found. The test passed three times under `-race`.
+
+The wait after a broken connection was then run with real processes and the Go client, for a worker's own call and for a forwarded one, with a second worker at hand. Those cases were not kept.
+The function refused, raised, hung, returned after its time-out, returned just as the connection broke, or had it broken nine times. It ran again only after its refusal.
+One that raised or hung was parked at its time-out, and one that returned late was undone once.

@@ -351,7 +351,8 @@ class Check:
                 # Sluice may undo a call, and then make a new one with the same arguments. A call that is sent twice has no undo in between.
                 earlier = [other for other in made[effect["tool"], effect["args"]["memo"]] if other["id"] != effect["id"] and other["t"] <= effect["t"]]
                 withdrawn = all(any(undo["t"] < effect["arrived"] and not undo.get("by_hand") for undo in undos.get(other["id"], ())) for other in earlier)
-                self.rule("an effect without a key appears at most once, or is parked", withdrawn, "twice", effect)
+                known = not earlier or effect["id"] in owned or effect["id"] in undos  # which a copy that lands after the undo is not
+                self.rule("an effect without a key appears at most once, or is parked", withdrawn and known, "twice", effect)
         for write in of(self.r.services, "write"):
             if isinstance(value := write["value"], dict):
                 self.rule("nothing held appears without its commit", (write["key"], value["by"], value.get("n")) in written, write)
