@@ -20,3 +20,7 @@ that must be repeated. A worker runs the function again from its recorded steps,
 ## Cost
 
 Such a workflow needs a worker after the yes, and one more run. If its effects come out differently, the person is asked again. The API has one new field, which an older gateway ignores.
+
+## The attempt to break it
+
+An async Python workflow, and a TypeScript one that registers its hook inside a step, were run through an approval. Each called its hook once. Text that a program's own step streams is retracted and not sent again, because the run after the yes reuses the step. The guide now says so, and the behaviour is unchanged. Restarts and changes of leader were not tried.

@@ -19,3 +19,7 @@ It is now the cause of a `CommittedError`, whose `result` has the plain value. G
 ## Cost
 
 None.
+
+## The attempt to break it
+
+This was only read, in Python: a handle's result, a repeated id, the observer and `after_commit`. Nothing was found.

@@ -19,3 +19,7 @@ In all three SDKs a worker asks for no workflows while its functions are refused
 ## Cost
 
 While every worker that offers a name is refused, its submissions wait.
+
+## The attempt to break it
+
+This was only read, in all three SDKs. Each hands back a workflow that arrives or fails while its functions are refused. Nothing was found.

@@ -19,3 +19,7 @@ An agent's own tool is skipped only if its author has marked it, with `@sluice.r
 ## Cost
 
 A repair repeats an unmarked tool, and pays for the turns after it if its result differs.
+
+## The attempt to break it
+
+A TypeScript step that changes a nested member of its input was run through a repair, and so was one that calls `afterCommit` through an approval. Neither lost its write. The checks in Go and Python were only read, and nothing was found.

@@ -19,3 +19,7 @@ From level 3 a refusal's tag covers its reason, so another reason is a repair. A
 ## Cost
 
 A refusal that is only reworded now costs a repair. So may one that was given just before the switch to level 3.
+
+## The attempt to break it
+
+This was only read. The gateway's tag covers the reason from level 3, and the keys of steps cover the reason and the status in all three SDKs. Nothing was found.

@@ -23,3 +23,7 @@ A loop that a program writes around a model's client is still not seen. One that
 ## Cost
 
 Inside a workflow, the `execute` of an unadapted agent's tool is replaced by a wrapper, which changes nothing outside one.
+
+## The attempt to break it
+
+These were run in TypeScript, and abort: a stream that is never read, an agent that is not awaited, a `prepareStep` or a `stopWhen` that throws, and an unadapted tool that writes a record. A frozen tool escaped the wrapper and committed. That is fixed for a plain tool, with a case in `TestUnfinishedAgent`, and the rest is [frozen-tool-set](frozen-tool-set.md). If the AI SDK rejects a prompt before the first turn and the workflow catches that error, the workflow commits, with nothing done by the agent. No variant was run in Python.

@@ -158,9 +158,16 @@ func TestLostRace(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs call_that_lost_a_race_commits")
 }
 
+func TestFrozenToolSet(t *testing.T) {
+	if knownbug.Open(t, "frozen-tool-set") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unadapted_agent_with_a_frozen_tool_set")
+}
+
 func TestUnfinishedAgent(t *testing.T) {
 	play(t,
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs agent_error_is_caught agent_stream_is_unread unadapted_agent",
+		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs agent_error_is_caught agent_stream_is_unread unadapted_agent unadapted_agent_with_a_frozen_tool",
 		"$SCRIPTS/run.sh $SLUICE py_agents.py unadapted_agent_inside_an_adapted_one",
 	)
 }

@@ -170,3 +170,22 @@ def test_workflows_that_fill_every_slot_do_not_starve_a_compensation(name):
         with pytest.raises(LookupError):
             app.run(charge_and_fail)
         assert handle.result(2 * MAX_WAIT_SECONDS)
+
+
+def test_an_error_that_is_raised_from_its_own_group_is_reported(name):
+    app = make_app()
+
+    async def fail():
+        raise ValueError("no such crate")
+
+    @app.workflow(name=name)
+    async def job() -> None:
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(fail())
+        except ExceptionGroup as group:
+            raise group.exceptions[0] from group
+
+    with app:
+        status = job.start().status(wait=MAX_WAIT_SECONDS)
+    assert (status.state, status.reason) == ("FAILED", "ValueError: no such crate")

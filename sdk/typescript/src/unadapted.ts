@@ -16,7 +16,11 @@ const inToolOf = new AsyncLocalStorage<Tx | undefined>();
 const globals = globalThis as { AI_SDK_TELEMETRY_INTEGRATIONS?: object[] };
 (globals.AI_SDK_TELEMETRY_INTEGRATIONS ??= []).push({
   onStart({ tools }: { tools?: Record<string, { execute?: Execute }> }) {
-    if (currentTx()) Object.values(tools ?? {}).forEach(watch);
+    if (!tools || !currentTx()) return;
+    for (const [name, tool] of Object.entries(tools)) {
+      if (Object.isFrozen(tool) && Object.getPrototypeOf(tool) === Object.prototype) Reflect.set(tools, name, { ...tool });
+      watch(tools[name]!);
+    }
   },
 });
 

@@ -161,14 +161,21 @@ def from_wire(error: pb.Error) -> SluiceError:
 
 
 def retry_after(error: BaseException | None) -> float | None:
-    """Returns how long to wait before another attempt, or None if none should be made."""
-    while error is not None and not isinstance(error, SluiceError):
-        if isinstance(error, BaseExceptionGroup):  # as from a TaskGroup, whose other tasks may have failed in its wake
-            waits = [wait for wait in map(retry_after, error.exceptions) if wait is not None]
-            if waits:
-                return max(waits)
-        error = error.__cause__
-    return error.retry_after if error is not None and error.retryable else None
+    """Returns how long to wait before another attempt, or None if none should be made.
+
+    Any member of a group counts, since a TaskGroup's other tasks may have failed in its wake.
+    """
+    waits, pending, seen = [], [error], set()
+    while pending:
+        error = pending.pop()
+        if error is None or id(error) in seen:  # `raise group.exceptions[0] from group` makes a cycle
+            continue
+        seen.add(id(error))
+        if not isinstance(error, SluiceError):
+            pending += [error.__cause__, *(error.exceptions if isinstance(error, BaseExceptionGroup) else ())]
+        elif error.retryable:
+            waits.append(error.retry_after)
+    return max(waits, default=None)
 
 
 class BadKey(ValueError):

@@ -257,12 +257,13 @@ class Workflow:
             ending.error = state.aborted()
 
 
-def _follows_refusal(error: BaseException | None) -> bool:
+def _follows_refusal(error: BaseException | None, path: tuple[int, ...] = ()) -> bool:
     """Reports whether an error is a call's refusal or failure, holds one, or was raised while one was handled."""
-    if error is None:
+    if error is None or id(error) in path:  # a member that is raised again has its own group as its context
         return False
     members = error.exceptions if isinstance(error, BaseExceptionGroup) else ()
-    return isinstance(error, RefusedError | CallError) or any(map(_follows_refusal, [*members, error.__context__]))
+    earlier = (_follows_refusal(each, (*path, id(error))) for each in [*members, error.__context__])
+    return isinstance(error, RefusedError | CallError) or any(earlier)
 
 
 def _validate(id: str, options: Options) -> None:
