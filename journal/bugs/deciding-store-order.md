@@ -20,3 +20,7 @@ So an intent that has read a store or a balance also keeps others from committin
 ## Cost
 
 Such workflows take turns for the length of a verdict if they share an ordering key, or a resource on which their effects do not commute. Readers of the same value do not.
+
+## The attempt to break it
+
+Scripts were run in which the later workflow shares only an ordering key (kept as `intent_keeps_its_ordering_key`), has a narrower resource, a lane or a deciding call, or seals after the switch to level 3, and in which only one of the two effects is ordered. It waited for the intent each time. The test lost only its mark.

@@ -19,3 +19,7 @@ From level 3, a LogCall whose call is pending is answered at once. One that is t
 ## Cost
 
 None.
+
+## The attempt to break it
+
+Scripts were run in which the resend comes after the deadline, and after the switch to level 3, and the call was sent and undone in both. A job does stay with a live gateway that never resends, but the code, which was only read, resends a LogCall for as long as its gateway lives. The test lost only its mark.

@@ -20,3 +20,7 @@ One whose function hangs, or makes quick calls for ever, is still lost. So is on
 ## Cost
 
 A workflow whose service is always too slow for its time-out is retried without limit, and is no longer parked. `KeepAlive` and `SubmissionRow` each have a new field.
+
+## The attempt to break it
+
+A workflow that meets its outage in the last quarter of its time was run, and was parked. That is open, as [late-outage](late-outage.md). The rest of the fix was only read.

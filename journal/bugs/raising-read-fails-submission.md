@@ -20,3 +20,7 @@ A workflow that catches the error, and fails in its own words, still fails. A di
 ## Cost
 
 A submitted workflow whose read function has a bug is tried every two seconds, with that error as its reason, until the function is mended or the workflow is cancelled. `Error` has a new field.
+
+## The attempt to break it
+
+A read function that panics, and an error that the workflow wraps or joins with another, were run in Go, and the submission outlived each (`TestASubmissionOutlivesAReadFunctionsOutageHoweverItsErrorTravels`). A read that is made again goes through the same rule, which was only read. MCP and the other SDKs were not tried.

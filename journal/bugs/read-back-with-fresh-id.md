@@ -19,3 +19,7 @@ For a record's write, only the record and the operation count, which is all that
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A run with two puts and a get, each with a fresh request id, was shown the stored value, and a repair that put another value was not. That was run once and not kept. A fresh id inside the stored value, or among a statement's arguments, is still part of what is remembered; this was only read.

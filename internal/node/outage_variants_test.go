@@ -1,0 +1,65 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"sluice/client"
+	"sluice/internal/lab/knownbug"
+)
+
+func TestASubmissionOutlivesAReadFunctionsOutageHoweverItsErrorTravels(t *testing.T) {
+	t.Parallel()
+	for name, pass := range map[string]func(error) error{
+		"wrapped": func(err error) error { return fmt.Errorf("tracking: %w", err) },
+		"joined":  func(err error) error { return errors.Join(errors.New("no parcel"), err) },
+		"panic":   func(err error) error { return err },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, app := start(t), new(client.App)
+			var back atomic.Bool
+			track := client.Read(app, client.Tool{Name: "track", Resources: []string{"parcel/{key}"}}, func(context.Context, parcel) (int, error) {
+				if back.Load() {
+					return 1, nil
+				}
+				if name == "panic" {
+					panic(errReset)
+				}
+				return 0, errReset
+			})
+			worker := c.startApp(app)
+			c.submitTo(worker, 0, func(ctx context.Context, tx *client.Tx) (any, error) {
+				if _, err := track.Call(ctx, tx, parcel{"1"}); err != nil {
+					return nil, pass(err)
+				}
+				return nil, nil
+			})
+			c.outlives(worker, func() { back.Store(true) })
+		})
+	}
+}
+
+// The workflow needs four fifths of its time-out before its one call, and commits if its service is up.
+func TestASubmissionOutlivesAnOutageThatItMeetsLate(t *testing.T) {
+	if knownbug.Sometimes(t, "late-outage") { // on a busy machine a deadline may be enforced late enough for the call to stall
+		return
+	}
+	t.Parallel()
+	c := start(t)
+	worker := c.dial(c.gateways...)
+	c.shop.fail("/records/a", http.StatusServiceUnavailable)
+	var back atomic.Bool
+	c.submitTo(worker, 2*time.Second, func(ctx context.Context, tx *client.Tx) (any, error) {
+		if !back.Load() {
+			time.Sleep(1600 * time.Millisecond)
+		}
+		return client.Call[any](ctx, tx, "get", parcel{"a"})
+	})
+	c.outlives(worker, func() { c.shop.fail("/records/a", 0); back.Store(true) })
+}
