@@ -35,7 +35,7 @@ func (d *Driver) insist(ctx context.Context, deadline time.Time, try func(judge)
 	lastTry := time.Now().Add(time.Until(deadline) / 2)
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		again := false
-		answer := try(func(err error) error {
+		answer := d.withFreshPlans(try, func(err error) error {
 			if asksAgain(err) && pause > firstPause && time.Now().After(lastTry) {
 				return misfitf("at every try, %s", d.reason(err))
 			}

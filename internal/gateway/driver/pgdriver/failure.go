@@ -18,6 +18,7 @@ const (
 	uniqueViolation      = "23505"
 	readOnlyTransaction  = "25006"
 	serializationFailure = "40001"
+	datatypeMismatch     = "42804"
 	lockNotAvailable     = "55P03"
 	deadlockDetected     = "40P01"
 	queryCanceled        = "57014"

@@ -170,7 +170,7 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 // whose declared mode could not be restored after an intent, if there is one. shared says that several intents are waiting.
 func (s *laneSession) begin(ctx context.Context, t *transaction, shared bool) (at *progress, unnamable string, err error) {
 	var immediate []string
-	queries := []query{{sql: "BEGIN"}}
+	queries := append([]query{{sql: "BEGIN"}}, t.driver.renewPlans(s.conn)...)
 	if !s.rowCreated {
 		queries = append(queries, query{sql: createLaneSQL, params: texts(s.lane)})
 	}

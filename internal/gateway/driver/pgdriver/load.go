@@ -20,6 +20,10 @@ func (d *Driver) Load(ctx context.Context, deadline time.Time, records *catalog.
 			return d.failed(driver.Retry, err)
 		}
 	}
+	return d.withFreshPlans(func(judge judge) driver.Answer { return d.loadOnce(ctx, records, key, judge) }, asItIs)
+}
+
+func (d *Driver) loadOnce(ctx context.Context, records *catalog.Records, key string, judge judge) driver.Answer {
 	var value []byte
 	err := d.borrow(ctx, func(conn *pgconn.PgConn) error {
 		return d.withTable(ctx, conn, records, func(t *table) error {
@@ -38,7 +42,7 @@ func (d *Driver) Load(ctx context.Context, deadline time.Time, records *catalog.
 	if err == nil {
 		return driver.Answer{Kind: driver.Done, Value: value}
 	}
-	if refusal, ok := d.refusal(err, pgx.ReadOnly); ok {
+	if refusal, ok := d.refusal(judge(err), pgx.ReadOnly); ok {
 		return refusal
 	}
 	return d.failed(driver.Retry, err)

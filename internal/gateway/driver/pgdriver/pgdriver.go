@@ -43,8 +43,9 @@ type Driver struct {
 	secrets     *driver.Redactor // for errors: all that came from the environment
 	credentials *driver.Redactor // for results, which may well hold the name of the user or the host
 
-	tables     sync.Map // *catalog.Records to *table
-	parameters sync.Map // a statement's SQL to parameterTypes
+	tables     sync.Map      // *catalog.Records to *table
+	parameters sync.Map      // a statement's SQL to parameterTypes
+	planDoubts atomic.Uint64 // counts the errors that an aged plan may have caused (plans.go)
 
 	idleSession atomic.Pointer[laneSession]
 	suspects    suspects
@@ -82,6 +83,7 @@ func New(service *catalog.Service) (*Driver, error) {
 		}
 	}
 	d.configure(&config.ConnConfig.Config, poolLockTimeout, service.Timeout)
+	config.PrepareConn = d.renewPooledPlans
 	d.pool, err = pgxpool.NewWithConfig(context.Background(), config)
 	if err != nil {
 		return nil, fmt.Errorf("services.%s: %w", service.Name, err)

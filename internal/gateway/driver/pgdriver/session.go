@@ -78,7 +78,8 @@ const maxPrepared = 1000
 type prepared struct {
 	statements map[string]*pgconn.StatementDescription
 	names      int
-	isReset    bool // the connection's last exchange ended with a reset
+	isReset    bool   // the connection's last exchange ended with a reset
+	planDoubts uint64 // Driver.planDoubts when the session last discarded its plans
 
 	roundTrips, executed int // for the benchmark
 }

@@ -31,10 +31,11 @@ const (
 func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
+	try := func(judge judge) driver.Answer { return d.sendOnce(ctx, deadline, call, judge) }
 	if call.Undo || call.Tool.Held() {
-		return d.sendOnce(ctx, deadline, call, asItIs)
+		return d.withFreshPlans(try, asItIs)
 	}
-	return d.insist(ctx, deadline, func(judge judge) driver.Answer { return d.sendOnce(ctx, deadline, call, judge) })
+	return d.insist(ctx, deadline, try)
 }
 
 func (d *Driver) sendOnce(ctx context.Context, deadline time.Time, call *driver.Call, judge judge) driver.Answer {

@@ -460,6 +460,7 @@ func (t *transaction) repeatRead(ctx context.Context, step *driver.Step) error {
 		err = t.miscounted(ctx, step.Call, err)
 	}
 	if err != nil {
+		t.driver.doubtsPlans(err) // an aged plan then makes the intent stale only once
 		refusal, refused := t.driver.refusal(err, pgx.ReadOnly)
 		if !refused {
 			return err

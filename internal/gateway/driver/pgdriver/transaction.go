@@ -49,6 +49,7 @@ type attempt struct {
 	plan           *plan         // nil if it must be applied stepwise
 	foregone       *wire.Verdict // if it is decided without being applied
 	failedBefore   bool          // with a transient error
+	replanned      bool          // after an error that an aged plan may have caused
 	long           bool          // it has been given a long attempt (budget.go)
 	userSteps      int           // how many of its steps run the user's code
 	userWrites     bool          // some of those are not reads
@@ -349,6 +350,11 @@ func (t *transaction) fail(a *attempt, step int, err error) error {
 	case cause == causeLock:
 		t.driver.noteBlocked(a.Steps, step)
 		t.conclude(a, t.driver.verdictFor(wire.Verdict_BUSY, step, err))
+	case !a.replanned && t.driver.doubtsPlans(err):
+		a.replanned = true
+		t.rollBack()
+		t.pending = append(t.pending, t.driver.renewPlans(t.conn)...)
+		return nil
 	case ranOutOfTime(err) && !a.long:
 		a.long = true
 	case cause == causeTransient && !a.failedBefore && !ranOutOfTime(err):

@@ -1,0 +1,64 @@
+package pgdriver
+
+import (
+	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"sluice/internal/gateway/driver"
+)
+
+// A session keeps the plans of PL/pgSQL's expressions, and ALTER COLUMN TYPE does not invalidate those that use a field of
+// NEW, OLD or another record. They then fail with datatypeMismatch for as long as the session lasts. So the first such
+// error refuses nobody: every session discards its plans before it is next used, and the request is made once more.
+
+const discardPlansSQL = "DISCARD PLANS"
+
+var errAgedPlan = errors.New("the session's plans may be out of date")
+
+// doubtsPlans reports whether an error may come from an aged plan. If so, it has every session discard its plans.
+func (d *Driver) doubtsPlans(err error) bool {
+	if !hasCode(err, datatypeMismatch) {
+		return false
+	}
+	d.planDoubts.Add(1)
+	return true
+}
+
+// renewPlans returns the statement that a session must run next, if its plans have been doubted.
+func (d *Driver) renewPlans(conn *pgconn.PgConn) []query {
+	state, doubts := preparedOn(conn), d.planDoubts.Load()
+	if state.planDoubts == doubts {
+		return nil
+	}
+	state.planDoubts = doubts
+	return []query{{sql: discardPlansSQL}}
+}
+
+// renewPooledPlans is called before the pool lends a connection. The pool drops one for which it returns false.
+func (d *Driver) renewPooledPlans(ctx context.Context, conn *pgx.Conn) (bool, error) {
+	queries := d.renewPlans(conn.PgConn())
+	if len(queries) == 0 {
+		return true, nil
+	}
+	_, err := exchange(ctx, conn.PgConn(), queries...)
+	return err == nil, err
+}
+
+// withFreshPlans makes a request on the pool's connections, and makes it once more if an aged plan may have failed it.
+func (d *Driver) withFreshPlans(try func(judge) driver.Answer, judge judge) driver.Answer {
+	doubted := false
+	answer := try(func(err error) error {
+		if d.doubtsPlans(err) {
+			doubted = true
+			return errAgedPlan
+		}
+		return judge(err)
+	})
+	if doubted {
+		return try(judge)
+	}
+	return answer
+}
