@@ -10,7 +10,8 @@ Its 39 trials had 593,600 workflows, of which 511,879 committed, and 500 faults.
 
 **R1 and D40 are broken by a trigger's stale plan.** After `ALTER COLUMN TYPE`, a PL/pgSQL trigger that copies the column fails with SQLSTATE 42804 in each session that has run it before.
 Sluice keeps its session, and takes that error for the database's refusal. So every workflow that writes the table ends as `REFUSED_AT_COMMIT`, although a new session accepts the write.
-That ended 579 direct runs, and failed 132 submitted workflows for good. Nothing was lost or half-applied. `make outside ARGS="--trials trigger"` shows it in 8 s.
+That ended 579 direct runs, and failed 132 submitted workflows for good. Nothing was lost or half-applied. `make outside ARGS="--trials trigger"` showed it in 8 s.
+It has since been [fixed](bugs/stale-trigger-plan.md), and that probe passes at 4890ac5. The other trials were not run again, so the verdicts below are still those of 20cdd77.
 
 The run itself also printed D6, D10 and D47 as broken, by [a rule that was wrong](#changes-to-the-check-after-a-failure). The verdicts below come from the same records, with that rule replaced.
 
@@ -121,13 +122,14 @@ All were on one machine that was busy with other work, and all but the last two 
 | 281f72b | 697897 | four trials under load | 56,800 | 119 | passed |
 | 20cdd77 | 623044 | all 39 that there were | 593,600 | 500 | **failed:** finding 4, and a wrong rule |
 | 20cdd77 | 72831 | `trigger` | | 0 | **failed:** finding 4 |
+| 4890ac5 | 151304 | `trigger` | | 0 | passed |
 
 | finding | its probe | state |
 | --- | --- | --- |
 | 1. A workflow that read a resource, changed it with other arguments in each run, and then gave up, was parked and never failed | `shapes` | [fixed](bugs/decline-under-own-call.md) |
 | 2. After a home's recovery and a resend, mails were still listed as parked. Giving them up succeeded, and they were sent all the same | `resend_race` | [fixed](bugs/resend-race.md) |
 | 3. In an outage behind a function with a key, a direct run got an error that said not to retry | `blip` | [fixed](bugs/outage-fails-submission.md) |
-| 4. A trigger's stale plan refuses every workflow on its table | `trigger` | open at 20cdd77 |
+| 4. A trigger's stale plan refuses every workflow on its table | `trigger` | [fixed](bugs/stale-trigger-plan.md) |
 
 With seed 724315, `database` had 89 submissions left at its limit of 150 s. It shared 8 cores with two other trials, the machine's load was about 100, and it was still ending about 20 workflows a second.
 So that is taken for starvation. Its record was then read while workflows still committed, which broke the rules that compare final states. The trial drained in both later runs, with the same limit.
