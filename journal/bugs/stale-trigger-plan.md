@@ -17,7 +17,7 @@ A second 42804 is a refusal. That holds in the lane, and for statements, reads, 
 A SQL read that the lane repeats is found stale once, so its workflow runs again. See `plans.go` in `internal/gateway/driver/pgdriver`.
 
 `DISCARD PLANS` does not compile a function again. So a variable that is declared with `%TYPE` should be expected to keep its column's old type in a session
-that has run the function, as it does for any client of PostgreSQL. That case is neither tested nor fixed. Replacing the function in the migration renews it in every session.
+that has run the function, as it does for any client of PostgreSQL. That is open, as [stale-variable-type](stale-variable-type.md). Replacing the function in the migration renews it in every session.
 
 ## Tests
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"sluice/internal/gateway/driver"
+	"sluice/internal/lab/knownbug"
 )
 
 func TestAgedPlansRefuseNobody(t *testing.T) {
@@ -88,4 +89,25 @@ func trueMismatch(l *lab) {
 		l.Fatalf("got %+v", answer)
 	}
 	l.wantIn(answer.Reason, "42804")
+}
+
+// A new session would store the amount as it is written.
+func TestAFunctionsVariableFollowsItsColumnsType(t *testing.T) {
+	if knownbug.Open(t, "stale-variable-type") {
+		return
+	}
+	runAll(t, map[string]func(*lab){"a column is widened": func(l *lab) {
+		l.connections = 1
+		l.start(`CREATE TABLE prices (amount numeric(10, 0));
+			CREATE FUNCTION price() RETURNS void LANGUAGE plpgsql AS $$
+			DECLARE kept prices.amount%TYPE; BEGIN kept := 1.25; INSERT INTO prices VALUES (kept); END $$;`,
+			statement("price", "irreversible", "SELECT price()", ""))
+		for i, change := range []string{"SELECT", "ALTER TABLE prices ALTER amount TYPE numeric(10, 2)"} {
+			l.db.Run(l, change)
+			if answer := l.sendUnder(strconv.Itoa(i), "price"); answer.Kind != driver.Done {
+				l.Fatalf("after %s: got %+v", change, answer)
+			}
+		}
+		l.want("SELECT max(amount) FROM prices", "1.25")
+	}})
 }
