@@ -209,3 +209,8 @@ Each ran on twenty 8-core VMs, in about two minutes, under the unchanged limits.
 | 6f3e563, after those fixes | 2 | a refusal that the log had not taken, which is fixed; and one seed that is late, which is not |
 
 We first took the nine for the known lateness of expiring approvals. That guess was wrong: none of them would ever have settled.
+
+## 100,000 fresh seeds at 281f72b
+
+Of the seeds from 4097819511848 on, five failed. Four were repaired in vain, and one did not settle. None lost data or gave a wrong answer.
+Their causes are open: [repairs-wrongly-counted](bugs/repairs-wrongly-counted.md), [refresh-falls-behind](bugs/refresh-falls-behind.md) and [refusal-asks-again](bugs/refusal-asks-again.md).

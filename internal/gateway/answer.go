@@ -191,7 +191,10 @@ func (t *Attempt) evaluateHeld(c *Call) (*api.Answer, need) {
 		}
 		// Now the workflow can still be told. After the commit the effect could only be parked.
 		if err := c.CheckHold(t.pendingCall(c).Result.Value); err != nil {
-			return failed(api.Errorf(api.Error_SERVICE_FAILED, "%v", err)), needNothing
+			failure := api.Errorf(api.Error_SERVICE_FAILED, "%v", err)
+			// Such a hold can rarely be undone, so an SDK's own retry would wait out its deadline behind that undo, and hide this error.
+			failure.Retryable = t.id.Grant != 0
+			return failed(failure), needNothing
 		}
 		answer.Tag = uint64(okTag)
 	}

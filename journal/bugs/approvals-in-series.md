@@ -22,3 +22,8 @@ A person who may be late any number of times can outlast any limit. The remedy i
 ## Cost
 
 A fresh seed that draws such a plan may fail, but few do. Of 158,741 fresh seeds, the 4,054 with such a person were run, and all settled. Only one took over 90 s.
+
+## A pinned seed
+
+Seed 585077320448 was in `foundBugs`, and was known to be late in 5% of perturbed runs. It passed at 19e39cb, and is late since the fixes that followed. Three workflows are left, queueing for one account
+with requests that expire after 1 s. It has not been traced further, nor is it known which fix moved it. Its limits and checks are unchanged, and it now runs in `TestASeedThatFoundLateApprovalsSettles`, which is expected to fail.

@@ -141,11 +141,11 @@ EFFECT.ROUND  WORKFLOW  SERVICE  TOOL  STATE    FOLLOWERS  REASON  ARGUMENTS
 			false, func(o op) error { return o.Abort(ctx, "w", "r") }, `
 w aborted (attempt 0, REQUESTED): r
 w aborted (attempt 0, REQUESTED): r
-[{"workflow":"w","attempt":1,"reason":"r"} {"workflow":"w","attempt":2,"reason":"r"}] <nil>`},
+[{"workflow":"w","attempt":1,"reason":"r","stepless":false} {"workflow":"w","attempt":2,"reason":"r","stepless":false}] <nil>`},
 		{"abort comes too late", map[string]string{"ListWorkflows": twoAttempts, "Abort": `state:COMMITTED epoch:8`},
 			false, func(o op) error { return o.Abort(ctx, "w", "") }, `
 w committed at epoch 8, with the result null
-[{"workflow":"w","attempt":1}] "w" committed before it could be aborted`},
+[{"workflow":"w","attempt":1,"stepless":false}] "w" committed before it could be aborted`},
 		{"abort needs an id", map[string]string{"ListWorkflows": twoAttempts}, false, func(o op) error { return o.Abort(ctx, "", "") }, `
 [] the workflow id is empty`},
 		{"tools", map[string]string{"ListTools": `tools{name:"get" tier:"read" description:"Read." schema_json:'{"properties":{"key":{},"at":{}},"required":["key"]}'}`},
