@@ -256,6 +256,7 @@ func (m *Machine) raiseLevel(level uint32) *wire.Reply {
 		m.log.Settings.Level = level
 		if level == 3 {
 			m.countEarlierUndos()
+			m.resources.Relink()
 		}
 		m.dispatch.ShareSettings()
 	}

@@ -4,15 +4,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"sluice/internal/lab/knownbug"
 )
 
 // Once an opaque tool has read under "doc", one workflow commits 16 effects on names of 250 segments there.
 func TestDeepNamesUnderAWatchedSegmentTakeLittleState(t *testing.T) {
-	if knownbug.Open(t, "deep-watched-names") {
-		return
-	}
 	const effects, nameBytes = 16, 512
 	w := newWorld(t)
 	w.step("r: read-opaque doc/1")

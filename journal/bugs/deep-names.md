@@ -11,7 +11,7 @@ The table kept a tree of timestamps for every resource above a claimed one.
 ## Fix
 
 It keeps one only for a claimed resource, and for one below which claimed resources part ways. The same scopes take 9 ms and 3 MB. No decision changes, so this applies at every level.
-The rows of resources have a like fault, which is [deep-watched-names](deep-watched-names.md).
+The rows of resources had a like fault, which was [deep-watched-names](deep-watched-names.md).
 
 ## Tests
 

@@ -2,23 +2,26 @@
 
 ## How it showed
 
-**Open.** Once an opaque tool has read under a first segment, an effect on a name of 250 segments there takes 67 kB of every replica's state, for a name of 512 bytes.
-A worker needs a tool whose resource has a `{name...}` hole, or a token that may offer functions. With those it can exhaust the replicas' memory. No answer is wrong.
+Once an opaque tool had read under a first segment, an effect on a name of 250 segments there took 67 kB of every replica's state, for a name of 512 bytes.
+A worker needed a tool whose resource has a `{name...}` hole, or a token that may offer functions. With those it could exhaust the replicas' memory. No answer was wrong.
 
 ## Cause
 
-Under a watched segment every resource above a row has a row too, which remembers the last change below it (`internal/txn/resources/tree.go`).
+Under a watched segment every resource above a row had a row too, which remembered the last change below it.
 
 ## Fix
 
-None yet, and none was built. The fix of [deep-names](deep-names.md) does not carry over, since these rows are stored and outlive their children.
-To ask about a deep name at its sixteenth segment would be safe, but the stored rows would have to be converted at the switch of level. To refuse deep names would refuse what the documents allow.
-Meanwhile, narrow such an argument in its schema, and give `--offers` only with `--resources`.
+From level 3 only the first eight segments have such rows. What lies below a deeper name is found in an index that is not stored, and takes memory in proportion to the names themselves (`internal/txn/resources/deep.go`).
+Its answers are exact, so no name is refused and no workflow waits for one that it does not overlap. At the switch of level the old rows go to the record cache, where the changes that they have summed up still count.
+
+The list of watched first segments had no bound either, by reading. A worker could declare its function again and again with new ones, and every command searched that list.
+It is now a set, and from level 3 all first segments are watched once it has 1,024.
 
 ## Tests
 
-`TestDeepNamesUnderAWatchedSegmentTakeLittleState`, which is expected to fail.
+`TestDeepNamesUnderAWatchedSegmentTakeLittleState` has lost its mark. `TestATableAgreesWithListsAboutDeepNames` compares every answer with plain lists, across restarts and the switch of level.
+There are also `TestTheIndexOfDeepNamesForgetsOldChanges` and `TestAWorkerCannotHaveEverMoreFirstSegmentsWatched`.
 
 ## Cost
 
-None.
+A protocol level. A replica that starts reads the names in its record cache once. In a cluster with over 1,024 watched first segments, every resource that is owed an effect has a row of its own.

@@ -11,6 +11,7 @@ import (
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/cluster"
+	"sluice/internal/txn/frontier"
 	"sluice/internal/txn/resources"
 )
 
@@ -182,8 +183,14 @@ func (c *Table) Holders(chosen func(*attempts.Attempt) bool) (holders []*attempt
 
 // WakeWaitersOn wakes the waits for a resource, and for those above it, that name no holder.
 func (c *Table) WakeWaitersOn(r *resources.Row) {
-	for ; r != nil && len(c.byResource) > 0; r = r.Parent() {
-		c.wakeAll(c.byResource[r.Name])
+	if r == nil || len(c.byResource) == 0 {
+		return
+	}
+	c.wakeAll(c.byResource[r.Name])
+	if r.SummedUp() {
+		for name := range frontier.Above(r.Name) {
+			c.wakeAll(c.byResource[name])
+		}
 	}
 }
 

@@ -70,8 +70,11 @@ type node struct {
 }
 
 // step returns the key of the child that may lead to a resource, which is strictly below n.
-func (n *node) step(resource string) string {
-	rest := resource[len(n.name):]
+func (n *node) step(resource string) string { return Step(n.name, resource) }
+
+// Step returns the next segment on the way from a resource to one that is strictly below it.
+func Step(above, below string) string {
+	rest := below[len(above):]
 	if i := strings.IndexByte(rest[1:], '/'); i >= 0 {
 		return rest[:i+1]
 	}
@@ -144,15 +147,15 @@ func (n *node) childTowards(resource string) *node {
 	if old == nil {
 		child.name = strings.Clone(resource)
 	} else {
-		child.name, child.within = old.name[:sharedLength(old.name, resource)], old.within.Clone() // which copies nothing yet
+		child.name, child.within = old.name[:SharedLength(old.name, resource)], old.within.Clone() // which copies nothing yet
 		child.adopt(old)
 	}
 	n.adopt(child)
 	return child
 }
 
-// sharedLength returns the length of the lowest resource that covers both a and b.
-func sharedLength(a, b string) (length int) {
+// SharedLength returns the length of the lowest resource that covers both a and b.
+func SharedLength(a, b string) (length int) {
 	for i := 0; ; i++ {
 		if (i == len(a) || a[i] == '/') && (i == len(b) || b[i] == '/') {
 			length = i

@@ -11,7 +11,7 @@
 //     After a blind write it may not be known yet. The record is then deferred, and no load is believed as it is.
 //   - An embedded record has no row. Its committed value is always known, and is in package embedded.
 //   - Under a first segment that is watched, a row also sums up all that is below it. So the questions that an opaque
-//     read asks about a prefix take a few lookups, however many resources lie under that prefix (tree.go).
+//     read asks about a prefix take a few lookups, however many resources lie under that prefix (tree.go, deep.go).
 //   - The Owner hears of everything that may let a waiting command go on.
 //
 // Callers read a Row's fields, and change them only through this package, apart from those that are marked.

@@ -36,6 +36,9 @@ func (r *Row) Lock(l *Lock) {
 			r.kinds[l.Kind]++
 		}
 	}
+	if r.deep != nil {
+		r.deep.locked.set(r, true)
+	}
 	if !wasLocked {
 		r.joinLocked()
 	}
@@ -49,6 +52,9 @@ func (l *Lock) Unlock() {
 	r.locks = r.locks[:len(r.locks)-1]
 	if r.kinds != nil {
 		r.kinds[l.Kind]--
+	}
+	if r.deep != nil {
+		r.deep.locked.set(r, len(r.locks) > 0)
 	}
 	for ; r.parent != nil && !r.lockedOnOrBelow(); r = r.parent {
 		siblings := r.parent.below.locked
@@ -82,11 +88,19 @@ func (t *Table) EachLock(name string, shares func(*wire.PendingCall) bool, visit
 	if !t.Watched(name) {
 		return
 	}
-	own, above := t.around(name)
-	if own != nil {
+	own := t.Get(name)
+	switch {
+	case isDeep(name):
+		for r := range t.deep.locked.below(name) {
+			r.eachLock(shares, visit)
+		}
+		if own != nil {
+			own.eachLock(shares, visit)
+		}
+	case own != nil:
 		own.eachLockOnOrBelow(shares, visit)
 	}
-	for ; above != nil; above = above.parent {
+	for above := range t.above(name, own) {
 		above.eachLock(shares, visit)
 	}
 }

@@ -66,12 +66,18 @@ func (r *Row) countOwed(undo bool, n int) {
 	r.Edit()
 	r.Owed, r.OwedUndos = r.Owed+uint32(n), r.OwedUndos+uint32(undos)
 	r.countOwedAbove(n, undos)
+	if r.deep != nil {
+		r.deep.noteOwed(r)
+	}
 }
 
 // Change notes that a resource has just changed, or is about to.
 func (t *Table) Change(r *Row) {
 	r.Edit()
 	r.Changed = t.log.Position
+	if r.deep != nil {
+		r.deep.recent.add(r.Name, r.Changed)
+	}
 	for above := r.parent; above != nil; above = above.parent {
 		above.Edit()
 		above.ChangedBelow = r.Changed

@@ -24,8 +24,10 @@ type Table struct {
 	rows  *table.Slab[Row, *Row]
 	cache *table.Pages
 
-	byName table.Index
-	unused []*Row // may be ready for the cache. It is empty between entries
+	byName  table.Index
+	deep    deepIndex
+	watched map[string]bool // as in all
+	unused  []*Row          // may be ready for the cache. It is empty between entries
 
 	bases    wire.Arena[wire.Base]
 	writes   wire.Arena[wire.Write]
@@ -50,12 +52,20 @@ type Row struct {
 func Load(set *table.Set, log *cluster.State, owner Owner, store *embedded.Store) *Table {
 	t := &Table{
 		log: log, owner: owner, store: store, all: table.LoadSingle[wire.ResourcesRow](set, 'w'),
-		rows: table.LoadSlab[Row](set, 'r'), cache: table.LoadPages(set, 's'),
+		rows: table.LoadSlab[Row](set, 'r'), cache: table.LoadPages(set, 's'), watched: map[string]bool{},
+	}
+	for _, root := range t.all.Row.Watched {
+		t.watched[root] = true
 	}
 	for r := range t.rows.All() {
 		r.hash = table.HashName(r.Name)
 		t.byName.Add(r.hash, r.Number())
+		if isDeep(r.Name) {
+			r.deep = &t.deep
+			t.deep.noteOwed(r)
+		}
 	}
+	t.loadDeepChanges()
 	for r := range t.rows.All() {
 		t.link(r)
 	}
@@ -87,6 +97,9 @@ func (t *Table) Use(name string) *Row {
 	r.Changed, r.ChangedBelow, r.RepairTimesUs = was.changed, was.changedBelow, was.repairTimes()
 	r.Set(was.known, was.value, was.version)
 	t.byName.Add(hash, r.Number())
+	if isDeep(name) {
+		r.deep = &t.deep
+	}
 	t.link(r)
 	t.noteUnused(r) // in case the caller leaves it unused
 	return r
@@ -168,6 +181,7 @@ func (t *Table) CacheUnused() {
 // ForgetOld forgets what has been in the cache for record_memory.
 func (t *Table) ForgetOld() {
 	t.RaiseHorizon(t.cache.Expire(t.log.ClockUs - t.log.Settings.RecordMemoryUs))
+	t.deep.forgetUpTo(t.Horizon())
 }
 
 // Horizon is the last change to any resource that has been forgotten.

@@ -1,7 +1,7 @@
 package resources
 
 import (
-	"slices"
+	"iter"
 	"strings"
 
 	"sluice/internal/transport/wire"
@@ -9,13 +9,14 @@ import (
 )
 
 // Under a first segment that is watched, the rows form a tree: each has a row for every resource above it, up to "".
-// A row is kept while it has children, and sums them up.
+// A row is kept while it has children, and sums them up. Very deep names are an exception: see deep.go.
 
 // tree is a row's place in that tree, and its locks. It is an index.
 type tree struct {
 	parent *Row
-	below  *subtree // nil unless it has had children
-	place  int      // among its parent's locked children, while it is one
+	deep   *deepIndex // nil unless its name is deep
+	below  *subtree   // nil unless it has had children
+	place  int        // among its parent's locked children, while it is one
 	locks  []*Lock
 	kinds  map[*wire.PendingCall]int // counts the locks by Kind, once there have been many
 	room   [1]*Lock
@@ -35,9 +36,13 @@ func Root(name string) string {
 	return name
 }
 
-// Watched reports whether an opaque tool has ever read under a resource's first segment.
+// maxWatched is the number of watched first segments from which all are watched, at level 3. A worker can declare its
+// function again and again with new ones. Each would be kept for good, and would take a look at every row.
+const maxWatched = 1024
+
+// Watched reports whether an opaque tool has ever read under a resource's first segment, or may have.
 func (t *Table) Watched(name string) bool {
-	return len(t.all.Row.Watched) > 0 && slices.Contains(t.all.Row.Watched, Root(name))
+	return len(t.watched) > 0 && (t.watched[Root(name)] || len(t.watched) >= maxWatched && t.log.Level() >= 3)
 }
 
 // Watch starts to watch a resource's first segment, for good.
@@ -47,6 +52,7 @@ func (t *Table) Watch(name string) {
 	}
 	all := t.all.Edit()
 	all.Watched = append(all.Watched, strings.Clone(Root(name)))
+	t.watched[all.Watched[len(all.Watched)-1]] = true
 	for r := range t.rows.All() {
 		t.link(r) // Earlier changes need not be summed up, since no opaque read is older than this.
 	}
@@ -56,7 +62,11 @@ func (t *Table) link(r *Row) {
 	if r.parent != nil || r.Name == "" || !t.Watched(r.Name) {
 		return
 	}
-	parent := t.Use(r.Name[:max(0, strings.LastIndexByte(r.Name, '/'))])
+	name := parentName(r.Name)
+	if r.deep != nil && t.log.Level() >= 3 {
+		name = lastInTree(r.Name)
+	}
+	parent := t.Use(name)
 	t.link(parent) // so that what r adds reaches every row above it
 	if parent.below == nil {
 		parent.below = &subtree{}
@@ -68,6 +78,8 @@ func (t *Table) link(r *Row) {
 		r.joinLocked()
 	}
 }
+
+func parentName(name string) string { return name[:max(0, strings.LastIndexByte(name, '/'))] }
 
 func (t *Table) unlink(r *Row) {
 	if r.parent == nil {
@@ -81,8 +93,8 @@ func (t *Table) unlink(r *Row) {
 
 func (r *Row) hasChildren() bool { return r.below != nil && r.below.children > 0 }
 
-// Parent returns the row of the resource just above, if that is watched, and otherwise nil.
-func (r *Row) Parent() *Row { return r.parent }
+// SummedUp reports whether the resources above a row take account of it, as they do if it is watched.
+func (r *Row) SummedUp() bool { return r.parent != nil }
 
 func (r *Row) countOwedAbove(owed, undos int) {
 	for above := r.parent; above != nil; above = above.parent {
@@ -91,39 +103,41 @@ func (r *Row) countOwedAbove(owed, undos int) {
 	}
 }
 
-// around returns the row of a watched resource, and the lowest row above it. Either may be nil.
-func (t *Table) around(name string) (own, above *Row) {
-	if own := t.Get(name); own != nil {
-		return own, own.parent
-	}
-	for name := range frontier.Above(name) {
-		if above := t.Get(name); above != nil {
-			return nil, above
+// above yields the rows above a watched resource, from the lowest. own is its own row, or nil.
+func (t *Table) above(name string, own *Row) iter.Seq[*Row] {
+	return func(yield func(*Row) bool) {
+		r := own
+		for name := name; name != "" && (r == nil || r.deep != nil); {
+			name = parentName(name)
+			if r = t.Get(name); r != nil && !yield(r) {
+				return
+			}
+		}
+		for r != nil && r.parent != nil && yield(r.parent) {
+			r = r.parent
 		}
 	}
-	return nil, nil
 }
 
 // Undelivered looks for an undelivered effect that overlaps a watched resource, and returns the resource to wait for.
 func (t *Table) Undelivered(name string) (waitFor string, found bool) {
-	own, above := t.around(name)
+	own := t.Get(name)
 	if own != nil && own.Owed > 0 {
 		return name, true
 	}
-	return undeliveredAround(name, own, above)
+	return t.undeliveredAround(name, own)
 }
 
 // UndeliveredAround is Undelivered for the effects that are strictly above or below the resource.
 func (t *Table) UndeliveredAround(name string) (waitFor string, found bool) {
-	own, above := t.around(name)
-	return undeliveredAround(name, own, above)
+	return t.undeliveredAround(name, t.Get(name))
 }
 
-func undeliveredAround(name string, own, above *Row) (waitFor string, found bool) {
-	if own != nil && own.below != nil && own.below.owed > 0 {
+func (t *Table) undeliveredAround(name string, own *Row) (waitFor string, found bool) {
+	if own != nil && own.below != nil && own.below.owed > 0 || isDeep(name) && t.deep.owed.anyBelow(name) {
 		return name, true
 	}
-	for ; above != nil; above = above.parent {
+	for above := range t.above(name, own) {
 		if above.Owed > 0 {
 			return above.Name, true
 		}
@@ -136,11 +150,11 @@ func (t *Table) Undoing(name string) (waitFor string, found bool) {
 	if !t.Watched(name) {
 		return "", false
 	}
-	own, above := t.around(name)
-	if own != nil && (own.OwedUndos > 0 || own.below != nil && own.below.owedUndos > 0) {
+	own := t.Get(name)
+	if own != nil && (own.OwedUndos > 0 || own.below != nil && own.below.owedUndos > 0) || isDeep(name) && t.deep.undoing.anyBelow(name) {
 		return name, true
 	}
-	for ; above != nil; above = above.parent {
+	for above := range t.above(name, own) {
 		if above.OwedUndos > 0 {
 			return above.Name, true
 		}
@@ -152,6 +166,9 @@ func (t *Table) Undoing(name string) (waitFor string, found bool) {
 func (t *Table) LastChange(name string) uint64 {
 	_, own := t.remembered(name)
 	last := max(t.Horizon(), own.changed, own.changedBelow)
+	if isDeep(name) && t.log.Level() >= 3 {
+		last = max(last, t.deep.lastChange(name))
+	}
 	for name := range frontier.Above(name) {
 		_, above := t.remembered(name)
 		last = max(last, above.changed)
