@@ -51,7 +51,8 @@ func (t *Tool) Bind(arguments string) (*Call, *api.Error) {
 	return call, nil
 }
 
-func (t *Tool) bind(arguments string) (*Call, error) {
+func (t *Tool) bind(arguments string) (_ *Call, err error) {
+	defer survive(&err)
 	if arguments == "" {
 		arguments = "{}"
 	}

@@ -15,6 +15,8 @@ type Catalog struct {
 	Text string // what it was parsed from, with
 	// Declarations are what workers have added to the text.
 	Declarations []*api.Declaration
+	// DeclaredBy has the owner of each, or is empty: see wire.Configuration.
+	DeclaredBy []string
 	// These three are a cluster's, and zero until At has set them.
 	Version          uint64
 	termsSince       map[string]uint64

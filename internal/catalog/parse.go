@@ -30,7 +30,8 @@ func Load(path string) (*Catalog, error) {
 func Parse(name string, data []byte) (*Catalog, error) { return ParseWith(name, data, nil) }
 
 // ParseWith is Parse for a configuration to which workers have added declarations.
-func ParseWith(name string, data []byte, declarations []*api.Declaration) (*Catalog, error) {
+func ParseWith(name string, data []byte, declarations []*api.Declaration) (_ *Catalog, err error) {
+	defer survive(&err)
 	var mistakes []string
 	file := &table{read: map[string]bool{}, mistakes: &mistakes}
 	if err := toml.Unmarshal(data, &file.values); err != nil {

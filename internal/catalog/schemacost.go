@@ -74,6 +74,11 @@ const MaxSchemaWork = 64 << 20
 
 // CheckSchemaWork refuses declarations whose schemas together take more than MaxSchemaWork. It takes no more itself.
 func CheckSchemaWork(declarations []*api.Declaration) *api.Error {
+	return CheckSchemaWorkWithin(declarations, MaxSchemaWork)
+}
+
+// CheckSchemaWorkWithin is CheckSchemaWork with another bound on their sum.
+func CheckSchemaWorkWithin(declarations []*api.Declaration, limit int) *api.Error {
 	total, most, culprit := 0, 0, ""
 	for _, declaration := range declarations {
 		text := declaration.GetTool().GetSchemaJson()
@@ -87,7 +92,7 @@ func CheckSchemaWork(declarations []*api.Declaration) *api.Error {
 		if work > most {
 			most, culprit = work, Identify(declaration).Name
 		}
-		if total += work; total > MaxSchemaWork {
+		if total += work; total > limit || work > MaxSchemaWork {
 			return api.Errorf(api.Error_TOO_LARGE, "the declared schemas are too complex, and that of %.100q the most: "+
 				"give it fewer parts, references, lists of types or patterns, or shorter names, and check the rest in the function", culprit)
 		}

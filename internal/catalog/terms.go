@@ -83,7 +83,7 @@ func (c *Catalog) At(configuration *wire.Configuration) *Catalog {
 	for _, route := range configuration.Routes {
 		versioned.termsSince[route.Name] = route.Since
 	}
-	versioned.earlierLifetimes = configuration.EarlierLifetimes
+	versioned.earlierLifetimes, versioned.DeclaredBy = configuration.EarlierLifetimes, configuration.Owners
 	return &versioned
 }
 

@@ -49,7 +49,11 @@ func (t *Attempt) approval() *wire.Ask {
 		effect.ArgumentsJson = sortMembers(maxSortedDepth, gjson.Parse(effect.ArgumentsJson))
 	}
 	shown := encode(&api.Approval{Workflow: t.id.Workflow, Attempt: t.id.Attempt, Preview: normal})
-	return &wire.Ask{Preview: preview, Digest: fmt.Sprintf("%x", sha256.Sum256(shown)), WaitUs: wait.Microseconds(), StopsClock: t.patient}
+	ask := &wire.Ask{Preview: preview, Digest: fmt.Sprintf("%x", sha256.Sum256(shown)), WaitUs: wait.Microseconds(), StopsClock: t.patient}
+	if t.gateway.HasTokens && t.gateway.atLevel(3) {
+		ask.Owner = wire.OwnerOf(t.id.Workflow)
+	}
+	return ask
 }
 
 // sortMembers orders the members of a value and of the objects in it. Unlike canonical it drops nothing, and keeps the

@@ -217,8 +217,13 @@ var inputDecoders = sync.Pool{New: func() any {
 
 // Abort ends the attempt. See Gateway.Abort.
 func (t *Attempt) Abort(ctx context.Context, r *api.AbortRequest) (*api.Outcome, error) {
+	return t.AbortFor(ctx, requested(r))
+}
+
+// AbortFor is Abort for a reason of the gateway's own.
+func (t *Attempt) AbortFor(ctx context.Context, reason *api.Error) (*api.Outcome, error) {
 	t.mu.Lock()
-	abort := &wire.Abort{Reason: requested(r), Tools: t.tools()}
+	abort := &wire.Abort{Reason: reason, Tools: t.tools()}
 	t.mu.Unlock()
 	return t.gateway.abort(ctx, t.id, abort)
 }

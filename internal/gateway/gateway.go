@@ -51,6 +51,8 @@ type Config struct {
 	Identity *wire.Identity
 	// DetailsByDefault records every workflow's details, unless the configuration says whose.
 	DetailsByDefault bool
+	// HasTokens says that every workflow id starts with its owner.
+	HasTokens bool
 }
 
 // Gateway is safe for concurrent use.

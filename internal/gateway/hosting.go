@@ -21,14 +21,6 @@ const (
 	// A refused declaration is tried so often, with this pause, in case the worker that it disagrees with has only just ended.
 	declareTries = 10
 	declarePause = 100 * time.Millisecond
-	// maxDeclaredBytes keeps a configuration well within one message.
-	maxDeclaredBytes = 2 << 20
-	// maxDeclaredCollections bounds what every gateway keeps for collections. Each has four tools, and is declared in a few bytes.
-	maxDeclaredCollections = 4096
-	// maxDeclaredFunctions does the same for functions, each of which takes about 30 kB.
-	maxDeclaredFunctions = 8192
-	// maxFunctionResources bounds the work of one call, which names all of its function's resources to the log.
-	maxFunctionResources = 256
 )
 
 // hosting is the offers that were last logged.
@@ -65,20 +57,25 @@ func (g *Gateway) LogOffers(ctx context.Context) (*catalog.Catalog, error) {
 }
 
 // Declare returns once this gateway uses a catalog that has a worker's declarations. check may refuse that catalog.
-func (g *Gateway) Declare(ctx context.Context, r *api.Register, by string, check func(*catalog.Catalog) error) error {
+// owner is as in Grant.
+func (g *Gateway) Declare(ctx context.Context, r *api.Register, owner, by string, check func(*catalog.Catalog) error) error {
 	tools, refusals := g.Catalog(), 0
 	for {
 		merge := catalog.MergeDeclarations(tools.Declarations, r.Declarations, r.First)
 		if !merge.Changed {
 			return nil
 		}
-		if err := CheckDeclarations(merge.Declarations); err != nil {
-			return api.Errorf(api.Error_INVALID, "with those that the cluster has, %s. "+
-				"An operator can remove those that are not used with `sluice config forget`", err.Message)
-		}
 		level, err := g.Level(ctx)
 		if err != nil {
 			return err
+		}
+		var owners []string
+		if level >= 3 {
+			owners = ownersAfter(tools, merge.Declarations, owner)
+		}
+		if err := checkRoom(merge.Declarations, owners, owner); err != nil {
+			return api.Errorf(api.Error_INVALID, "with those that the cluster has, %s. "+
+				"An operator can remove those that are not used with `sluice config forget`", err.Message)
 		}
 		declare, err := newDeclare(tools, merge, func(next *catalog.Catalog) error {
 			if level >= catalog.StatedSince {
@@ -89,7 +86,7 @@ func (g *Gateway) Declare(ctx context.Context, r *api.Register, by string, check
 		if err != nil {
 			return api.Errorf(api.Error_INVALID, "%s", strings.ToValidUTF8(err.Error(), "?"))
 		}
-		declare.By = by
+		declare.By, declare.Owners = by, owners
 		reply, err := g.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Declare{Declare: declare}})
 		switch {
 		case err != nil:
@@ -105,30 +102,6 @@ func (g *Gateway) Declare(ctx context.Context, r *api.Register, by string, check
 			return err
 		}
 	}
-}
-
-// CheckDeclarations refuses declarations that are too many or too large to load. Call it before anything else reads them.
-func CheckDeclarations(declarations []*api.Declaration) *api.Error {
-	size, collections := 0, 0
-	for _, d := range declarations {
-		size += d.SizeVT()
-		if d.GetCollection() != nil {
-			collections++
-		}
-		if n := len(d.GetTool().GetResources()); n > maxFunctionResources {
-			return api.Errorf(api.Error_TOO_LARGE, "%.100q has %d resources, and the limit is %d: name one that covers them",
-				catalog.Identify(d).Name, n, maxFunctionResources)
-		}
-	}
-	switch {
-	case size > maxDeclaredBytes:
-		return api.Errorf(api.Error_TOO_LARGE, "the declarations would take %d bytes, and the limit is %d", size, maxDeclaredBytes)
-	case collections > maxDeclaredCollections:
-		return api.Errorf(api.Error_TOO_LARGE, "%d collections would be declared, and the limit is %d", collections, maxDeclaredCollections)
-	case len(declarations)-collections > maxDeclaredFunctions:
-		return api.Errorf(api.Error_TOO_LARGE, "%d functions would be declared, and the limit is %d", len(declarations)-collections, maxDeclaredFunctions)
-	}
-	return catalog.CheckSchemaWork(declarations)
 }
 
 // Forget removes the declarations of the hosted functions that match a pattern, and returns the configuration without them.
@@ -171,7 +144,7 @@ func (g *Gateway) tryToForget(ctx context.Context, present *wire.Configuration, 
 	if err != nil {
 		return nil, api.Errorf(api.Error_INVALID, "%v", err) // as when a tool of the file has it as its hold
 	}
-	declare.By = by
+	declare.By, declare.Owners = by, ownersAfter(tools, rest.Declarations, "")
 	reply, err := g.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Declare{Declare: declare}})
 	if refusal := reply.GetError(); refusal != nil {
 		return nil, api.Errorf(refusal.Code, "it cannot be forgotten now, because %s", obstacle(refusal))
@@ -191,9 +164,6 @@ func obstacle(refusal *api.Error) string {
 
 func newDeclare(present *catalog.Catalog, merge catalog.Merge, check func(*catalog.Catalog) error) (*wire.Declare, error) {
 	declare := &wire.Declare{Replaces: present.Version, Declarations: merge.Declarations, Changed: merge.Replaced}
-	if size := declare.SizeVT(); size > maxDeclaredBytes {
-		return nil, api.Errorf(api.Error_TOO_LARGE, "the cluster's declarations would take %d bytes, and the limit is %d", size, maxDeclaredBytes)
-	}
 	next, err := catalog.ParseWith("the worker's declarations", []byte(present.Text), merge.Declarations)
 	if err != nil {
 		return nil, err

@@ -25,6 +25,7 @@ import (
 	"sluice/internal/gateway/relay"
 	"sluice/internal/gateway/scheduler"
 	"sluice/internal/gateway/telemetry"
+	"sluice/internal/gotune/heap"
 	"sluice/internal/replica"
 	"sluice/internal/transport/auth"
 	"sluice/internal/transport/socket"
@@ -94,6 +95,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 		}
 	}
 	config.CheckCatalog, config.Identity = checkCatalog, strconv.Quote(config.Cluster)
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, heap.Limit())
 	workers := workerdriver.New()
 	config.Workers = workers
 	services := drivers.Set{Workers: workers}
@@ -110,7 +112,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	identity := &wire.Identity{Cluster: "sluice-" + rand.Text()[:12], Secret: random(32)}
 	g, err := join(ctx, config.Local, gateway.Config{
 		ID: groups.gateway, Catalog: config.Catalog, Open: services.Open, LeaderClient: groups.router, Identity: identity,
-		Offers: workers.Offers, DetailsByDefault: config.DetailsByDefault,
+		Offers: workers.Offers, DetailsByDefault: config.DetailsByDefault, HasTokens: config.Tokens != nil,
 	})
 	if !startServing() {
 		return nil // stop ended while it waited for a leader

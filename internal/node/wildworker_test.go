@@ -213,6 +213,9 @@ func (k *wildWorker) ask(request *api.Request, patienceMs int) *api.Response {
 	}
 	select {
 	case response := <-responded:
+		if strings.Contains(response.GetError().GetMessage()+response.GetCall().GetAnswer().GetError().GetMessage(), survivedPanic) {
+			k.t.Errorf("%v: %v", request, response)
+		}
 		k.count(fmt.Sprint(body.Name(), ": ", describeResponse(response)))
 		return response
 	case <-time.After(time.Duration(patienceMs) * time.Millisecond):

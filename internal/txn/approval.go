@@ -21,7 +21,7 @@ func (m *Machine) requestApproval(t *attempts.Attempt, seal *wire.Seal) *claims.
 		return nil
 	}
 	limit := m.log.Settings.MaxApprovals
-	if !m.waitingLists.Admits(wire.ApprovalBound, t.Id.Workflow, uint64(m.approvals.Len()), uint64(limit)) {
+	if !m.approvals.WithinShare(seal.Ask) && !m.waitingLists.Admits(wire.ApprovalBound, t.Id.Workflow, uint64(m.approvals.Len()), uint64(limit)) {
 		m.abort(t, api.Errorf(api.Error_OVERLOADED, "%d workflows are waiting for approval already", limit))
 		return nil
 	}

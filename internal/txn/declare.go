@@ -28,7 +28,7 @@ func (m *Machine) declare(d *wire.Declare) *wire.Reply {
 	if err := m.checkUnused(changed, false); err != nil {
 		return &wire.Reply{Error: err}
 	}
-	row.Declarations = d.Declarations
+	row.Declarations, row.Owners = d.Declarations, d.Owners
 	m.replace(row, changed, row.Text, d.Settings, d.By)
 	return &wire.Reply{Configuration: row}
 }

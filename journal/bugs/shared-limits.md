@@ -14,7 +14,7 @@ The schemas of collections are compiled once, and at most 4,096 collections are 
 
 From level 3 each token's name has 4,096 names of workflows. When those are used up, names that no worker offers and no submission has are forgotten.
 
-Declarations, submissions and approval requests still have one bound for all tokens. A token can fill them, but an operator can remove the token and then take each of them back.
+The bounds on declarations, submissions and approval requests were a bug of their own, [shared-quotas](shared-quotas.md).
 
 ## Tests
 
@@ -28,4 +28,3 @@ A protocol level. A cluster that has over 4,096 declared collections still loads
 
 Functions were the same hole as collections, and that was run: 60,000 took 1 GB and were still loading after 8 s. One function with 300,000 resources was accepted too, and a call compares each with all the others.
 At most 8,192 functions are now declared, with 256 resources each, and `sluice config forget` takes a pattern for functions as well: `TestDeclaredFunctionsAreBoundedAndCanBeForgottenTogether`.
-The bounds that tokens still share are [shared-quotas](shared-quotas.md).

@@ -2,22 +2,26 @@
 
 ## How it showed
 
-**Open.** One token declared a function with a description of 2 MiB, and no other token could declare anything. By reading, one token can also take all of the million submissions, or all of `max_approvals`.
-Other tokens' new work is then refused, visibly. Nothing is lost, and no answer is wrong.
+One token declared a function with a description of 2 MiB, and no other token could declare anything. One token could also take all of the million submissions, or all of `max_approvals`.
+Other tokens' new work was then refused, visibly. Nothing was lost, and no answer was wrong.
 
 ## Cause
 
-These three bounds are for the whole cluster, and nothing counts who has used them.
+These three bounds were for the whole cluster, and nothing counted who had used them.
 
 ## Fix
 
-None yet, and none was built. A share for each token would refuse a single token what the documented limits allow it, and a reserve beyond a bound would break that bound.
-So it needs quotas that an operator sets. Meanwhile an operator can remove the token, and then forget its declarations, cancel its submissions and deny its requests.
+One token may still use the whole of a bound. From level 3 there is a reserve beyond it, in which each token's name can have a sixteenth of the bound, and at least one (`wire.Share`).
+The reserve holds eight such shares. It needs no setting. A declaration counts for the token that last changed it, and the rule holds for their bytes, their numbers and the work of their schemas.
+
+What was declared or asked at level 2 counts for nobody's share. Without tokens there is no reserve for declarations or approvals.
 
 ## Tests
 
-`TestHostileOneTokenCannotTakeAllTheRoomForDeclarations`, which is expected to fail.
+`TestHostileOneTokenCannotTakeAllTheRoomForDeclarations` has lost its mark, and now also requires that the first token is given all that the bound allows.
+`TestAnOwnerHasItsShareOfEachBoundOnDeclarations`, `TestOneOwnerCannotTakeAllTheRoomForSubmissions` and `TestOneTokenCannotTakeAllTheRoomForApprovals` are new.
 
 ## Cost
 
-None.
+A protocol level. With several tokens, a cluster can have half as much again as each bound says, or eight more requests than a `max_approvals` below 16.
+Nine tokens of different names can still fill a bound and its reserve together.

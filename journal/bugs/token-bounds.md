@@ -17,7 +17,7 @@ A run kept the arguments of a refused call. A waiting list kept an id before its
 - A token's requests that are being served may take 128 MiB, and 64 KiB for each of its `max_open`.
 - Two more ways were found: gRPC messages that are never completed, and responses that a worker does not read. Those count too. They cannot be refused, so at twice the bound their connection is closed.
 
-The default `max_open` of 50,000 allows a token 3.2 GiB, which is more than the Compose file and the chart give a node. Lower it for a token that is not trusted.
+The default `max_open` of 50,000 still allowed a token 3.2 GiB, which is more than the Compose file and the chart give a node. That was [token-memory](token-memory.md).
 
 ## Tests
 
@@ -38,6 +38,4 @@ Four faults were found, run and fixed, and each has a test that was seen to fail
 - An HTTP body counted for 41 times its size while it was served, so a small token was refused beside two valid requests of 2 MiB: `TestLargeHTTPBodiesCountForWhatTheyTake`.
 - `TestHostileIncompleteMessagesDoNotExhaustMemory` passed without the closing of connections, since its later calls were refused as they opened. It now opens them all first, and fails without that.
 
-Real requests may still take 3.2 GiB by default. That stays, since 50,000 workflows with results of 64 KiB are within the documented limits, and need as much.
-
-A panic while a request is served still ends the process, on purpose. No request is known to cause one, and a gateway that went on with an attempt half changed could commit a wrong answer.
+What becomes of a panic while a request is served is in [request-panics](request-panics.md).

@@ -28,6 +28,8 @@ type caller struct {
 	refused  waitingList // at its bound on attempts
 	streams  atomic.Int64
 	inFlight atomic.Int64 // bytes: see charge
+	kept     atomic.Int64 // bytes: see kept
+	memory   int64        // Config.MemoryBytes
 	decoding sync.Mutex   // see plainJSONBytes
 }
 
@@ -44,7 +46,7 @@ func (s *server) callerWith(token *auth.Caller) *caller {
 		return known.(*caller)
 	}
 	life, end := context.WithCancel(s.life)
-	c := &caller{Caller: token, life: life, permits: token.Permits}
+	c := &caller{Caller: token, life: life, permits: token.Permits, memory: s.MemoryBytes}
 	c.unary = s.newSession(life, c)
 	if known, raced := s.callers.LoadOrStore(token, c); raced {
 		end()
@@ -123,6 +125,9 @@ func (s *server) checkHost(next http.Handler) http.Handler {
 func (c *caller) reserveAttempt(workflow string, resumed bool) error {
 	if c.Anyone() {
 		return nil
+	}
+	if !resumed && !c.hasRoomToKeepMore() {
+		return c.errKeepsTooMuch()
 	}
 	others, limit := c.countAttempts(+1)-1, int64(c.Latest().MaxOpen)
 	if resumed && others < 2*limit || !resumed && c.refused.admits(workflow, others, limit) {

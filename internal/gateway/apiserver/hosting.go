@@ -82,7 +82,7 @@ func (st *stream) declare(r *api.Register) error {
 	}
 	st.declaring.Lock()
 	defer st.declaring.Unlock()
-	return st.gateway.Declare(st.ctx, r, signed(st.ctx, "a worker's declarations"), st.CheckCatalog)
+	return st.gateway.Declare(st.ctx, r, st.caller.Owner(), signed(st.ctx, "a worker's declarations"), st.CheckCatalog)
 }
 
 // mayChangeCollections lets a worker add a collection, or add to one, only if it may write there.
@@ -107,6 +107,7 @@ func (st *stream) mayChangeCollections(r *api.Register) error {
 }
 
 func checkDeclarations(caller *auth.Caller, declarations []*api.Declaration) (all []catalog.Declared, err error) {
+	defer survive(&err)
 	seen := map[string]bool{}
 	for _, declaration := range declarations {
 		d := catalog.Identify(declaration)

@@ -68,8 +68,13 @@ func (c *charge) count(bytes int) int64 {
 	return c.caller.inFlight.Add(change)
 }
 
+// limit is at most an eighth of the gateway's memory. A token may overdraw it, and a request is copied on its way to the log.
 func (c *charge) limit() int64 {
-	return leastInFlight + inFlightPerAttempt*int64(c.caller.Latest().MaxOpen)
+	limit := leastInFlight + inFlightPerAttempt*int64(c.caller.Latest().MaxOpen)
+	if c.caller.memory > 0 {
+		limit = min(limit, max(leastInFlight, c.caller.memory/8))
+	}
+	return limit
 }
 
 func (c *charge) release() {
@@ -201,9 +206,20 @@ func (g guarded) RegisterService(service *grpc.ServiceDesc, implementation any) 
 	copied := *service
 	copied.Methods = slices.Clone(service.Methods)
 	for i, method := range copied.Methods {
-		copied.Methods[i].Handler = g.guard(method.Handler)
+		copied.Methods[i].Handler = g.guard(contained(method))
 	}
 	g.ServiceRegistrar.RegisterService(&copied, implementation)
+}
+
+// contained decides what becomes of a panic in a method: see panics.go.
+func contained(method grpc.MethodDesc) grpc.MethodHandler {
+	return func(service any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor) (_ any, err error) {
+		defer dieOfPanic()
+		if onlyReads(method.MethodName) {
+			defer survive(&err)
+		}
+		return method.Handler(service, ctx, decode, interceptor)
+	}
 }
 
 func (g guarded) guard(handle grpc.MethodHandler) grpc.MethodHandler {
@@ -253,7 +269,8 @@ func unsent(ctx context.Context, response codec.Message) (any, error) {
 	}}, nil
 }
 
-func (g guarded) decode(ctx context.Context, request codec.Message, decode func(any) error, charged *charge) error {
+func (g guarded) decode(ctx context.Context, request codec.Message, decode func(any) error, charged *charge) (err error) {
+	defer survive(&err)
 	if err := charged.add(callBytes); err != nil {
 		return err
 	}

@@ -66,3 +66,17 @@ func TestEmptyElementsCountWhateverTheTokensMaxOpen(t *testing.T) {
 		}
 	}
 }
+
+func TestATokensRequestsInFlightFitInItsGatewaysMemory(t *testing.T) {
+	const composeNode, largeMachine = 1748 << 20, 64 << 30
+	admitted := func(memory int64) (bytes int64) {
+		c := &caller{Caller: &auth.Caller{Name: "agents", Role: auth.Worker, MaxOpen: 50_000}, memory: memory}
+		for (&charge{caller: c}).add(1<<20) == nil {
+			bytes += 1 << 20
+		}
+		return bytes
+	}
+	if small, large := admitted(composeNode), admitted(largeMachine); small > composeNode/4 || large < 50_000*inFlightPerAttempt {
+		t.Errorf("the default max_open allows %d MiB on a small node, and %d MiB on a large one", small>>20, large>>20)
+	}
+}

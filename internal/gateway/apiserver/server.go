@@ -42,6 +42,8 @@ type Config struct {
 	Workers *workerdriver.Workers
 	// Identity is the value of api.Lease.Cluster.
 	Identity string
+	// MemoryBytes is how much the process may have, of which no token may take more than a part. 0 means that it is not known.
+	MemoryBytes int64
 }
 
 type server struct {

@@ -41,6 +41,13 @@ type openAttempt struct {
 	details     *history.Attempt   // nil unless they are recorded
 	liveness    *liveness          // nil on a stream
 	waiting     singleflight.Group // its unanswered unary calls, by request
+
+	kept kept
+	// shedding aborts it once, if it keeps too much.
+	shedding    sync.Once
+	shedsSoon   atomic.Bool
+	shedOutcome *api.Outcome
+	shedErr     error
 }
 
 func (s *server) newSession(ctx context.Context, c *caller) *session {
@@ -201,6 +208,7 @@ func (d *session) removeLocked(key attemptKey) {
 			t.liveness.stop()
 		}
 		t.details.AbandonRun(nil, d.isUnary())
+		t.kept.release(d.caller)
 		delete(d.attempts, key)
 		d.open.Add(-1)
 		d.caller.countAttempts(-1)
@@ -217,6 +225,12 @@ func (d *session) accept(r *api.CallRequest, respond responder) (answer func(), 
 	if t == nil {
 		return func() {
 			outcome, err := d.absent(key)
+			respond(&api.CallResponse{Outcome: outcome}, err)
+		}, false
+	}
+	if !t.kept.add(d.caller, sizeOfCall(r.ArgumentsJson)+sizeOfCalls(r.Made)) {
+		return func() {
+			outcome, err := d.shed(key, t)
 			respond(&api.CallResponse{Outcome: outcome}, err)
 		}, false
 	}
@@ -239,6 +253,8 @@ func (d *session) answer(key attemptKey, t *openAttempt, call *gateway.Call, res
 		t.seen.Call(call.Call, response, asked)
 		if response.GetOutcome() != nil {
 			d.remove(key)
+		} else if !t.kept.add(d.caller, len(response.GetAnswer().GetValueJson())) {
+			d.shedSoon(key, t) // of which its next request is told
 		}
 		respond(response, err)
 	}
@@ -258,8 +274,13 @@ func (d *session) answer(key attemptKey, t *openAttempt, call *gateway.Call, res
 }
 
 func (d *session) note(r *api.Note) {
-	t, asked := d.find(attemptKey{d.caller.Workflow(r.Workflow), r.Attempt}), d.Recorder.Now()
+	key := attemptKey{d.caller.Workflow(r.Workflow), r.Attempt}
+	t, asked := d.find(key), d.Recorder.Now()
 	if t == nil {
+		return
+	}
+	if !t.kept.add(d.caller, sizeOfCalls(r.Made)) {
+		d.shedSoon(key, t)
 		return
 	}
 	for _, call := range t.Note(r) {
@@ -283,9 +304,16 @@ func (d *session) commit(r *api.CommitRequest) (*api.CommitResponse, error) {
 			return nil, err
 		}
 	}
+	if !t.kept.add(d.caller, sizeOfCalls(r.Made)) {
+		outcome, err := d.shed(key, t)
+		return &api.CommitResponse{Outcome: outcome}, err
+	}
 	asked := d.Recorder.Now()
 	defer t.WatchForStall()()
 	response, err := t.Commit(d.ctx, r)
+	if response.GetRepair() != nil {
+		t.kept.nextRun(d.caller)
+	}
 	if response != nil && t.Asked() {
 		t.seen.Discount(asked)
 	}

@@ -52,6 +52,7 @@ type stream struct {
 
 // read serves requests until the stream ends.
 func (st *stream) read() {
+	defer dieOfPanic()
 	var batch api.WorkRequest
 	for st.ctx.Err() == nil {
 		if st.conn.Read(&batch) != nil {

@@ -3474,6 +3474,7 @@ type Ask struct {
 	Digest        string                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`                            // as in Approval
 	WaitUs        int64                  `protobuf:"varint,3,opt,name=wait_us,json=waitUs,proto3" json:"wait_us,omitempty"`             // how long they may take
 	StopsClock    bool                   `protobuf:"varint,4,opt,name=stops_clock,json=stopsClock,proto3" json:"stops_clock,omitempty"` // that time does not count towards the attempt's deadline
+	Owner         string                 `protobuf:"bytes,870,opt,name=owner,proto3" json:"owner,omitempty"`                            // as in Grant, from level 3
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3534,6 +3535,13 @@ func (x *Ask) GetStopsClock() bool {
 		return x.StopsClock
 	}
 	return false
+}
+
+func (x *Ask) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
 }
 
 // Access is all that a run did to one record, in order.
@@ -5271,6 +5279,7 @@ type Configuration struct {
 	Refused          uint64                 `protobuf:"fixed64,5,opt,name=refused,proto3" json:"refused,omitempty"` // the gateway plus the id of the last Configure that was refused
 	EarlierLifetimes []*EarlierLifetime     `protobuf:"bytes,205,rep,name=earlier_lifetimes,json=earlierLifetimes,proto3" json:"earlier_lifetimes,omitempty"`
 	Declarations     []*api.Declaration     `protobuf:"bytes,260,rep,name=declarations,proto3" json:"declarations,omitempty"` // what workers have added to the text
+	Owners           []string               `protobuf:"bytes,870,rep,name=owners,proto3" json:"owners,omitempty"`             // who has last changed each of those, as in Grant. It is empty if no token has since level 3
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -5354,6 +5363,13 @@ func (x *Configuration) GetDeclarations() []*api.Declaration {
 	return nil
 }
 
+func (x *Configuration) GetOwners() []string {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
 // Declare replaces the configuration's declarations, and replies with the configuration.
 // If that is no longer at the version `replaces`, it changes nothing.
 type Declare struct {
@@ -5363,6 +5379,7 @@ type Declare struct {
 	Settings      *Settings              `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"` // those of the present text with these declarations
 	Changed       []string               `protobuf:"bytes,4,rep,name=changed,proto3" json:"changed,omitempty"`   // the hosted services whose contracts it changes or drops, which nobody may be offering
 	By            string                 `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`
+	Owners        []string               `protobuf:"bytes,870,rep,name=owners,proto3" json:"owners,omitempty"` // as in Configuration
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5430,6 +5447,13 @@ func (x *Declare) GetBy() string {
 		return x.By
 	}
 	return ""
+}
+
+func (x *Declare) GetOwners() []string {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
 }
 
 // EarlierLifetime is a service's key_lifetime before a version raised it.
@@ -8131,13 +8155,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\fwants_claims\x18\xf0\x01 \x01(\bR\vwantsClaims\x12\x19\n" +
 	"\adropped\x18\xfa\x15 \x03(\x04R\adropped\x12$\n" +
 	"\rlists_dropped\x18\xfb\x15 \x01(\bR\flistsDroppedB\x0f\n" +
-	"\r_reread_after\"\x85\x01\n" +
+	"\r_reread_after\"\x9c\x01\n" +
 	"\x03Ask\x12,\n" +
 	"\apreview\x18\x01 \x01(\v2\x12.sluice.v1.PreviewR\apreview\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x17\n" +
 	"\await_us\x18\x03 \x01(\x03R\x06waitUs\x12\x1f\n" +
 	"\vstops_clock\x18\x04 \x01(\bR\n" +
-	"stopsClock\"\xfc\x01\n" +
+	"stopsClock\x12\x15\n" +
+	"\x05owner\x18\xe6\x06 \x01(\tR\x05owner\"\xfc\x01\n" +
 	"\x06Access\x12%\n" +
 	"\x04base\x18\x01 \x01(\v2\x11.sluice.wire.BaseR\x04base\x12!\n" +
 	"\x03ops\x18\x02 \x03(\v2\x0f.sluice.wire.OpR\x03ops\x12\x18\n" +
@@ -8299,7 +8324,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"u\n" +
 	"\tConfigure\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.sluice.v1.ConfigureRequestR\arequest\x121\n" +
-	"\bsettings\x18\x02 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\"\xbb\x02\n" +
+	"\bsettings\x18\x02 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\"\xd4\x02\n" +
 	"\rConfiguration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12*\n" +
@@ -8307,13 +8332,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\ahistory\x18\x04 \x03(\v2\x13.sluice.v1.RevisionR\ahistory\x12\x18\n" +
 	"\arefused\x18\x05 \x01(\x06R\arefused\x12J\n" +
 	"\x11earlier_lifetimes\x18\xcd\x01 \x03(\v2\x1c.sluice.wire.EarlierLifetimeR\x10earlierLifetimes\x12;\n" +
-	"\fdeclarations\x18\x84\x02 \x03(\v2\x16.sluice.v1.DeclarationR\fdeclarations\"\xbe\x01\n" +
+	"\fdeclarations\x18\x84\x02 \x03(\v2\x16.sluice.v1.DeclarationR\fdeclarations\x12\x17\n" +
+	"\x06owners\x18\xe6\x06 \x03(\tR\x06owners\"\xd7\x01\n" +
 	"\aDeclare\x12\x1a\n" +
 	"\breplaces\x18\x01 \x01(\x04R\breplaces\x12:\n" +
 	"\fdeclarations\x18\x02 \x03(\v2\x16.sluice.v1.DeclarationR\fdeclarations\x121\n" +
 	"\bsettings\x18\x03 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\x12\x18\n" +
 	"\achanged\x18\x04 \x03(\tR\achanged\x12\x0e\n" +
-	"\x02by\x18\x05 \x01(\tR\x02by\"[\n" +
+	"\x02by\x18\x05 \x01(\tR\x02by\x12\x17\n" +
+	"\x06owners\x18\xe6\x06 \x03(\tR\x06owners\"[\n" +
 	"\x0fEarlierLifetime\x12\x19\n" +
 	"\aservice\x18\xcd\x01 \x01(\tR\aservice\x12\x1c\n" +
 	"\traised_in\x18\xce\x01 \x01(\x04R\braisedIn\x12\x0f\n" +

@@ -2,6 +2,7 @@ package approvals
 
 import (
 	"slices"
+	"strings"
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
@@ -28,18 +29,19 @@ type Table struct {
 	resources *resources.Table
 	rows      *table.Table[uint64, wire.ApprovalRow, *wire.ApprovalRow] // by the attempt's birth
 	answers   table.Single[wire.DecisionsRow, *wire.DecisionsRow]
-	open      int // how many of the rows have a request
+	open      int         // how many of the rows have a request
+	shares    wire.Shares // and whose they are
 }
 
 // Load opens the tables, whose prefixes are 'v' and 'y'.
 func Load(set *table.Set, log *cluster.State, open *attempts.Table, resources *resources.Table) *Table {
 	ap := &Table{
-		log: log, attempts: open, resources: resources,
+		log: log, attempts: open, resources: resources, shares: wire.Shares{},
 		rows: table.Resident[uint64, wire.ApprovalRow](set, 'v'), answers: table.LoadSingle[wire.DecisionsRow](set, 'y'),
 	}
 	for row := range ap.rows.All() {
 		if row.Request != nil {
-			ap.open++
+			ap.count(row.Request, +1)
 		}
 	}
 	return ap
@@ -47,6 +49,16 @@ func Load(set *table.Set, log *cluster.State, open *attempts.Table, resources *r
 
 // Len counts the open requests.
 func (ap *Table) Len() int { return ap.open }
+
+func (ap *Table) count(request *wire.ApprovalRequest, n int) {
+	ap.open += n
+	ap.shares.Count(strings.Clone(request.Ask.GetOwner()), n)
+}
+
+// WithinShare reports whether a request may be opened although other owners have filled max_approvals.
+func (ap *Table) WithinShare(ask *wire.Ask) bool {
+	return ap.log.Level() >= 3 && ap.shares.HasRoomFor(ask.Owner, ap.open, int(ap.log.Settings.MaxApprovals))
+}
 
 // Request returns an attempt's open request, or nil.
 func (ap *Table) Request(t *attempts.Attempt) *wire.ApprovalRequest {
@@ -104,7 +116,7 @@ func (ap *Table) Open(t *attempts.Attempt, seal *wire.Seal) *api.Error {
 	ap.startUnchanged(row, seal)
 	row.ReadDigests, row.Yes = seal.ReadDigests, nil
 	row.Request = &wire.ApprovalRequest{Ask: ask, Position: ap.log.Next(), SinceUs: ap.log.ClockUs, DeadlineUs: t.Id.DeadlineUs}
-	ap.open++
+	ap.count(row.Request, +1)
 	// A worker cannot win more time by changing its request.
 	expiresUs := ap.log.ClockUs + ask.WaitUs - row.UnansweredUs
 	if !ask.StopsClock {
@@ -131,8 +143,8 @@ func (ap *Table) close(t *attempts.Attempt) *wire.ApprovalRow {
 		deadlineUs += ap.log.ClockUs - row.Request.SinceUs
 	}
 	ap.attempts.SetDeadline(t, deadlineUs)
+	ap.count(row.Request, -1)
 	row.Request = nil
-	ap.open--
 	return row
 }
 
@@ -150,7 +162,7 @@ func (ap *Table) End(t *attempts.Attempt) {
 		return
 	}
 	if row.Request != nil {
-		ap.open--
+		ap.count(row.Request, -1)
 	}
 	ap.rows.Delete(t.Born)
 }

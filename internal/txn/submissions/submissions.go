@@ -54,6 +54,8 @@ type Table struct {
 	names  *table.Table[string, wire.WorkflowNameRow, *wire.WorkflowNameRow]
 	blobs  *table.Table[string, wire.BlobRow, *wire.BlobRow]
 
+	limit int // maxSubmissions, but for tests
+
 	retold map[string]int // by owner, in the present entry: see maxRetold
 
 	// The rest are indexes.
@@ -62,6 +64,7 @@ type Table struct {
 	approved map[*Row]bool
 	parked   int
 	detached int
+	shares   wire.Shares
 
 	nonePutBack bool // it is known that no row has a DueBeforeMs
 }
@@ -69,7 +72,8 @@ type Table struct {
 // Load opens the tables, whose prefixes are 'B', 'D', 'F' and 'G'.
 func Load(set *table.Set, log *cluster.State, owner Owner) *Table {
 	s := &Table{
-		log: log, owner: owner, held: map[uint64]*holding{}, approved: map[*Row]bool{}, retold: map[string]int{},
+		log: log, owner: owner, limit: maxSubmissions, shares: wire.Shares{},
+		held: map[uint64]*holding{}, approved: map[*Row]bool{}, retold: map[string]int{},
 		rows: table.Resident[string, Row](set, 'B'), takers: table.Resident[uint64, wire.TakerRow](set, 'D'),
 		names: table.Resident[string, wire.WorkflowNameRow](set, 'F'), blobs: table.Spilling[string, wire.BlobRow](set, 'G', blobsInMemory),
 	}
@@ -126,8 +130,8 @@ func (s *Table) Check(submit *wire.Submit) *api.Error {
 		return nil
 	case s.queue(r.Name) == nil:
 		return api.Errorf(api.Error_NOT_FOUND, "no worker has ever offered a workflow named %q: check its spelling, and start such a worker first", r.Name)
-	case s.Len() >= maxSubmissions:
-		return api.Errorf(api.Error_OVERLOADED, "%d submitted workflows have not ended", maxSubmissions)
+	case s.Len() >= s.limit && (s.log.Level() < 3 || !s.shares.HasRoomFor(wire.OwnerOf(r.Name), s.Len(), s.limit)):
+		return api.Errorf(api.Error_OVERLOADED, "%d submitted workflows have not ended", s.Len())
 	}
 	return nil
 }
@@ -191,6 +195,7 @@ func (s *Table) index(row *Row) {
 		s.detached++
 	}
 	s.queue(row.Name).users++
+	s.shares.Count(wire.OwnerOf(row.Name), +1)
 	switch row.State {
 	case api.Submission_WAITING:
 		s.queue(row.Name).tree(row).ReplaceOrInsert(row)
@@ -208,6 +213,7 @@ func (s *Table) unindex(row *Row) {
 		s.detached--
 	}
 	s.queue(row.Name).users--
+	s.shares.Count(wire.OwnerOf(row.Name), -1)
 	switch row.State {
 	case api.Submission_WAITING:
 		s.queue(row.Name).tree(row).Delete(row)

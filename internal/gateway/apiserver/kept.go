@@ -1,0 +1,106 @@
+package apiserver
+
+import (
+	"sync"
+
+	"sluice/api"
+)
+
+// An open attempt keeps the arguments and the answers of its run and of the run before, which may be 100 MiB. max_open
+// bounds only the number of attempts. So a token's attempts may together keep a quarter of the gateway's memory:
+//
+//   - From three quarters of that, its new workflows are refused, which leaves room for those that have begun.
+//   - Beyond all of it, an attempt that grows is aborted, unless it is small or is the only one that keeps much.
+
+// keptPerCall is what a call takes besides its texts.
+const keptPerCall = 512
+
+// kept is what one attempt has been counted for.
+type kept struct {
+	mu          sync.Mutex
+	run, before int64
+	ended       bool
+	shed        bool // it is being aborted, and takes in nothing more
+}
+
+// keptLimit is 0 if there is no bound.
+func (c *caller) keptLimit() int64 {
+	if c.Anyone() || c.memory == 0 {
+		return 0
+	}
+	return max(leastInFlight, c.memory/4)
+}
+
+func (c *caller) errKeepsTooMuch() *api.Error {
+	return api.Errorf(api.Error_OVERLOADED, "the open workflows of token %s keep %d MiB of arguments and answers on this gateway, "+
+		"which has room for %d: run fewer at once, or give it more memory", c.Name, c.kept.Load()>>20, c.keptLimit()>>20)
+}
+
+func (c *caller) hasRoomToKeepMore() bool {
+	return c.keptLimit() == 0 || c.kept.Load() < c.keptLimit()/4*3
+}
+
+// sizeOfCall counts arguments twice, since a call has them as they were asked and in their compact form.
+func sizeOfCall(arguments string) int { return keptPerCall + 2*len(arguments) }
+
+func sizeOfCalls(made []*api.MadeCall) (size int) {
+	for _, m := range made {
+		size += sizeOfCall(m.ArgumentsJson)
+	}
+	return size
+}
+
+// add reports false if the attempt must be aborted instead. Small attempts can add at most half of the bound to it.
+func (k *kept) add(c *caller, bytes int) (fits bool) {
+	limit := c.keptLimit()
+	if limit == 0 {
+		return true
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.ended || k.shed || bytes == 0 {
+		return !k.shed
+	}
+	k.run += int64(bytes)
+	all, own := c.kept.Add(int64(bytes)), k.run+k.before
+	if k.shed = all-own > limit/2 && all > limit && own > limit/2/int64(c.Latest().MaxOpen); k.shed {
+		k.releaseLocked(c) // or all the others would be aborted too, before this one has gone
+	}
+	return !k.shed
+}
+
+// nextRun follows a repair.
+func (k *kept) nextRun(c *caller) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	c.kept.Add(-k.before)
+	k.run, k.before = 0, k.run
+}
+
+func (k *kept) release(c *caller) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.releaseLocked(c)
+}
+
+func (k *kept) releaseLocked(c *caller) {
+	c.kept.Add(-k.run - k.before)
+	k.run, k.before, k.ended = 0, 0, true
+}
+
+// shed aborts an attempt for which its token has no room. It blocks, and may be called again.
+func (d *session) shed(key attemptKey, t *openAttempt) (*api.Outcome, error) {
+	t.shedding.Do(func() {
+		defer d.remove(key)
+		t.shedOutcome, t.shedErr = t.AbortFor(d.ctx, d.caller.errKeepsTooMuch())
+		t.seen.End(t.shedOutcome)
+	})
+	return t.shedOutcome, t.shedErr
+}
+
+// shedSoon is shed for a caller that must not block.
+func (d *session) shedSoon(key attemptKey, t *openAttempt) {
+	if !t.shedsSoon.Swap(true) {
+		go d.shed(key, t)
+	}
+}

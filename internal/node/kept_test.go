@@ -1,0 +1,120 @@
+package node_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"sluice/api"
+	"sluice/internal/replica"
+	"sluice/internal/transport/auth"
+)
+
+// startWithWorkers returns a client for each of some tokens, which have the default bounds.
+func (c *cluster) startWithWorkers(t *testing.T, names ...string) (workers []api.SluiceClient) {
+	file := filepath.Join(t.TempDir(), "tokens.toml")
+	var tokens []string
+	for _, name := range names {
+		token, err := auth.AddToken(file, auth.Caller{Name: name, Role: auth.Worker, Tools: []string{"*"}, MaxOpen: 50_000, MaxStreams: 1000})
+		must(t, err)
+		tokens = append(tokens, token)
+	}
+	var err error
+	c.token, err = auth.AddToken(file, auth.Caller{Name: "ops", Role: auth.Operator})
+	must(t, err)
+	c.config.Tokens, err = auth.LoadTokens(file)
+	must(t, err)
+	c.config.TLS = certify(t)
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	for _, token := range tokens {
+		asWorker := *c
+		asWorker.token = token
+		workers = append(workers, api.NewSluiceClient(asWorker.connect(c.gateways[0])))
+	}
+	return workers
+}
+
+// Twenty attempts are far fewer than max_open, and each stays within max_calls and max_arguments.
+func TestOneTokensOpenAttemptsCannotKeepAllOfAGatewaysMemory(t *testing.T) {
+	t.Parallel()
+	const attempts, calls, argumentBytes, memory = 20, 100, 64_000, 512 << 20
+	c := prepare(t, "idle = '10m'")
+	c.config.MemoryBytes = memory
+	workers := c.startWithWorkers(t, "hog", "billing")
+	hog, other, ctx := workers[0], workers[1], t.Context()
+	begin := func(worker api.SluiceClient, id string) error {
+		_, err := worker.Begin(ctx, &api.BeginRequest{Workflow: id, Attempt: 1})
+		return err
+	}
+	for i := range attempts {
+		must(t, begin(hog, fmt.Sprint(i)))
+	}
+	var made []*api.MadeCall
+	for i := range uint32(calls) {
+		made = append(made, &api.MadeCall{Index: i, Tool: "none", ArgumentsJson: strings.Repeat("x", argumentBytes)})
+	}
+	var open []string
+	for i := range attempts {
+		id := fmt.Sprint(i)
+		response, err := hog.Call(ctx, &api.CallRequest{Workflow: id, Attempt: 1, Run: 1, Index: calls, Made: made, Tool: "get", ArgumentsJson: `{"key":"a"}`})
+		must(t, err)
+		if reason := response.Outcome.GetError(); reason == nil {
+			open = append(open, id)
+		} else if reason.Code != api.Error_OVERLOADED || !reason.Retryable {
+			t.Errorf("an attempt ended with %v", reason)
+		}
+	}
+	if kept := 2 * len(open) * calls * argumentBytes; kept > memory/4 || kept < memory/5 {
+		t.Errorf("%d attempts are open, which keep %d MiB", len(open), kept>>20)
+	}
+	if err := begin(hog, "more"); err == nil || !strings.Contains(err.Error(), "keep") {
+		t.Errorf("its next workflow gets %v", err)
+	}
+	must(t, begin(other, "invoice"))
+	for _, id := range open {
+		_, err := hog.Abort(ctx, &api.AbortRequest{Workflow: id, Attempt: 1})
+		must(t, err)
+	}
+	must(t, begin(hog, "more"))
+}
+
+func TestOneTokenCannotTakeAllTheRoomForApprovals(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, "max_approvals = 3")
+	c.text += "\n[records.asked]\napproval = '1h'\n"
+	c.configure()
+	workers := c.startWithWorkers(t, "hog", "billing")
+	waiting := 0
+	admitted := func(worker api.SluiceClient, id string) bool {
+		_, err := worker.Begin(t.Context(), &api.BeginRequest{Workflow: id, Attempt: 1})
+		must(t, err)
+		_, err = worker.Call(t.Context(), &api.CallRequest{Workflow: id, Attempt: 1, Tool: "asked.put", ArgumentsJson: fmt.Sprintf(`{"key":%q,"value":1}`, id)})
+		must(t, err)
+		ended := make(chan struct{})
+		go func() {
+			defer close(ended)
+			_, _ = worker.Commit(t.Context(), &api.CommitRequest{Workflow: id, Attempt: 1, Calls: new(uint32(1))})
+		}()
+		before := waiting
+		c.await("the request is open or refused", func() bool {
+			select {
+			case <-ended:
+				return true
+			default:
+				waiting = int(c.status().Get("approvals").Int())
+				return waiting > before
+			}
+		})
+		return waiting > before
+	}
+	var got []bool
+	for i, worker := range []int{0, 0, 0, 0, 1, 1, 0} {
+		got = append(got, admitted(workers[worker], fmt.Sprint("w", i)))
+	}
+	if want := "[true true true false true false false]"; fmt.Sprint(got) != want {
+		t.Errorf("admitted %v, want %s", got, want)
+	}
+}
