@@ -43,7 +43,9 @@ func TestOddRequests(t *testing.T) {
 	}
 	for i := range 3 {
 		callers.Go(func() { newOddCaller(newWorker(10+i), w.workerToken).callMethods(ctx, "Sluice") })
-		callers.Go(func() { newOddCaller(newWorker(20+i), w.token).callMethods(ctx, []string{"Sluice", "Admin", "Admin"}[i]) })
+		callers.Go(func() {
+			newOddCaller(newWorker(20+i), w.token).callMethods(ctx, []string{"Sluice", "Admin", "Admin"}[i])
+		})
 		callers.Go(func() { newOddCaller(newWorker(30+i), w.workerToken).useStream(ctx) })
 	}
 	callers.Wait()
