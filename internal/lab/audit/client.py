@@ -11,8 +11,6 @@ import sluice_pb2 as pb
 
 from record import now
 
-FIRST, LAST = 0, 1  # in a stream's queue of unsent requests
-
 
 class Unanswered(Exception):
     """The request may or may not have been acted on."""
@@ -100,12 +98,12 @@ class Stream:
         self.session = aiohttp.ClientSession(headers={"authorization": f"Bearer {token}"} if token else {})
         self.url = f"{'wss' if ca else 'ws'}://{address}/v1/Work"
         self.tls = ssl.create_default_context(cafile=ca) if ca else True
-        self.queue, self.pending, self.ids, self.open = asyncio.PriorityQueue(), {}, itertools.count(1), True
+        self.queue, self.pending, self.ids, self.open = asyncio.Queue(), {}, itertools.count(1), True
         self.reader = asyncio.create_task(self.receive())
 
     async def transmit(self, socket):
         with contextlib.suppress(aiohttp.ClientError, OSError):  # receive notices too
-            while request := (await self.queue.get())[-1]:
+            while request := await self.queue.get():
                 await socket.send_bytes(pb.WorkRequest(requests=[request]).SerializeToString())
 
     async def receive(self):
@@ -125,7 +123,7 @@ class Stream:
 
     async def close(self):
         self.open = False
-        self.queue.put_nowait((LAST, next(self.ids), None))
+        self.queue.put_nowait(None)
         while self.pending:
             waiter = self.pending.popitem()[1]
             if not waiter.done():
@@ -137,7 +135,7 @@ class Stream:
             raise Unanswered("the stream ended")
         request = pb.Request(id=next(self.ids), **body)
         waiter = self.pending[request.id] = asyncio.get_running_loop().create_future()
-        self.queue.put_nowait((FIRST if "heartbeat" in body else LAST, request.id, request))
+        self.queue.put_nowait(request)
         response = await waiter
         if response.HasField("error"):
             raise Rejected(error_of(response.error))

@@ -5,7 +5,6 @@ import sys
 from types import SimpleNamespace
 
 from client import Link
-from insister import Insister
 from record import now
 from worker import FLOOD_AGENTS, Flood
 
@@ -35,12 +34,10 @@ class Surge(Flood):
 
 async def main(folder, name, seed, *gateways):
     worker = Surge(folder, name, "http", seed, gateways)
-    await worker.http.session.close()
-    worker.http = await Insister.start(gateways)
     worker.link = TimedLink(gateways, name, worker.log, 0)
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, setattr, worker, "stopping", True)
     await asyncio.gather(*(worker.agent() for _ in range(2 * FLOOD_AGENTS)))
-    await worker.http.close()
+    await worker.http.session.close()
 
 
 if __name__ == "__main__":
