@@ -213,4 +213,4 @@ We first took the nine for the known lateness of expiring approvals. That guess 
 ## 100,000 fresh seeds at 281f72b
 
 Of the seeds from 4097819511848 on, five failed. Four were repaired in vain, and one did not settle. None lost data or gave a wrong answer.
-Their causes are open: [repairs-wrongly-counted](bugs/repairs-wrongly-counted.md), [refresh-falls-behind](bugs/refresh-falls-behind.md) and [refusal-asks-again](bugs/refusal-asks-again.md).
+Their causes were [repairs-wrongly-counted](bugs/repairs-wrongly-counted.md), [refresh-falls-behind](bugs/refresh-falls-behind.md) and [refusal-asks-again](bugs/refusal-asks-again.md).

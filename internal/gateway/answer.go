@@ -56,6 +56,7 @@ type opaqueRead struct {
 	*wire.OpaqueRead
 	result            *wire.Result
 	confirmed, signed bool
+	run               uint32 // the last that has used it, or 0 if none has yet
 }
 
 // evaluate derives a call's answer from the facts, and from what the earlier calls were told.
@@ -165,6 +166,7 @@ func (t *Attempt) evaluateOpaqueRead(c *Call) (*api.Answer, need) {
 	case l.result.Kind != wire.Result_DONE && !l.confirmed && len(c.Resources) > 0:
 		return nil, needConfirmedOpaqueRead
 	}
+	l.run = t.run
 	return resultAnswer(c.Call, l.result), needNothing
 }
 

@@ -58,6 +58,7 @@ type Attempt struct {
 	repair          *api.Repair    // set from the end of a stale run to the start of the next
 	outcome         *api.Outcome
 	lookup          *wire.Lookup // the homes' latest word that it has not ended: see package router
+	logsReads       bool         // an opaque read has been stale, so the log hears of each new one before it is made (P13)
 	logged          bool         // txn knows of it
 	unheard         bool         // it has made calls since txn last heard of it
 	heardUs         int64        // when that was, by the log's clock
@@ -143,6 +144,7 @@ func (g *Gateway) newAttempt(r *api.BeginRequest) (t *Attempt, scope []string, e
 		DeadlineUs: g.clockUs.Load() + timeout.Microseconds(), Digest: g.inputDigest(r.Workflow, r.Name, r.InputJson),
 	}}
 	t.basesSince, t.id.Detailed = g.Catalog().Version, g.Catalog().History.HasDetails(r.Workflow, g.DetailsByDefault)
+	t.startCounting()
 	for _, receipt := range r.Receipts {
 		if err := t.redeem(receipt); err != nil {
 			return nil, nil, err
@@ -273,8 +275,12 @@ func (t *Attempt) log(ctx context.Context, command *wire.Command) (*wire.Reply, 
 	t.logged = true
 	t.heard()
 	t.inLog++
+	sinceUs := t.gateway.clockUs.Load()
 	reply, err := t.await(func() (*wire.Reply, error) { return t.gateway.LeaderClient.Do(ctx, command) })
 	t.inLog--
+	if command.GetUndo() == nil {
+		t.futileRepairs.waitedUs += t.gateway.clockUs.Load() - sinceUs
+	}
 	t.lookup = command.Lookup // which the leader client may have renewed
 	return reply, err
 }

@@ -188,7 +188,7 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 		if err != nil {
 			return err
 		}
-		t.futileRepairs.sealed, t.futileRepairs.asked = true, t.futileRepairs.asked || seal.Ask != nil
+		t.noteStale(seal, reply.Stale)
 		if seal.WantsClaims {
 			t.rechecks.gotClaims(reply.Stale)
 		}
@@ -209,6 +209,7 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 		}
 		for _, i := range reply.Stale.OpaqueReads {
 			delete(t.opaqueReads, opaqueReads[i])
+			t.logsReads = t.gateway.atLevel(3)
 		}
 		for _, i := range reply.Stale.Searches {
 			delete(t.listings, nameOfListing(seal.Searches[i]))
@@ -269,7 +270,6 @@ func (t *Attempt) answerAgain(ctx context.Context, told []tag) (*api.Repair, err
 	repair := &api.Repair{Answers: make([]*api.Answer, len(t.calls))}
 	var unknown []*Call
 	alike := 0 // how many of the changes need no repair by themselves
-	t.futileRepairs.newValue = false
 	for i, c := range t.calls {
 		if told[i].kind() == failedTag {
 			if told[i] == invalidTag && c.invalid == nil { // the configuration has changed
@@ -287,7 +287,7 @@ func (t *Attempt) answerAgain(ctx context.Context, told []tag) (*api.Repair, err
 		}
 		if answer == nil || tag(answer.Tag) != told[i] {
 			repair.Changes = append(repair.Changes, c.change(answer))
-			t.futileRepairs.newValue = t.futileRepairs.newValue || answer != nil
+			t.noteChange(c, answer)
 			if t.answeredAlike(c, told[i], answer, alike > 0) {
 				alike++
 			}

@@ -30,14 +30,16 @@ const (
 // verdicts is what an attempt has learned from the verdicts that sent it back.
 type verdicts struct {
 	stale, busy int
-	misguessed  int                           // the stale verdicts that only showed what the run's own writes had stored, as far as is known
+	misguessed  int                           // the stale verdicts and the reviews that only showed what the run's own writes had stored, as far as is known
+	unrepeated  int                           // the rehearsals whose value a verdict did not find again, though the records were as the run had seen them
 	findings    map[[sha256.Size]byte]finding // by Attempt.history
 }
 
 // finding is what a decider found in a record after a run's earlier writes. It can differ from what those
 // writes said: a database rounds 1.005 to 1.01, fills in a default, or runs a trigger that changes another row.
 type finding struct {
-	value []byte
+	value     []byte
+	rehearsed bool
 	// proven holds the different values found while the records were known to be as the run had seen them.
 	proven [][]byte
 }
@@ -319,12 +321,16 @@ func (t *Attempt) takeStale(ctx context.Context, v *wire.Verdict, fresh []*wire.
 	if known, changed := t.newsOf(c, fresh); !known || !changed {
 		t.verdicts.misguessed++
 	}
-	found := finding{v.Found, t.verdicts.findings[history].proven}
+	before := t.verdicts.findings[history]
+	found := finding{value: v.Found, proven: before.proven}
 	isFound := func(value []byte) bool { return bytes.Equal(value, v.Found) }
 	if t.followsFromHistory(c, fresh) && !slices.ContainsFunc(found.proven, isFound) {
 		found.proven = append(found.proven, v.Found)
+		if before.rehearsed && !isFound(before.value) { // with a fresh id in a write, no history comes twice
+			t.verdicts.unrepeated++
+		}
 	}
-	if len(found.proven) > maxFindings && t.varies(ctx, c) {
+	if max(len(found.proven), t.verdicts.unrepeated) > maxFindings && t.varies(ctx, c) {
 		return api.Errorf(api.Error_REFUSED_AT_COMMIT, "call %d, %s, reads %s after the workflow's own writes, which leave another value "+
 			"each time, as a default of now() or a sequence does; read it in a later workflow", c.index, c.Tool.Name, c.Resources[0])
 	}

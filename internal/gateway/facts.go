@@ -180,8 +180,11 @@ func (t *Attempt) awaitQuiet(ctx context.Context, c *Call) (position uint64, err
 	if err := t.undoConflicting(ctx, c); err != nil {
 		return 0, err
 	}
-	reply, err := t.ask(ctx, t.unlessDecided(t.quietQuery(&wire.OpaqueRead{Resources: c.Resources})))
-	if err == nil && reply.Position == 0 {
+	var reply *wire.Reply
+	if !t.logsReads {
+		reply, err = t.ask(ctx, t.unlessDecided(t.quietQuery(&wire.OpaqueRead{Resources: c.Resources})))
+	}
+	if err == nil && reply.GetPosition() == 0 {
 		reply, err = t.log(ctx, &wire.Command{Body: &wire.Command_OpaqueRead{OpaqueRead: &wire.OpaqueRead{Resources: c.Resources}}})
 	}
 	return reply.GetPosition(), err

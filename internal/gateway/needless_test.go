@@ -13,9 +13,6 @@ import (
 
 // Each rival's call makes the read stale, and is undone, so the read gets the same answer when it is repeated.
 func TestRepairsThatOthersUndoneCallsCauseAreNotCounted(t *testing.T) {
-	if knownbug.Open(t, "repairs-wrongly-counted") {
-		return
-	}
 	const tools = `swap = { service = "company", tier = "reversible", resources = ["customer/{key}"], request = { path = "/" }, undo = { path = "/" } }`
 	config := strings.Replace(companyConfig, "[runtime]", "[runtime]\nrepair_budget = \"5ms\"", 1)
 	onRigWith(t, config+tools, func(r *rig) {
@@ -53,9 +50,6 @@ func (c *quietCounter) Ask(ctx context.Context, q *wire.Query) (*wire.Reply, err
 
 // The queries go one at a time, so each adds a round trip to a refresh that must end within record_memory.
 func TestARefreshDoesNotGrowWithTheReadsOfEarlierRuns(t *testing.T) {
-	if knownbug.Open(t, "refresh-falls-behind") {
-		return
-	}
 	onRig(t, "", func(r *rig) {
 		a := r.begin("a")
 		for i := range 6 {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -114,7 +115,14 @@ func (t *Attempt) keepAliveBody() *wire.Command_KeepAlive {
 	return &wire.Command_KeepAlive{KeepAlive: &wire.KeepAlive{Absent: t.absent && !t.sealed, Stalled: t.stalls > 0}}
 }
 
+// refreshOpaqueReads first drops the reads that neither this run nor the last has used. A read with a fresh request id
+// is a new one in each run, and those of old runs would make each refresh take longer than the one before.
 func (t *Attempt) refreshOpaqueReads(ctx context.Context) {
+	for name, l := range t.opaqueReads {
+		if l.run = cmp.Or(l.run, t.run); l.run+1 < t.run && len(l.Resources) > 0 {
+			delete(t.opaqueReads, name)
+		}
+	}
 	for _, name := range slices.SortedFunc(maps.Keys(t.opaqueReads), func(a, b callName) int { return bytes.Compare(a[:], b[:]) }) {
 		if l := t.opaqueReads[name]; l != nil && len(l.Resources) > 0 {
 			if reply, err := t.ask(ctx, t.quietQuery(l.OpaqueRead)); err == nil && reply.Position != 0 {

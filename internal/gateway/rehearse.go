@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"slices"
@@ -43,14 +44,15 @@ func (t *Attempt) declinesOnAGuess(c *Call) bool {
 	return t.declining && !c.Tool.Service.HasLane && !c.Tool.Blind() && t.restsOnAGuess(c)
 }
 
-// maxMisguesses is how many verdicts may correct a run's reads of its own writes before such reads are rehearsed.
+// maxMisguesses is how many verdicts or reviews may correct a run's reads of its own writes before such reads are rehearsed.
 const maxMisguesses = 2
 
-// keepsMisguessing reports whether a get must be rehearsed because the decider has corrected others like it.
+// keepsMisguessing reports whether a call must be rehearsed because the decider has corrected others like it.
 // A verdict shows only its first stale step, so an order that reads back twenty rounded prices would otherwise
-// need twenty repairs, and be taken for one that another program keeps disturbing.
+// need twenty repairs, and be taken for one that another program keeps disturbing. And what a verdict has shown
+// is of no use to the next run if a write has a fresh id in it. Only a put or a delete cannot be stale.
 func (t *Attempt) keepsMisguessing(c *Call) bool {
-	return t.verdicts.misguessed >= maxMisguesses && c.Op.Kind == wire.Op_GET && t.restsOnAGuess(c)
+	return t.verdicts.misguessed >= maxMisguesses && !replaces(c.Op) && t.restsOnAGuess(c)
 }
 
 // rehearsalOf returns the run's writes before c, and then a get of c's record.
@@ -84,10 +86,14 @@ func (t *Attempt) rehearse(ctx context.Context, c *Call) error {
 		value, waits, err = t.gateway.Relay.Rehearse(ctx, c.Tool.Service, steps)
 		return waits, err
 	})
-	if err == nil {
-		t.verdicts.keep(history, finding{value: value})
+	if err != nil {
+		return err
 	}
-	return err
+	if b := t.bases[c.Resources[0]]; t.sealed && b != nil && !bytes.Equal(value, t.valueBefore(c, b)) {
+		t.verdicts.misguessed++
+	}
+	t.verdicts.keep(history, finding{value: value, rehearsed: true})
+	return nil
 }
 
 func (c *Call) writesToDecider() bool {

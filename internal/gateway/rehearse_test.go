@@ -51,3 +51,19 @@ func TestADeclineDoesNotRestOnAValueAsPutInAStore(t *testing.T) {
 		r.want("the value as stored", a.call("get", "x", 0), 2)
 	})
 }
+
+// Each run puts another odd number, so no rehearsal of an earlier run is of any use.
+func TestADeclineEndsThoughEachRunPutsAnotherValueInAStore(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		r.gateway.Catalog().Services["company"].Decides = true
+		r.verdict = &wire.Verdict{Kind: wire.Verdict_ACCEPTED}
+		a, end, got := r.begin("a"), "REPAIR", ""
+		for end == "REPAIR" {
+			a.call("put", "x", int(2*a.run+1))
+			got = a.call("get", "x", 0)
+			end = a.decline()
+		}
+		r.want("the end", end, "ABORTED REQUESTED")
+		r.want("what the last run read", got, 2*a.run)
+	})
+}

@@ -58,6 +58,9 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 			ApprovalRequest: m.approvals.Request(t).GetAsk().GetDigest(), ClockUs: m.log.ClockUs,
 		})
 	case *wire.Command_Query: // true only while the attempt is open, since an abort undoes what it has seen
+		if quiet := body.Query.GetQuiet(); m.tooOld(quiet.GetSince()) {
+			m.claims.KeepHorizons(t, quiet.Resources)
+		}
 		return m.Query(body.Query)
 	case *wire.Command_KeepAlive:
 		t.Absent = body.KeepAlive.Absent && !t.MultiGateway

@@ -25,6 +25,9 @@ func (m *Machine) decide(t *attempts.Attempt, gateway uint64, seal *wire.Seal, m
 	}
 	for _, a := range seal.Records {
 		m.offer(a.Base, seal.ConfigurationVersion)
+		if loadedFromService(a) {
+			m.believeSlowLoad(t, a.Base, seal.ConfigurationVersion)
+		}
 	}
 	if reason := m.cannotCommit(t, seal); reason != nil {
 		m.abort(t, reason)

@@ -56,6 +56,7 @@ func (m *Machine) repairDecline(t *attempts.Attempt, seal *wire.Seal, repair *wi
 	if t.SnapshotAt != 0 {
 		m.startRepair(t, seal, repair)
 	} else {
+		m.keepHorizons(t, seal, repair)
 		t.NextSeal = seal.Number + 1
 		m.log.Repairs++
 	}

@@ -252,6 +252,7 @@ func (m *Machine) passTime() {
 	m.resources.CacheUnused()
 	if sweeps {
 		m.approvals.NoteUnchanged()
+		m.claims.RenewHorizons()
 		m.resources.ForgetOld()
 		m.takeDigest()
 	}

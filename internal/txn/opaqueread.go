@@ -18,6 +18,9 @@ func (m *Machine) opaqueRead(t *attempts.Attempt, opaqueRead *wire.OpaqueRead) (
 		}
 	}
 	m.claims.EndQuiet(t)
+	if m.claims.HasHorizons(t) {
+		m.claims.KeepHorizons(t, opaqueRead.Resources)
+	}
 	return &wire.Reply{Position: m.log.Position}, nil
 }
 
@@ -31,7 +34,7 @@ func (m *Machine) invalidated(t *attempts.Attempt, resources []string, since uin
 		if !m.resources.Watched(resource) || m.busy(t, resource, nil) != nil {
 			return true
 		}
-		if last := m.resources.LastChange(resource); last > since && (t == nil || !m.approvals.Unchanged(t, resource, since, last)) {
+		if last := m.claims.LastChange(t, resource); last > since && (t == nil || !m.approvals.Unchanged(t, resource, since, last)) {
 			return true
 		}
 	}

@@ -19,7 +19,13 @@ func (m *Machine) read(t *attempts.Attempt, read *wire.Read) (*wire.Reply, *clai
 		}
 	}
 	m.offer(read.Base, read.ConfigurationVersion)
+	if !read.Account {
+		m.believeSlowLoad(t, read.Base, read.ConfigurationVersion)
+	}
 	base := m.resources.Base(read.Base)
+	if base.State == wire.Base_ASK_SERVICE && !read.Account && m.tooOld(read.Base.GetPosition()) {
+		m.claims.KeepHorizons(t, []string{base.Resource})
+	}
 	r := m.resources.Get(base.Resource)
 	switch {
 	case r == nil:

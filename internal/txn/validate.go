@@ -71,6 +71,7 @@ func (m *Machine) startRepair(t *attempts.Attempt, seal *wire.Seal, repair *wire
 	} else if !m.readsExpired(t, repair) {
 		m.claimReads(t, seal)
 	}
+	m.keepHorizons(t, seal, repair)
 	t.NextSeal = seal.Number + 1
 	t.Repairs++
 	m.log.Repairs++

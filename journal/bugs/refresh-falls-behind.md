@@ -1,23 +1,22 @@
-# A refresh falls behind the reads of earlier runs
+# A refresh fell behind the reads of earlier runs
 
 ## How it showed
 
-**Open.** Seed 4097819543333 of the simulator failed with "is repaired in vain". The log kept finding an attempt's opaque reads stale, though in its last runs nobody else touched the ledger, and the attempt aborted with `OVERLOADED`. Nothing is lost or answered wrongly. The seed now passes by chance.
+Seed 4097819543333 of the simulator failed with "is repaired in vain". The log kept finding an attempt's opaque reads stale, though in its last runs nobody else touched the ledger, and the attempt aborted with `OVERLOADED`.
 
 ## Cause
 
-The gateway moves an attempt's opaque reads forward with one query each, one after another (`refreshOpaqueReads`). It includes the reads of all earlier runs, and a read with a fresh request id is a new one in each run.
-The plan's `record_memory` is 100 ms. In the trace's last runs a refresh takes longer than that, so the log forgets the positions of the reads that still matter. To repeat them, the gateway undoes the run's later credit, and the next run adds more reads.
-We did not establish why the attempt's first runs were stale.
+The gateway moves an attempt's opaque reads forward with one query each, one after another (`refreshOpaqueReads`). It included the reads of all earlier runs, and a read with a fresh request id is a new one in each run.
+The plan's `record_memory` is 100 ms. A refresh came to take longer than that, so the log forgot the positions of the reads that still mattered. To repeat them, the gateway undid the run's later credit, and the next run added more reads.
 
 ## Fix
 
-None was tried. The refresh could ask for all reads at once, or drop those that the last run did not use. A `record_memory` that is far longer than a round trip for each read avoids it.
+A refresh first drops the reads that neither this run nor the last has used. And progress no longer rests on a refresh: an attempt whose read has once been too old [keeps horizons of its own](slow-read.md).
 
 ## Tests
 
-`TestARefreshDoesNotGrowWithTheReadsOfEarlierRuns` in `internal/gateway`, which is expected to fail. It counts the queries.
+`TestARefreshDoesNotGrowWithTheReadsOfEarlierRuns` in `internal/gateway`, and `TestPlansThatWereRepairedInVain` in `internal/lab/sim`.
 
 ## Cost
 
-A fresh seed from 4·10^12 on may fail, but few do.
+A run that goes back to a read from two runs before may make it again.

@@ -2,24 +2,31 @@
 
 ## How it showed
 
-**Open.** Seeds 4097819512165, 4097819523276 and 4097819534300 of the simulator failed with "is repaired in vain". An attempt aborted with `OVERLOADED` after eight repairs, though others had caused them. Nothing is lost or answered wrongly, and the workflow can be tried again.
+Seeds 4097819512165, 4097819523276 and 4097819534300 of the simulator failed with "is repaired in vain". An attempt aborted with `OVERLOADED` after eight repairs, though others had caused them.
 
 ## Cause
 
-The [bound on repairs](repair-never-ends.md) in `gateway/futile.go` takes a repair for another's doing only if the log sent a seal back and an answer then differs. That misses two cases.
+The [bound on repairs](repair-never-ends.md) in `gateway/futile.go` took a repair for another's doing only if the log had sent a seal back and an answer then differed. That missed these cases.
 
-- In the first two seeds, another attempt's reversible call makes an opaque read stale, and is then undone. The read is repeated and gets the same answer, but the run's own later call had to be undone for it, so the function runs again. The plans' budgets start at 5 ms, and eight repairs are too few for the claim to outlast a run. With the bound lifted, both seeds pass, and the attempts end in their 11th or 12th run.
-- In the third, the configuration changes during every run, so the gateway drops the record that the run read (`dropOutdatedBases`). The review loads it again, and finds what another program has written. The answer differs, but no seal was sent. This seed now passes by chance, and its plan still fails with other dice.
+- Another attempt's reversible call makes an opaque read stale, and is then undone. The read gets the same answer again, but the run's own later call had to be undone for it (the first two seeds).
+- The review finds another value before any seal is sent, because a change of configuration (the third seed) or a refusal had the record loaded again.
+- A hold grows old while the run waits for other attempts.
+
+It also excused too much. If a read showed the attempt's own undone hold, its answer differed after every seal, and the attempt ran until its deadline.
 
 ## Fix
 
-None yet. The log's reply does not say whether a read is stale because of another attempt, or because the log has forgotten its position. To excuse every stale read would let [the second kind](refresh-falls-behind.md) make and undo real calls until the deadline. So the reply must give the reason.
-The case without a seal takes no claim and meets no other bound, so it needs a bound of its own before it is excused.
+The gateway now goes by the reason for a repair. It does not count one if a record's answer has changed, an opaque read was stale, a decider or a person had a part, the configuration has changed, or a hold would have been fresh but for waits in the log.
+An opaque answer that differs is no excuse by itself.
+
+Every stale opaque read can be excused, because the log now takes a read for [too old](slow-read.md) only once in an attempt. So its reply needs no reason.
+A repair without a seal needs no bound of its own: each takes a new write by somebody else, and the deadline still ends the attempt.
 
 ## Tests
 
-`TestRepairsThatOthersUndoneCallsCauseAreNotCounted` in `internal/gateway`, which is expected to fail, and `TestRepairsThatAChangeOfConfigurationCausesAreNotCounted` in `internal/lab/sim`, which may.
+`TestRepairsThatOthersUndoneCallsCauseAreNotCounted`, `TestRepairsThatOthersCauseBeforeASealAreNotCounted`, `TestRepairsAreNotCountedIfAHoldGrewOldWhileOthersWereWaitedFor` and
+`TestRunsThatOutlastTheirHoldEndThoughAReadShowsTheirOwnUndos` in `internal/gateway`. `TestRepairsThatAChangeOfConfigurationCausesAreNotCounted` and `TestPlansThatWereRepairedInVain` in `internal/lab/sim`.
 
 ## Cost
 
-A fresh seed from 4·10^12 on may fail, but few do.
+None.

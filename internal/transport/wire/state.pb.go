@@ -1239,8 +1239,10 @@ type ClaimsRow struct {
 	Claims        []*Claim               `protobuf:"bytes,3,rep,name=claims,proto3" json:"claims,omitempty"`    // until the decision or the end of their budget
 	ClaimedUs     int64                  `protobuf:"varint,4,opt,name=claimed_us,json=claimedUs,proto3" json:"claimed_us,omitempty"`
 	ClaimsUntilUs int64                  `protobuf:"varint,5,opt,name=claims_until_us,json=claimsUntilUs,proto3" json:"claims_until_us,omitempty"`
-	Overruns      uint32                 `protobuf:"varint,6,opt,name=overruns,proto3" json:"overruns,omitempty"` // how often a budget has run out
-	Advisory      []string               `protobuf:"bytes,7,rep,name=advisory,proto3" json:"advisory,omitempty"`  // the records on which its queued reads hold up other queued reads
+	Overruns      uint32                 `protobuf:"varint,6,opt,name=overruns,proto3" json:"overruns,omitempty"`                         // how often a budget has run out
+	Advisory      []string               `protobuf:"bytes,7,rep,name=advisory,proto3" json:"advisory,omitempty"`                          // the records on which its queued reads hold up other queued reads
+	Horizons      []*Unchanged           `protobuf:"bytes,910,rep,name=horizons,proto3" json:"horizons,omitempty"`                        // by resource: see txn/claims/horizon.go
+	HorizonsUs    int64                  `protobuf:"varint,911,opt,name=horizons_us,json=horizonsUs,proto3" json:"horizons_us,omitempty"` // when those were last renewed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1322,6 +1324,20 @@ func (x *ClaimsRow) GetAdvisory() []string {
 		return x.Advisory
 	}
 	return nil
+}
+
+func (x *ClaimsRow) GetHorizons() []*Unchanged {
+	if x != nil {
+		return x.Horizons
+	}
+	return nil
+}
+
+func (x *ClaimsRow) GetHorizonsUs() int64 {
+	if x != nil {
+		return x.HorizonsUs
+	}
+	return 0
 }
 
 // ReadQueueRow is about a record that has advisory claims, or queued reads that wait.
@@ -3706,7 +3722,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x05count\x18\x01 \x01(\rR\x05count\"Z\n" +
 	"\aBlobRow\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12;\n" +
-	"\fburied_reads\x18\x9a\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\"\xfa\x01\n" +
+	"\fburied_reads\x18\x9a\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\"\xd1\x02\n" +
 	"\tClaimsRow\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12(\n" +
 	"\x05scope\x18\x02 \x03(\v2\x12.sluice.wire.ClaimR\x05scope\x12*\n" +
@@ -3715,7 +3731,10 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"claimed_us\x18\x04 \x01(\x03R\tclaimedUs\x12&\n" +
 	"\x0fclaims_until_us\x18\x05 \x01(\x03R\rclaimsUntilUs\x12\x1a\n" +
 	"\boverruns\x18\x06 \x01(\rR\boverruns\x12\x1a\n" +
-	"\badvisory\x18\a \x03(\tR\badvisory\"(\n" +
+	"\badvisory\x18\a \x03(\tR\badvisory\x123\n" +
+	"\bhorizons\x18\x8e\a \x03(\v2\x16.sluice.wire.UnchangedR\bhorizons\x12 \n" +
+	"\vhorizons_us\x18\x8f\a \x01(\x03R\n" +
+	"horizonsUs\"(\n" +
 	"\fReadQueueRow\x12\x18\n" +
 	"\areaders\x18\x01 \x01(\rR\areaders\"\x82\x03\n" +
 	"\vApprovalRow\x12\x18\n" +
@@ -4025,27 +4044,28 @@ var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	48, // 13: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
 	22, // 14: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
 	22, // 15: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	21, // 16: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	49, // 17: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	30, // 18: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	49, // 19: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	31, // 20: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	50, // 21: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	51, // 22: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	23, // 23: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	52, // 24: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	53, // 25: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	54, // 26: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	29, // 27: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	55, // 28: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	20, // 29: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	56, // 30: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	39, // 31: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	30, // 16: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	21, // 17: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	49, // 18: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	30, // 19: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	49, // 20: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	31, // 21: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	50, // 22: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	51, // 23: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	23, // 24: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	52, // 25: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	53, // 26: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	54, // 27: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	29, // 28: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	55, // 29: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	20, // 30: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	56, // 31: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	39, // 32: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }

@@ -1175,6 +1175,27 @@ func (m *ClaimsRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HorizonsUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HorizonsUs))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xf8
+	}
+	if len(m.Horizons) > 0 {
+		for iNdEx := len(m.Horizons) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Horizons[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x38
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if len(m.Advisory) > 0 {
 		for iNdEx := len(m.Advisory) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Advisory[iNdEx])
@@ -3805,6 +3826,15 @@ func (m *ClaimsRow) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.Horizons) > 0 {
+		for _, e := range m.Horizons {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.HorizonsUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HorizonsUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7708,6 +7738,59 @@ func (m *ClaimsRow) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Advisory = append(m.Advisory, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 910:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Horizons", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Horizons = append(m.Horizons, &Unchanged{})
+			if err := m.Horizons[len(m.Horizons)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 911:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HorizonsUs", wireType)
+			}
+			m.HorizonsUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HorizonsUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
