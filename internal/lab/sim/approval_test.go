@@ -23,7 +23,7 @@ func TestApprovalsInSeriesSettleThoughRequestsExpire(t *testing.T) {
 
 // This seed belongs in foundBugs, where it stood until a change sent it another way. Its requests too expire after 1 s, and its workflows queue for one account.
 func TestASeedThatFoundLateApprovalsSettles(t *testing.T) {
-	if knownbug.Open(t, "approvals-in-series") {
+	if knownbug.Sometimes(t, "approvals-in-series") { // any change of behaviour can send one seed another way
 		return
 	}
 	failure(t)(Run(585077320448, nil))

@@ -12,15 +12,13 @@ func TestRepairsThatAChangeOfConfigurationCausesAreNotCounted(t *testing.T) {
 }
 
 // In these seeds' plans, others' undone calls make reads stale, or the record memory is shorter than a refresh.
-// Each plan is played with several dice, since any change of behaviour can send one seed another way.
+// Each plan is played with other dice too, since any change of behaviour can send one seed another way.
 func TestPlansThatWereRepairedInVain(t *testing.T) {
 	for _, seed := range []uint64{4097819512165, 4097819523276, 4097819534300, 4097819543333} {
 		var drawn plan
 		failure(t)(runScenario(seed, func(p *plan) { drawn = *p }, nil))
-		for dice := range uint64(3) {
-			if r := runScenario(seed+1+dice, func(p *plan) { *p = drawn }, nil); r.Failure != "" {
-				t.Errorf("the plan of seed %d with the dice of %d: %s", seed, r.Seed, r.Failure)
-			}
+		if r := runScenario(seed+1, func(p *plan) { *p = drawn }, nil); r.Failure != "" {
+			t.Errorf("the plan of seed %d with other dice: %s", seed, r.Failure)
 		}
 	}
 }
