@@ -321,7 +321,7 @@ var mutants = []mutant{
 		{"max(1, connections/2)", "connections"},
 	}},
 	{name: "pg-lost-sessions-are-final", file: "internal/gateway/driver/pgdriver/suspects.go", edits: []edit{
-		{"retryable: s.sessionsLost >= maxSessionsLost", "retryable: false"},
+		{"Retryable: true", "Retryable: false"},
 	}},
 	{name: "pg-rows-not-locked", file: "internal/gateway/driver/pgdriver/row.go", edits: []edit{
 		{"case !u.MayLockRows:", "case true:"},

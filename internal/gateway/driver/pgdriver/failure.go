@@ -24,10 +24,19 @@ const (
 	queryCanceled        = "57014"
 )
 
-// raiseRoutine is the source of every error that PL/pgSQL's RAISE makes.
-const raiseRoutine = "exec_stmt_raise"
+// The functions of the server that errors come from.
+const (
+	raiseRoutine      = "exec_stmt_raise"       // PL/pgSQL's RAISE
+	revalidateRoutine = "RevalidateCachedQuery" // a table was altered; the next attempt prepares anew
+	bindRoutine       = "exec_bind_message"     // a statement was given the wrong number of parameters
+	notifyRoutine     = "PreCommit_Notify"      // the queue of notifications is full
+)
 
-var errProtocol = errors.New("the server's answers do not match the requests")
+var (
+	errProtocol = errors.New("the server's answers do not match the requests")
+	// errNoSecondSession says that the lane's own session is sound, but it cannot get or keep one of the pool's.
+	errNoSecondSession = errors.New("its reads cannot be checked in a second session")
+)
 
 func misfitf(format string, args ...any) error {
 	return fmt.Errorf("%w: "+format, append([]any{errMisfit}, args...)...)
@@ -49,8 +58,8 @@ const (
 	causeSession   cause = iota // the session is gone, or its state is unknown
 	causeServer                 // a full disk, a standby or a damaged file, which is no reason to refuse anybody
 	causeLock                   // another program's lock
-	causeTransient              // a second attempt may succeed. If that fails too, the intent is refused
-	causeIntent                 // the intent's own values or statements
+	causeTransient              // a second attempt may succeed. If that fails too, the workflow aborts and may be tried again
+	causeIntent                 // the intent's own values or statements. No other cause makes a final refusal
 )
 
 // causeOf blames the intent for every error that is not known to have another cause. If an unlisted
@@ -67,14 +76,17 @@ func causeOf(err error) cause {
 		return causeSession
 	}
 	is := func(prefixes ...string) bool { return hasPrefix(failure.Code, prefixes...) }
-	// A trigger can raise any code, and that says nothing about the server.
-	raised := failure.Routine == raiseRoutine
 	switch {
 	case is(lockNotAvailable, deadlockDetected):
 		return causeLock
-	case is("53100", "57P", "58", "XX001", "XX002") && !raised:
+	case failure.Routine == raiseRoutine && !asksAgain(err): // a trigger can raise any code, and that says nothing about the server
+		return causeIntent
+	case is("53100", "57P", "58", "XX001", "XX002"):
 		return causeServer
-	case is("40", "53", "57", "XX"):
+	case is("40", "53", "57", "XX"), failure.Routine == revalidateRoutine, failure.Routine == notifyRoutine:
+		return causeTransient
+	case is("08", "25P02", "26", "55006", "72", "HV") && (failure.Code != protocolViolation || failure.Routine != bindRoutine):
+		// A connection or a foreign server has failed, an object is in use, or a snapshot is too old.
 		return causeTransient
 	}
 	return causeIntent

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -52,13 +53,14 @@ type progress struct {
 // laneSession is the connection on which one grant decides. It is not one of the pool's, so that loads cannot
 // starve the lane, and its application_name has the grant, so that a successor can find and end it.
 type laneSession struct {
-	conn        *pgconn.PgConn
-	lane        string
-	grant       uint64
-	rowCreated  bool
-	redescribed int // transactions in a row that were rolled back because a table had been altered
-	lastUsed    time.Time
-	notifiers   notifiers
+	conn         *pgconn.PgConn
+	lane         string
+	grant        uint64
+	rowCreated   bool
+	redescribed  int      // transactions in a row that were rolled back because a table had been altered,
+	fingerprints []string // and the tables that they all started from
+	lastUsed     time.Time
+	notifiers    notifiers
 }
 
 // maxRedescribed tells a migration from an intent whose own statement alters a table.
@@ -151,8 +153,8 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 	if err != nil {
 		return nil, driver.Answer{}, err
 	}
-	if suspicion.refusal != "" && attempts[0].foregone == nil {
-		attempts[0].foregone = &wire.Verdict{Kind: wire.Verdict_REFUSED, Reason: suspicion.refusal, Retryable: suspicion.retryable}
+	if attempts[0].foregone == nil {
+		attempts[0].foregone = suspicion.verdict
 	}
 	if err := t.decide(ctx, attempts); err != nil {
 		if causeOf(err) == causeSession && !errors.Is(ctx.Err(), context.Canceled) {
@@ -310,26 +312,49 @@ func (s *laneSession) commit(ctx context.Context, t *transaction, batch *driver.
 		to.forgotten = logged - verdictsKept
 		queries = append(queries, query{sql: forgetSQL, params: texts(s.lane, number(at.forgotten), number(to.forgotten))})
 	}
-	queries = append(queries, s.move(to), query{sql: durableSQL}, query{sql: "COMMIT"})
+	// A COMMIT that notifies waits for every other one that does, in any database of the server.
+	// Those wait for no lock of the lane's, so there is no deadlock to give way in.
+	patience := query{sql: "SET LOCAL lock_timeout = " + milliseconds(t.driver.longLimit())}
+	queries = append(queries, s.move(to), query{sql: durableSQL}, patience, query{sql: "COMMIT"})
 	succeeded, err := t.send(ctx, queries...)
 	switch {
 	case hasCode(err, guardFailed) && succeeded < len(queries)-1:
-		for records := range t.tables {
-			t.driver.tables.Delete(records)
-		}
-		s.redescribed++
-		if s.redescribed >= maxRedescribed {
-			s.redescribed = 0
-			t.driver.suspects.commitRefused(batch, len(t.verdicts), "a table that holds records was altered each time that it was applied")
+		if s.altersItsTables(t) {
+			reason := "a table that holds records was altered each time that it was applied"
+			t.driver.suspects.commitFailed(batch, len(t.verdicts), &wire.Verdict{Kind: wire.Verdict_REFUSED, Reason: reason})
 		}
 		return errRedo
 	case err == nil:
 		s.redescribed = 0
-	case err != nil && succeeded == len(queries)-1 && causeOf(err) > causeServer && suspicion.refusal == "":
-		t.driver.suspects.commitRefused(batch, len(t.verdicts), t.driver.reason(err))
+	case succeeded == len(queries)-1 && causeOf(err) > causeServer && suspicion.verdict == nil:
+		kind := wire.Verdict_BUSY
+		if causeOf(err) == causeIntent {
+			kind = wire.Verdict_REFUSED
+		}
+		t.driver.suspects.commitFailed(batch, len(t.verdicts), t.driver.verdictFor(kind, -1, err))
 		return errRedo
 	}
 	return err
+}
+
+// altersItsTables follows a transaction in which a table was altered, and forgets its descriptions. It reports whether the
+// transaction itself is to blame. Its own change is rolled back, so the next one finds the same tables. A migration's stays.
+func (s *laneSession) altersItsTables(t *transaction) bool {
+	var found []string
+	for records, table := range t.tables {
+		t.driver.tables.Delete(records)
+		found = append(found, table.Fingerprint)
+	}
+	slices.Sort(found)
+	if !slices.Equal(found, s.fingerprints) {
+		s.fingerprints, s.redescribed = found, 0
+	}
+	s.redescribed++
+	if s.redescribed < maxRedescribed {
+		return false
+	}
+	s.redescribed = 0
+	return true
 }
 
 // takeSession returns the grant's idle session, or a new one.

@@ -211,11 +211,9 @@ func (d *Driver) refusal(err error, mode pgx.TxAccessMode) (answer driver.Answer
 		refused = errors.Is(err, errMisfit)
 	case failure.Routine == raiseRoutine:
 		refused = !asksAgain(err)
-	case failure.Routine == "RevalidateCachedQuery": // a table was altered; the next attempt prepares anew
 	case failure.Code == readOnlyTransaction: // a read that writes, or else a standby
 		refused = mode == pgx.ReadOnly
-	case hasPrefix(failure.Code, "08", "25P02", "26", "55006", "72", "HV"):
-		// A connection or a foreign server has failed, an object is in use, or a snapshot is too old.
+	case failure.Code == protocolViolation: // a pooler's, since statements are described before they are run here
 	default:
 		refused = causeOf(err) == causeIntent
 	}

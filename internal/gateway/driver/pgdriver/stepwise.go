@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"time"
@@ -131,11 +132,23 @@ func (s *stepper) readCommitted(ctx context.Context) error {
 			return s.driver.readApart(ctx, s.timeLeft(), func(other *transaction) error { return other.repeatRead(ctx, &s.Steps[i]) })
 		})
 		if err != nil {
-			return err
+			return s.apart(ctx, err)
 		}
 	}
 	s.step = -1
 	return nil
+}
+
+// apart is given the result of a request on one of the pool's connections. It keeps the loss
+// of that session, or a server that has no room for it, from being taken for the loss of the lane's.
+func (s *stepper) apart(ctx context.Context, err error) error {
+	if err == nil || errors.Is(err, errStale) || causeOf(err) != causeSession || ctx.Err() != nil {
+		return err
+	}
+	if control, ok := errors.AsType[controlError](err); ok {
+		err = control.cause
+	}
+	return fmt.Errorf("%w: %s", errNoSecondSession, s.driver.reason(err))
 }
 
 // confirmAbsent looks once more for the rows that the run was told are absent, now that its writes hold their locks.
@@ -173,7 +186,7 @@ func (s *stepper) findCommitted(ctx context.Context, apart bool, absent ...*usag
 	}
 	var err error
 	if apart {
-		err = s.driver.borrow(ctx, func(conn *pgconn.PgConn) error { return exchangeAndReset(ctx, conn, queries...) })
+		err = s.apart(ctx, s.driver.borrow(ctx, func(conn *pgconn.PgConn) error { return exchangeAndReset(ctx, conn, queries...) }))
 	} else {
 		_, err = s.send(ctx, queries...)
 	}

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"google.golang.org/protobuf/proto"
 
 	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
 )
 
 // maxSessionsLost is how many sessions may be lost while an intent is applied alone, before it is refused.
@@ -26,16 +28,13 @@ type suspects struct {
 	// Of the last intent that failed alone.
 	number, id   uint64
 	sessionsLost int
-	refusal      string
+	verdict      *wire.Verdict
 }
 
 // suspicion is how to treat a batch's first intent.
 type suspicion struct {
 	singly  bool
-	refusal string // if it must be refused without being applied
-	// retryable says that the refusal is for lost sessions. A trigger that ends its own session cannot
-	// be told from an administrator or a network that does, so the workflow may try again.
-	retryable bool
+	verdict *wire.Verdict // if it must get one without being applied
 }
 
 func (s *suspects) of(batch *driver.Batch) suspicion {
@@ -46,7 +45,7 @@ func (s *suspects) of(batch *driver.Batch) suspicion {
 		return suspicion{}
 	}
 	if s.number == first.Number && s.id == first.ID {
-		return suspicion{singly: true, refusal: s.refusal, retryable: s.sessionsLost >= maxSessionsLost}
+		return suspicion{singly: true, verdict: proto.CloneOf(s.verdict)}
 	}
 	return suspicion{singly: true}
 }
@@ -59,7 +58,7 @@ func (s *suspects) note(batch *driver.Batch, n int) {
 	}
 	s.through = max(s.through, batch.Intents[n-1].Number)
 	if s.number != first.Number || s.id != first.ID {
-		s.number, s.id, s.sessionsLost, s.refusal = first.Number, first.ID, 0, ""
+		s.number, s.id, s.sessionsLost, s.verdict = first.Number, first.ID, 0, nil
 	}
 }
 
@@ -71,17 +70,19 @@ func (s *suspects) sessionLost(batch *driver.Batch, intents int, reason string) 
 		s.sessionsLost++
 	}
 	if s.sessionsLost >= maxSessionsLost {
-		s.refusal = fmt.Sprintf("the database's session ended or timed out %d times while it applied this workflow: %s",
-			s.sessionsLost, reason)
+		// A trigger that ends its own session cannot be told from an administrator or a network that does, so the workflow may try again.
+		reason = fmt.Sprintf("the database's session ended or timed out %d times while it applied this workflow: %s", s.sessionsLost, reason)
+		s.verdict = &wire.Verdict{Kind: wire.Verdict_REFUSED, Reason: reason, Retryable: true}
 	}
 }
 
-func (s *suspects) commitRefused(batch *driver.Batch, intents int, reason string) {
+// commitFailed is given the verdict that an intent gets if it was alone.
+func (s *suspects) commitFailed(batch *driver.Batch, intents int, verdict *wire.Verdict) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.note(batch, intents)
 	if intents == 1 {
-		s.refusal = reason
+		s.verdict = verdict
 	}
 }
 

@@ -345,6 +345,8 @@ func (t *transaction) fail(a *attempt, step int, err error) error {
 	case cause == causeServer, errors.Is(err, errNotFirst):
 		t.rollBack()
 		return err
+	case errors.Is(err, errNoSecondSession):
+		t.conclude(a, &wire.Verdict{Kind: wire.Verdict_BUSY, Reason: err.Error()})
 	case cause == causeSession:
 		return err
 	case cause == causeLock:
@@ -394,7 +396,8 @@ func (t *transaction) report(verdict *wire.Verdict, u *usage, value []byte) {
 }
 
 func (d *Driver) verdictFor(kind wire.Verdict_Kind, step int, err error) *wire.Verdict {
-	return &wire.Verdict{Kind: kind, Step: uint32(step + 1), Reason: d.reason(err)}
+	passing := kind == wire.Verdict_REFUSED && causeOf(err) != causeIntent
+	return &wire.Verdict{Kind: kind, Step: uint32(step + 1), Reason: d.reason(err), Retryable: passing}
 }
 
 // laneLockTimeout is how long the lane waits for another program's lock. It is far below
