@@ -16,14 +16,18 @@ A request's first 42804 refuses nobody. It makes each of the driver's sessions r
 A second 42804 is a refusal. That holds in the lane, and for statements, reads, loads and rehearsals on the pool's connections.
 A SQL read that the lane repeats is found stale once, so its workflow runs again. See `plans.go` in `internal/gateway/driver/pgdriver`.
 
-`DISCARD PLANS` does not compile a function again. So a variable that is declared with `%TYPE` should be expected to keep its column's old type in a session
-that has run the function, as it does for any client of PostgreSQL. That is open, as [stale-variable-type](stale-variable-type.md). Replacing the function in the migration renews it in every session.
+`DISCARD PLANS` does not compile a function again, so since [stale-variable-type](stale-variable-type.md) a session is replaced after a migration. The second try remains for a record whose types differ from call to call.
 
 ## Tests
 
 `TestAgedPlansRefuseNobody` has a write and a read in the lane, a read, an effect and a rehearsal, and each fails without the fix. It also checks that a true 42804 is still a refusal.
-Loads have no test of their own. The first case is `make outside ARGS="--trials trigger"`.
+The first case is `make outside ARGS="--trials trigger"`.
 
 ## Cost
 
 A request with a true 42804 is made twice, and each session of that gateway then plans its statements anew. A pooled connection takes one more round trip for that.
+
+## The attempt to break it
+
+New cases were run. A plan that ages by a column's precision alone raises no error: a trigger's `NEW.amount := 1.25` was still rounded after the column was widened, which is fixed with [stale-variable-type](stale-variable-type.md).
+A load under a policy, and a function that fills one record from tables of different types, were not refused. The second now shows the fix on its own, in the lane, in a read and in an effect.

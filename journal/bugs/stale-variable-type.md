@@ -1,26 +1,27 @@
-# stale-variable-type: a function's `%TYPE` variable keeps its column's old type
-
-**Open.** It is a wrong value, with no error.
+# stale-variable-type: a function's `%TYPE` variable kept its column's old type
 
 ## How it showed
 
-A SQL tool calls a PL/pgSQL function with a variable of type `prices.amount%TYPE`. The column is widened from `numeric(10, 0)` to `numeric(10, 2)`, and 1.25 is still
-stored as 1.00. The same change beneath a trigger on a collection's table did not show it.
+A SQL tool calls a PL/pgSQL function with a variable of type `prices.amount%TYPE`. The column was widened from `numeric(10, 0)` to `numeric(10, 2)`, and 1.25 was still
+stored as 1.00, with no error. A trigger's assignment to `NEW.amount` was rounded in the same way, a read returned the rounded value, and a variable that had been too short went on refusing valid calls.
 
 ## Cause
 
-A PostgreSQL session compiles a function once, and resolves `%TYPE` then. Any long-lived client meets this, and Sluice's pooled sessions are long-lived. No error shows
-it, so the fix of [stale-trigger-plan](stale-trigger-plan.md) does not apply.
+A PostgreSQL session compiles a function once, and resolves `%TYPE` then. Any long-lived client meets this, and Sluice's sessions are long-lived. No error shows
+it, so the fix of [stale-trigger-plan](stale-trigger-plan.md) did not apply.
 
 ## Fix
 
-None has been tried. The driver could replace its sessions whenever any column's type has changed. Until then, replace the function in the same migration, or restart the
-gateways after it.
+A session notes a version of the user's columns, types, functions and schemas when it is opened, and is replaced once that has changed. The version is compared before the session runs the user's code, and again before it
+commits what that code wrote, so a migration that commits meanwhile has the transaction made again in a new session. See `types.go` in `internal/gateway/driver/pgdriver`.
+
+A statement may itself make a table, and would then age every session. So a request replaces at most two. Its third session was opened for it, and does what any program's new session would.
 
 ## Tests
 
-`TestAFunctionsVariableFollowsItsColumnsType` in `internal/gateway/driver/pgdriver`, which is expected to fail.
+`TestAFunctionsVariableFollowsItsColumnsType` has the original case, in the lane and outside it. It also has a trigger, a rehearsal, a read, tables that change names, a column that is made anew, and a change in the middle of a transaction.
 
 ## Cost
 
-None.
+One more round trip for each request on the pool, except for a load that cannot run the user's code. The lane has no new round trip, and nothing new for workflows on plain tables.
+In a database with a procedural function, each check reads the catalog's rows for the user's columns, so its time grows with the schema. Each migration there makes the gateways connect anew, and a statement that makes or alters a table runs three times, of which two are rolled back.

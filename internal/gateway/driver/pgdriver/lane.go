@@ -91,9 +91,9 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 	if err != nil {
 		return nil, d.failed(driver.Retry, err)
 	}
-	for {
+	for replaced := 0; ; {
 		began := time.Now()
-		verdicts, answer, err := d.decideOnce(ctx, session, batch)
+		verdicts, answer, err := d.decideOnce(ctx, session, batch, replaced < maxReplaced)
 		if answer.Kind == driver.Done && answer.Reason == "" {
 			answer.Reason = d.explainDelay(ctx, session.conn, time.Since(began), len(batch.Intents)-len(verdicts))
 		}
@@ -108,7 +108,13 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 			d.returnSession(session)
 			return verdicts, answer
 		}
-		if !errors.Is(err, errRedo) {
+		if errors.Is(err, errAgedSession) {
+			session.close()
+			replaced++
+			if session, err = d.openSession(ctx, batch); err != nil {
+				return nil, d.failed(driver.Retry, err)
+			}
+		} else if !errors.Is(err, errRedo) {
 			session.close()
 			if control, ok := errors.AsType[controlError](err); ok {
 				err = control.cause
@@ -122,7 +128,8 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 }
 
 // decideOnce makes one transaction. It may leave that open, for the caller to roll back.
-func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.Batch) ([]*wire.Verdict, driver.Answer, error) {
+// With mayAge it fails if it would run the user's code in a session that has aged.
+func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.Batch, mayAge bool) ([]*wire.Verdict, driver.Answer, error) {
 	t := &transaction{driver: d, conn: s.conn, began: time.Now(), tables: map[*catalog.Records]*table{}, guesses: map[*usage]*stored{}}
 	at, unnamable, err := s.begin(ctx, t, len(batch.Intents) > 1)
 	if err != nil {
@@ -156,8 +163,11 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 	if attempts[0].foregone == nil {
 		attempts[0].foregone = suspicion.verdict
 	}
+	if mayAge && slices.ContainsFunc(attempts, func(a *attempt) bool { return a.foregone == nil && !a.isPlain() }) {
+		t.typeChecks = []query{sameTypes(s.conn)}
+	}
 	if err := t.decide(ctx, attempts); err != nil {
-		if causeOf(err) == causeSession && !errors.Is(ctx.Err(), context.Canceled) {
+		if causeOf(err) == causeSession && !errors.Is(err, errAgedSession) && !errors.Is(ctx.Err(), context.Canceled) {
 			d.suspects.sessionLost(batch, len(attempts), d.reason(err))
 		}
 		return nil, driver.Answer{}, err
@@ -298,6 +308,7 @@ func (s *laneSession) commit(ctx context.Context, t *transaction, batch *driver.
 	for _, table := range t.tables {
 		queries = append(queries, query{sql: sameTableSQL, params: texts(table.name, table.Fingerprint)})
 	}
+	queries = append(queries, t.typeChecks...)
 	for _, v := range t.verdicts {
 		if v.Kind != wire.Verdict_ACCEPTED {
 			// A reason may quote an argument, and a byte that text cannot hold would fail every transaction.
@@ -369,6 +380,10 @@ func (d *Driver) takeSession(ctx context.Context, batch *driver.Batch) (*laneSes
 		}
 		s.close()
 	}
+	return d.openSession(ctx, batch)
+}
+
+func (d *Driver) openSession(ctx context.Context, batch *driver.Batch) (*laneSession, error) {
 	config := d.pool.Config().ConnConfig.Config.Copy()
 	config.RuntimeParams["application_name"] = sessionPrefix(batch.Lane) + number(batch.Grant)
 	d.configure(config, laneLockTimeout, d.longLimit())
@@ -377,7 +392,11 @@ func (d *Driver) takeSession(ctx context.Context, batch *driver.Batch) (*laneSes
 		return nil, err
 	}
 	s := &laneSession{conn: conn, lane: batch.Lane, grant: batch.Grant}
-	if err := d.createTables(ctx, conn); err != nil {
+	err = d.createTables(ctx, conn)
+	if err == nil {
+		err = noteTypes(ctx, conn)
+	}
+	if err != nil {
 		s.close()
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package pgdriver
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -11,7 +12,7 @@ import (
 	"sluice/internal/gateway/driver"
 )
 
-// Load implements driver.Driver, in one round trip.
+// Load implements driver.Driver, in one round trip unless it may run the user's code.
 func (d *Driver) Load(ctx context.Context, deadline time.Time, records *catalog.Records, key string) driver.Answer {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
@@ -25,7 +26,11 @@ func (d *Driver) Load(ctx context.Context, deadline time.Time, records *catalog.
 
 func (d *Driver) loadOnce(ctx context.Context, records *catalog.Records, key string, judge judge) driver.Answer {
 	var value []byte
-	err := d.borrow(ctx, func(conn *pgconn.PgConn) error {
+	acquire := d.acquire
+	if t := d.cachedTable(records); t != nil && !t.readRunsCode() {
+		acquire = d.pool.Acquire // a session of any age will do
+	}
+	err := d.borrowBy(ctx, acquire, func(conn *pgconn.PgConn) error {
 		return d.withTable(ctx, conn, records, func(t *table) error {
 			r, err := t.row(key)
 			if err != nil {
@@ -46,6 +51,12 @@ func (d *Driver) loadOnce(ctx context.Context, records *catalog.Records, key str
 		return refusal
 	}
 	return d.failed(driver.Retry, err)
+}
+
+// readRunsCode reports whether reading a row may run the user's code: a policy, the check of a key's domain, or a cast to JSON.
+func (t *table) readRunsCode() bool {
+	const firstUsersOID = 16384
+	return t.RowSecurity || slices.ContainsFunc(t.All, func(c *column) bool { return c.Domain || c.OID >= firstUsersOID })
 }
 
 // withTable calls use with a table's description. If use refuses a request, and the table has been

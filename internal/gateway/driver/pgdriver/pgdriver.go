@@ -83,7 +83,7 @@ func New(service *catalog.Service) (*Driver, error) {
 		}
 	}
 	d.configure(&config.ConnConfig.Config, poolLockTimeout, service.Timeout)
-	config.PrepareConn = d.renewPooledPlans
+	config.AfterConnect, config.PrepareConn = notePooledTypes, d.renewPooledPlans
 	d.pool, err = pgxpool.NewWithConfig(context.Background(), config)
 	if err != nil {
 		return nil, fmt.Errorf("services.%s: %w", service.Name, err)
@@ -110,7 +110,7 @@ func (d *Driver) transact(ctx context.Context, deadline time.Time, mode pgx.TxAc
 	if err := d.prepare(ctx); err != nil {
 		return d.failed(driver.Retry, err)
 	}
-	conn, err := d.pool.Acquire(ctx)
+	conn, err := d.acquire(ctx)
 	if err != nil {
 		return d.failed(driver.Retry, err)
 	}

@@ -10,9 +10,9 @@ import (
 	"sluice/internal/gateway/driver"
 )
 
-// A session keeps the plans of PL/pgSQL's expressions, and ALTER COLUMN TYPE does not invalidate those that use a field of
-// NEW, OLD or another record. They then fail with datatypeMismatch for as long as the session lasts. So the first such
-// error refuses nobody: every session discards its plans before it is next used, and the request is made once more.
+// A session keeps the plans of PL/pgSQL's expressions. One that uses a field of a record fails with datatypeMismatch once that
+// field has another type. That takes no change to the database (types.go): a function may fill the record from a table that its
+// caller names. So the first such error refuses nobody: every session discards its plans, and the request is made once more.
 
 const discardPlansSQL = "DISCARD PLANS"
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
 )
 
 // configure gives a connection its settings as start-up parameters, which are what RESET ALL goes back to.
@@ -50,8 +51,9 @@ type query struct {
 	// statement would keep those types after an ALTER TABLE, and refuse or truncate valid values.
 	parseAgain bool
 
-	onRow func(fields []pgconn.FieldDescription, values [][]byte) // may be nil, and must copy what it keeps
-	count *int64                                                  // if set, receives the number of rows affected
+	onRow  func(fields []pgconn.FieldDescription, values [][]byte) // may be nil, and must copy what it keeps
+	guards error                                                   // if set, stands for the guardFailed that it raises
+	count  *int64                                                  // if set, receives the number of rows affected
 }
 
 func texts(values ...string) [][]byte {
@@ -80,6 +82,7 @@ type prepared struct {
 	names      int
 	isReset    bool   // the connection's last exchange ended with a reset
 	planDoubts uint64 // Driver.planDoubts when the session last discarded its plans
+	types      string // typesSQL when the session was opened
 
 	roundTrips, executed int // for the benchmark
 }
@@ -144,6 +147,9 @@ func exchange(ctx context.Context, conn *pgconn.PgConn, queries ...query) (succe
 	if err == nil {
 		err = closeErr
 	}
+	if succeeded < len(queries) && queries[succeeded].guards != nil && hasCode(err, guardFailed) {
+		err = queries[succeeded].guards
+	}
 	return succeeded, err
 }
 
@@ -173,7 +179,11 @@ func (p *prepared) deallocate(ctx context.Context, conn *pgconn.PgConn) error {
 // borrow lends one of the pool's connections to use. It resets the session afterwards, since even a read or a
 // conversion can run the user's code, in a policy or a domain.
 func (d *Driver) borrow(ctx context.Context, use func(*pgconn.PgConn) error) error {
-	conn, err := d.pool.Acquire(ctx)
+	return d.borrowBy(ctx, d.acquire, use)
+}
+
+func (d *Driver) borrowBy(ctx context.Context, acquire func(context.Context) (*pgxpool.Conn, error), use func(*pgconn.PgConn) error) error {
+	conn, err := acquire(ctx)
 	if err != nil {
 		return err
 	}

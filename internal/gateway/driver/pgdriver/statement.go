@@ -3,6 +3,7 @@ package pgdriver
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -31,17 +32,24 @@ const (
 func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	try := func(judge judge) driver.Answer { return d.sendOnce(ctx, deadline, call, judge) }
+	try := func(judge judge) driver.Answer {
+		for replaced := 0; ; replaced++ {
+			if answer, aged := d.sendOnce(ctx, deadline, call, judge, replaced < maxReplaced); !aged {
+				return answer
+			}
+		}
+	}
 	if call.Undo || call.Tool.Held() {
 		return d.withFreshPlans(try, asItIs)
 	}
 	return d.insist(ctx, deadline, try)
 }
 
-func (d *Driver) sendOnce(ctx context.Context, deadline time.Time, call *driver.Call, judge judge) driver.Answer {
+// sendOnce makes one transaction. With mayAge it rolls that back, and reports it, if its session has aged meanwhile.
+func (d *Driver) sendOnce(ctx context.Context, deadline time.Time, call *driver.Call, judge judge, mayAge bool) (_ driver.Answer, aged bool) {
 	release, err := d.shares.acquire(ctx, call.Tool.Name)
 	if err != nil {
-		return driver.Answer{Kind: driver.Retry, Reason: "other statements are using all the connections that " + call.Tool.Name + " may have"}
+		return driver.Answer{Kind: driver.Retry, Reason: "other statements are using all the connections that " + call.Tool.Name + " may have"}, false
 	}
 	defer release()
 	run := func(ctx context.Context, tx pgx.Tx) (driver.Answer, error) {
@@ -49,9 +57,9 @@ func (d *Driver) sendOnce(ctx context.Context, deadline time.Time, call *driver.
 		return answer, judge(err)
 	}
 	if call.Tool.Tier == catalog.Read {
-		return d.transact(ctx, deadline, pgx.ReadOnly, run)
+		return d.transact(ctx, deadline, pgx.ReadOnly, run), false
 	}
-	return d.transact(ctx, deadline, pgx.ReadWrite, func(ctx context.Context, tx pgx.Tx) (driver.Answer, error) {
+	answer := d.transact(ctx, deadline, pgx.ReadWrite, func(ctx context.Context, tx pgx.Tx) (driver.Answer, error) {
 		var first *string
 		if err := tx.QueryRow(ctx, lockCallSQL, call.Key, d.service.KeyLifetime.Seconds()).Scan(&first); err != nil {
 			return driver.Answer{}, err
@@ -66,9 +74,14 @@ func (d *Driver) sendOnce(ctx context.Context, deadline time.Time, call *driver.
 		// The statement may have set a role or a search path under which Sluice's own table cannot be written.
 		queries := append(resetSession(), query{sql: waitForLocksSQL}, query{sql: durableSQL},
 			query{sql: answerSQL, params: texts(call.Key, encodeAnswer(answer))})
+		if mayAge {
+			queries = append(queries, sameTypes(tx.Conn().PgConn()))
+		}
 		_, err = exchange(ctx, tx.Conn().PgConn(), queries...)
+		aged = errors.Is(err, errAgedSession)
 		return answer, err
 	})
+	return answer, aged
 }
 
 // run makes one statement. Its result is {"rows": [...], "count": n}.

@@ -205,7 +205,7 @@ func (s *stepper) findCommitted(ctx context.Context, apart bool, absent ...*usag
 
 // readApart gives read a transaction on one of the pool's connections, and rolls that back.
 func (d *Driver) readApart(ctx context.Context, limit time.Duration, read func(*transaction) error) error {
-	conn, err := d.pool.Acquire(ctx)
+	conn, err := d.acquire(ctx)
 	if err != nil {
 		return err
 	}

@@ -36,7 +36,8 @@ type transaction struct {
 	restoreModes []query
 	pending      []query // control statements, which go with the next round trip
 	guesses      map[*usage]*stored
-	codeNotifies bool // see notify.go
+	codeNotifies bool    // see notify.go
+	typeChecks   []query // before and after its intents, if those run the user's code (types.go)
 
 	verdicts []*wire.Verdict
 	reported int
@@ -82,10 +83,10 @@ func (t *transaction) send(ctx context.Context, queries ...query) (int, error) {
 	control := len(t.pending)
 	succeeded, err := exchange(ctx, t.conn, append(t.pending, queries...)...)
 	t.pending = nil
-	if succeeded < control {
+	if succeeded < control && !errors.Is(err, errAgedSession) {
 		return 0, controlError{err}
 	}
-	return succeeded - control, err
+	return max(0, succeeded-control), err
 }
 
 // afterPlan returns the statements that follow an intent's plan in its pipeline.
@@ -192,7 +193,7 @@ func (a *attempt) subtransactions() int {
 // decide appends verdicts for the attempts, in order. It stops early, without an error,
 // if an intent cannot be applied now but those before it may still commit, or if the batch has taken long.
 func (t *transaction) decide(ctx context.Context, attempts []*attempt) error {
-	t.pending = append(append(t.pending, query{sql: "SAVEPOINT intent"}), t.limits()...)
+	t.pending = slices.Concat(t.pending, t.typeChecks, []query{{sql: "SAVEPOINT intent"}}, t.limits())
 	if err := t.guess(ctx, attempts); err != nil {
 		return err
 	}

@@ -1,0 +1,70 @@
+package pgdriver
+
+import (
+	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+)
+
+// A session compiles a PL/pgSQL function once, with the types that its columns have then, and no statement makes it forget them.
+// After a column is widened from numeric(10, 0), the function's %TYPE variable or NEW.amount would round 1.25 without an error.
+//
+// So a session is used only while the database's types are those that it was opened with. That is checked before it runs the
+// user's code, and again before it commits what that code has written. A session that has aged is replaced, and the work is redone.
+
+// typesSQL is an expression that changes with any of the user's columns, types, functions and schemas, and with a table's name.
+// Temporary ones do not count. It is empty, and costs little, while the user has no function in a procedural language.
+const typesSQL = `CASE WHEN EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND proname <> 'sluice_unexpected'
+		AND prolang IN (SELECT oid FROM pg_language WHERE lanispl))
+	THEN (SELECT concat(count(*), '/', sum(hashint8extended(written_by::text::int8, name + n.xmin::text::int8)))
+		FROM (SELECT relnamespace, a.xmin, hashnameextended(relname, 0) / 2 FROM pg_class c JOIN pg_attribute a ON attrelid = c.oid
+				WHERE c.oid >= 16384 AND attrelid >= 16384 AND attnum > 0 AND relkind IN ('r', 'p', 'v', 'm', 'f', 'c') AND NOT relispartition
+			UNION ALL SELECT typnamespace, xmin, 0 FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND typcategory <> 'A'
+			UNION ALL SELECT pronamespace, xmin, 0 FROM pg_proc WHERE oid >= 16384) parts (schema, written_by, name)
+		JOIN pg_namespace n ON n.oid = schema WHERE NOT starts_with(nspname, 'pg_'))
+	ELSE '' END`
+
+// maxReplaced bounds the sessions that one request replaces. A request whose own statement makes or alters a table
+// ages each of them. The last was opened for that request, so it does what any other program's new session would.
+const maxReplaced = 2
+
+var errAgedSession = errors.New("the database's types have changed since the session was opened")
+
+// noteTypes is the first thing that a session does.
+func noteTypes(ctx context.Context, conn *pgconn.PgConn) error {
+	_, err := exchange(ctx, conn, query{sql: "SELECT " + typesSQL, onRow: scan(&preparedOn(conn).types)})
+	return err
+}
+
+func notePooledTypes(ctx context.Context, conn *pgx.Conn) error { return noteTypes(ctx, conn.PgConn()) }
+
+// sameTypes returns a query that fails with errAgedSession if the session has aged.
+func sameTypes(conn *pgconn.PgConn) query {
+	return query{sql: "SELECT sluice_unexpected() WHERE " + typesSQL + " <> $1", params: texts(preparedOn(conn).types), guards: errAgedSession}
+}
+
+// acquire returns one of the pool's connections that has not aged.
+func (d *Driver) acquire(ctx context.Context) (*pgxpool.Conn, error) {
+	for replaced := 0; ; replaced++ {
+		conn, err := d.pool.Acquire(ctx)
+		if err != nil || replaced == maxReplaced {
+			return conn, err
+		}
+		session := conn.Conn().PgConn()
+		var types string
+		_, err = exchange(ctx, session, query{sql: "SELECT " + typesSQL, onRow: scan(&types)})
+		if err == nil && types == preparedOn(session).types {
+			return conn, nil
+		}
+		if err == nil {
+			d.pool.Reset() // the others have most likely aged too
+		}
+		conn.Release()
+		if err != nil {
+			return nil, err
+		}
+	}
+}
