@@ -10,15 +10,19 @@ PostgreSQL merges the equal notifications of a transaction, and workflows share 
 
 ## Fix
 
-A transaction takes at most one intent that may notify. The server does not say who has notified, so the driver goes by text: the statement's own, and that of every function, rule, default, check, policy and trigger's condition in the database.
+A transaction takes at most one intent that may notify. The driver foresees that by text: the statement's own, and that of every function, rule, default, check, policy and trigger's condition in the database.
 If one of those notifies, so may every intent that writes, unless it uses only [plain tables](postgres-backlog.md). The search is repeated only when that code has changed.
 
 Within one workflow, a call that would do nothing but repeat a notification fails, and the error names the safe ways. An irreversible tool sends each.
-The equal notifications that one workflow's functions and triggers make are still merged, as in any transaction. Code that is compiled, or that builds the word at run time, is not seen.
+The equal notifications that one workflow's functions and triggers make are still merged, as in any transaction.
+
+Code that is compiled, or that builds the word at run time, was not seen at first. The lane's session now has the server trace its notifications, with `trace_notify`. A shared transaction in which two intents have notified all the same is rolled back,
+and from then on that session takes the database's code to notify.
 
 ## Tests
 
-`TestPGEdgeEachWorkflowNotifies`, and `TestEdgesOfTheLane` for a trigger and a rule that are made while the lane runs.
+`TestPGEdgeEachWorkflowNotifies`, and `TestEdgesOfTheLane` for a trigger and a rule that are made while the lane runs, and for a command that is built at run time.
+`TestAWorkflowNotifiesAsAnyTransactionDoes` shows that a listener hears the same from one workflow as from another program that makes its writes.
 
 ## Cost
 

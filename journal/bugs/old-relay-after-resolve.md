@@ -18,8 +18,8 @@ sessions, and gives its row the greatest grant. If it cannot, nothing is resolve
 The old relay may also wake between the operator's look and the resolution. So from level 3 a lane that stops keeps the ids of its intents. If the closed row names one of them, the database's
 history is the log's, and an intent that it has accepted can only be resolved as `done`.
 
-Two things remain. An operator who moves to yet another copy of the database after resolving leaves the fence behind, and no runtime can write to a copy that it cannot reach.
-And a restore of Sluice does not close the lanes of the history that it abandons, since a restored copy would then stop the cluster that it was copied from. The old cluster must be stopped first.
+One thing remains. An operator who moves to yet another copy of the database after resolving leaves the fence behind, and no runtime can write to a copy that it cannot reach.
+For a restore of Sluice, see [old-relay-after-restore](old-relay-after-restore.md).
 
 ## Tests
 
@@ -33,4 +33,4 @@ An intent of a stopped lane cannot be resolved while its database is unreachable
 ## The attempt to break it
 
 The tests failed when the lane was not closed before a resolution, and when its row kept an ordinary grant. The test of a frozen relay passed without the ending of its session, because the relay's own time limits freed the lane. They are now out of reach, and it fails too.
-A restore was only read. Its procedure stops every gateway first, so no relay of the abandoned history is left, and resolving its parked intents sends nothing. A gateway that is left running against that instruction is not fenced.
+A restore was only read. Its procedure stops every gateway first, so no relay of the abandoned history is left, and resolving its parked intents sends nothing. A gateway that is left running against that instruction has [since been fenced](old-relay-after-restore.md).

@@ -54,4 +54,4 @@ A new check, default or statistics object on a table now makes one of the lane's
 
 `TestATableThatStopsBeingPlain` was given six more ways to make a table run code while the lane runs: an array of a domain, a domain's default, an inherited check, a query in a default,
 an operator class and a trigger's condition. No setting or lock reached the next workflow. By reading, every other way out of a transaction resets or closes the session.
-An operator or a cast that a user has defined between PostgreSQL's own types is not seen, if the driver's statements should resolve to one. The backlog itself was not measured again.
+An operator or a cast that a user has defined between PostgreSQL's own types was not seen, which is [users-overloads](users-overloads.md). The backlog itself was not measured again.

@@ -52,7 +52,7 @@ type LaneCloser interface {
 // Batch is the intents of one lane that a relay has no verdict for. A service
 // without a lane is given one intent at a time, under that intent's Key.
 type Batch struct {
-	Lane  string // unique to the cluster and the service
+	Lane  string // "cluster/service/incarnation". The incarnation rises when the lane starts afresh
 	Grant uint64 // rises each time that the lane is given to another relay
 	// Logged is the last number whose verdict the log has applied. Stored verdicts up to it may be deleted.
 	Logged uint64

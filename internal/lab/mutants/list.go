@@ -303,7 +303,7 @@ var mutants = []mutant{
 		{"maxSubtransactions || a.readsTwice)", "maxSubtransactions)"},
 	}},
 	{name: "pg-settings-carry-over", file: "internal/gateway/driver/pgdriver/transaction.go", edits: []edit{
-		{`append([]query{{sql: "RELEASE intent"}}, t.reset()...)`, `[]query{{sql: "RELEASE intent"}}`},
+		{`append([]query{{sql: "RELEASE intent"}}, t.reset(true)...)`, `[]query{{sql: "RELEASE intent"}}`},
 	}},
 	{name: "pg-slow-kind-not-rationed", file: "internal/gateway/driver/pgdriver/transaction.go", edits: []edit{
 		{"slow && !due && !a.long {", "slow && !due && !a.long && false {"},

@@ -64,6 +64,16 @@ func TestATableThatStopsBeingPlain(t *testing.T) {
 			}
 		}
 	}
+	checks["a cast"] = func(l *lab) {
+		l.startOverloaded("CREATE CAST (text AS numeric) WITH FUNCTION parse(text)")
+		l.decide("accepted accepted", steps{l.put("plain/a", `{"n":5}`)}, steps{l.put("seen/a", `{}`)})
+		l.want("SELECT n, tenant <> '' IS TRUE FROM seen", ",f")
+	}
+	checks["an operator"] = func(l *lab) {
+		l.startOverloaded("CREATE OPERATOR + (LEFTARG = numeric, RIGHTARG = int8, FUNCTION = plus)")
+		l.decide("accepted accepted", steps{l.add("plain/a", 1)}, steps{l.put("seen/a", `{}`)})
+		l.want("SELECT n, tenant <> '' IS TRUE FROM seen", ",f")
+	}
 	checks["a deferred constraint"] = func(l *lab) {
 		l.start(stockSchema, stockConfig)
 		l.one("accepted", l.add("stock/a", 1))
@@ -71,4 +81,26 @@ func TestATableThatStopsBeingPlain(t *testing.T) {
 		l.decide("refused accepted", steps{l.add("stock/b", 1)}, steps{l.add("stock/b", 1), l.add("stock/b", 1)})
 	}
 	runAll(t, checks)
+}
+
+// startOverloaded makes a change that no table records, after the driver has found its table plain.
+func (l *lab) startOverloaded(change string) {
+	l.start(seenSchema+`CREATE TABLE plain (k text PRIMARY KEY, n numeric);
+		CREATE FUNCTION parse(text) RETURNS numeric LANGUAGE sql AS $$ SELECT to_number($1, '9') WHERE `+enterSQL+` $$;
+		CREATE FUNCTION plus(numeric, int8) RETURNS numeric LANGUAGE sql AS $$ SELECT $1 + $2::numeric WHERE `+enterSQL+` $$`,
+		collection("plain", "n"), collection("seen", "n"))
+	l.one("accepted", l.put("plain/a", `{"n":1}`))
+	l.db.Run(l, change)
+}
+
+func TestAUsersOverloadDoesNotChangeARecord(t *testing.T) {
+	runBothWays(t, map[string]func(*lab){"of = or of to_json": func(l *lab) {
+		l.start(`CREATE TABLE notes (k varchar PRIMARY KEY, body varchar); INSERT INTO notes VALUES ('A', 'kept');
+			CREATE FUNCTION alike(varchar, varchar) RETURNS bool LANGUAGE sql AS 'SELECT lower($1) = lower($2)';
+			CREATE OPERATOR = (LEFTARG = varchar, RIGHTARG = varchar, FUNCTION = alike);
+			CREATE FUNCTION to_json(varchar) RETURNS json LANGUAGE sql AS 'SELECT pg_catalog.to_json(upper($1))'`, collection("notes", "body"))
+		l.wantRecord("notes/a", "")
+		l.one("accepted", l.saw("notes/A", `{"body":"kept"}`), l.put("notes/a", `{"body":"new"}`))
+		l.want("SELECT * FROM notes ORDER BY body::text", "A,kept;a,new")
+	}})
 }

@@ -3,6 +3,7 @@ package pgdriver
 import (
 	"context"
 	"math"
+	"path"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -17,6 +18,7 @@ const closedGrant = math.MaxUint64
 const (
 	closeLaneSQL = `INSERT INTO sluice_progress (lane, last_grant) VALUES ($1, $2)
 		ON CONFLICT (lane) DO UPDATE SET last_grant = excluded.last_grant RETURNING decided, intent_id, forgotten`
+	openLanesSQL  = `SELECT lane FROM sluice_progress WHERE starts_with(lane, $1) AND last_grant <> $2`
 	hasVerdictSQL = `SELECT EXISTS (SELECT FROM sluice_verdicts WHERE lane = $1 AND number = $2)`
 )
 
@@ -31,20 +33,10 @@ func (d *Driver) CloseLane(ctx context.Context, deadline time.Time, lane string,
 	}
 	var at progress
 	var hasVerdict string
-	closeLane := func(conn *pgconn.PgConn) error {
-		_, err := exchange(ctx, conn,
-			query{sql: terminateSQL, params: texts(sessionPrefix(lane), number(closedGrant))},
-			query{sql: closeLaneSQL, params: texts(lane, number(closedGrant)), onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
-				at = progress{decided: parseNumber(c[0]), intentID: parseNumber(c[1]), forgotten: parseNumber(c[2])}
-			}},
-			query{sql: hasVerdictSQL, params: texts(lane, number(intent.Number)), onRow: scan(&hasVerdict)},
-			query{sql: durableSQL}) // a pipeline is one transaction
+	err := d.borrow(ctx, func(conn *pgconn.PgConn) (err error) {
+		at, err = closeLane(ctx, conn, lane, query{sql: hasVerdictSQL, params: texts(lane, number(intent.Number)), onRow: scan(&hasVerdict)})
 		return err
-	}
-	err := d.borrow(ctx, closeLane)
-	for hasCode(err, lockNotAvailable) {
-		err = d.borrow(ctx, closeLane)
-	}
+	})
 	if err != nil {
 		return false, d.failed(driver.NoAnswer, err)
 	}
@@ -52,4 +44,44 @@ func (d *Driver) CloseLane(ctx context.Context, deadline time.Time, lane string,
 	passed := at.forgotten < intent.Number && intent.Number <= at.decided && at.decided-intent.Decided <= uint64(len(intent.Ids))
 	applied := passed && intent.Ids[at.decided-intent.Decided-1] == at.intentID && hasVerdict == "f"
 	return applied, driver.Answer{Kind: driver.Done}
+}
+
+// closeLane ends a lane's sessions, closes its row and returns that. The other queries run in the same transaction.
+func closeLane(ctx context.Context, conn *pgconn.PgConn, lane string, others ...query) (at progress, err error) {
+	queries := append([]query{
+		{sql: terminateSQL, params: texts(sessionPrefix(lane), number(closedGrant))},
+		{sql: closeLaneSQL, params: texts(lane, number(closedGrant)), onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
+			at = progress{decided: parseNumber(c[0]), intentID: parseNumber(c[1]), forgotten: parseNumber(c[2])}
+		}},
+		{sql: durableSQL}, // a pipeline is one transaction
+	}, others...)
+	for {
+		if _, err = exchange(ctx, conn, queries...); !hasCode(err, lockNotAvailable) {
+			return at, err
+		}
+	}
+}
+
+// closeEarlierLanes closes the lanes that a new one follows: those of its cluster and service, with a lower incarnation.
+// A restore starts a new lane. Otherwise:
+//
+//	a relay is paused with an intent     the cluster is restored, and the workflow's id is run again and commits
+//	the relay wakes, and applies it      the workflow's rows appear twice
+func closeEarlierLanes(ctx context.Context, conn *pgconn.PgConn, lane string) error {
+	family, own := path.Split(lane)
+	var earlier []string
+	list := query{sql: openLanesSQL, params: texts(family, number(closedGrant)), onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
+		if other, incarnation := path.Split(string(c[0])); other == family && parseNumber([]byte(incarnation)) < parseNumber([]byte(own)) {
+			earlier = append(earlier, string(c[0]))
+		}
+	}}
+	if _, err := exchange(ctx, conn, list); err != nil {
+		return err
+	}
+	for _, other := range earlier {
+		if _, err := closeLane(ctx, conn, other); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -35,9 +35,10 @@ func TestEdgesOfTheLane(t *testing.T) {
 		"nor a domain's": notifications("CREATE DOMAIN told int CHECK (" + tellSQL + "); ALTER TABLE stock ALTER n TYPE told"),
 		"nor those of a trigger's condition": notifications("CREATE TRIGGER tell BEFORE UPDATE ON stock FOR EACH ROW WHEN (" + tellSQL +
 			") EXECUTE FUNCTION suppress_redundant_updates_trigger()"),
-		"nor those of a foreign key's action": notifications(followerSchema + trigger("tell", "AFTER UPDATE ON follower", "NOTIFY labels")),
-		"nor a default's":                     notificationsOfInserts("ALTER TABLE stock ADD told bool; ALTER TABLE stock ALTER told SET DEFAULT " + tellSQL),
-		"nor those of a domain's default":     notificationsOfInserts("CREATE DOMAIN told bool DEFAULT " + tellSQL + "; ALTER TABLE stock ADD told told"),
+		"nor those of a foreign key's action":  notifications(followerSchema + trigger("tell", "AFTER UPDATE ON follower", "NOTIFY labels")),
+		"nor those of a command that is built": notifications(trigger("tell", "AFTER UPDATE ON stock", "EXECUTE reverse('slebal YFITON')")),
+		"nor a default's":                      notificationsOfInserts("ALTER TABLE stock ADD told bool; ALTER TABLE stock ALTER told SET DEFAULT " + tellSQL),
+		"nor those of a domain's default":      notificationsOfInserts("CREATE DOMAIN told bool DEFAULT " + tellSQL + "; ALTER TABLE stock ADD told told"),
 	})
 }
 

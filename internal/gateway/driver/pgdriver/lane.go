@@ -172,6 +172,9 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 		}
 		return nil, driver.Answer{}, err
 	}
+	if s.notifiers.mayHaveMerged() {
+		return nil, driver.Answer{}, errRedo
+	}
 	if err := s.commit(ctx, t, batch, at, suspicion); err != nil {
 		return nil, driver.Answer{}, err
 	}
@@ -210,7 +213,8 @@ func (s *laneSession) begin(ctx context.Context, t *transaction, shared bool) (a
 		s.rowCreated = false
 		return nil, "", errRedo
 	}
-	s.rowCreated, t.codeNotifies = true, s.notifiers.exist
+	s.rowCreated, t.notifiers = true, &s.notifiers
+	s.notifiers.heard, s.notifiers.intents = false, 0
 	t.restoreModes = []query{{sql: "SET CONSTRAINTS ALL DEFERRED"}}
 	if len(immediate) > 0 {
 		t.restoreModes = append(t.restoreModes, query{sql: "SET CONSTRAINTS " + strings.Join(immediate, ", ") + " IMMEDIATE"})
@@ -241,7 +245,7 @@ func (p *progress) check(batch *driver.Batch) driver.Answer {
 	}
 	switch {
 	case p.grant == closedGrant:
-		return mismatch("an operator has closed this lane. A copy of this cluster uses the same database, or this relay has been replaced")
+		return mismatch("an operator has closed this lane, or a restored cluster has. A copy of this cluster uses the same database, or this relay has been replaced")
 	case p.decided < batch.After:
 		return mismatch("the database has decided %d workflows, but the log has its verdicts for %d. It has lost committed "+
 			"writes in a restore or a failover, or the url names another database", p.decided, batch.After)
@@ -387,14 +391,19 @@ func (d *Driver) openSession(ctx context.Context, batch *driver.Batch) (*laneSes
 	config := d.pool.Config().ConnConfig.Config.Copy()
 	config.RuntimeParams["application_name"] = sessionPrefix(batch.Lane) + number(batch.Grant)
 	d.configure(config, laneLockTimeout, d.longLimit())
+	s := &laneSession{lane: batch.Lane, grant: batch.Grant}
+	s.notifiers.trace(config)
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
 		return nil, err
 	}
-	s := &laneSession{conn: conn, lane: batch.Lane, grant: batch.Grant}
+	s.conn = conn
 	err = d.createTables(ctx, conn)
 	if err == nil {
 		err = noteTypes(ctx, conn)
+	}
+	if err == nil && batch.After == 0 {
+		err = closeEarlierLanes(ctx, conn, batch.Lane)
 	}
 	if err != nil {
 		s.close()

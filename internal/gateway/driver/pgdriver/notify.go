@@ -12,8 +12,9 @@ import (
 // PostgreSQL merges the equal notifications of one transaction, and workflows share transactions. Three workflows that
 // each ask for a label would have one printed. So a transaction takes at most one intent that may notify.
 //
-// The server does not say whether a statement has notified, so the driver goes by text. A statement may notify if it
-// says so. If any code in the database does, so may every intent that writes, unless it uses only plain tables.
+// The driver foresees that by text. A statement may notify if it says so. If any code in the database does, so may every
+// intent that writes, unless it uses only plain tables. Code that is compiled, or that builds its command, says nothing.
+// So the server also traces each notification, and a transaction in which two intents have notified is made again.
 
 // notifyPattern means the same to Go and to PostgreSQL. Its second word is the function of the extension tcn.
 const notifyPattern = `(?i)notify|triggered_change_notification`
@@ -39,19 +40,48 @@ const notifiersSQL = `SELECT version, CASE WHEN version <> $1 THEN EXISTS (SELEC
 type notifiers struct {
 	version string
 	exist   bool
+	heard   bool // the server has traced a notification since the last attempt ended
+	intents int  // how many of the current transaction's accepted intents have notified
+}
+
+// trace has the server report each of a session's notifications to n.
+func (n *notifiers) trace(config *pgconn.Config) {
+	config.RuntimeParams["trace_notify"], config.RuntimeParams["client_min_messages"] = "on", "debug1"
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
+		n.heard = n.heard || notice.Routine == "Async_Notify"
+	}
+}
+
+// endAttempt is called when the server has reached the end of an attempt.
+func (n *notifiers) endAttempt(accepted bool) {
+	if n.heard && accepted {
+		n.intents++
+	}
+	n.heard = false
+}
+
+// mayHaveMerged follows a transaction's last attempt, and reports whether two of its intents have notified, although no text said so.
+// From then on the database's code is taken to notify.
+func (n *notifiers) mayHaveMerged() bool {
+	n.endAttempt(true)
+	if n.exist || n.intents < 2 {
+		return false
+	}
+	n.exist = true
+	return true
 }
 
 // refresh returns a query that brings n up to date.
 func (n *notifiers) refresh() query {
 	return query{sql: notifiersSQL, params: texts(n.version), onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
 		if c[1] != nil {
-			*n = notifiers{version: string(c[0]), exist: string(c[1]) == "t"}
+			n.version, n.exist = string(c[0]), string(c[1]) == "t"
 		}
 	}}
 }
 
 func (t *transaction) mayNotify(a *attempt) bool {
-	if t.codeNotifies && !a.isPlain() && slices.ContainsFunc(a.Steps, writes) {
+	if t.notifiers.exist && !a.isPlain() && slices.ContainsFunc(a.Steps, writes) {
 		return true
 	}
 	return slices.ContainsFunc(a.Steps, func(step driver.Step) bool {

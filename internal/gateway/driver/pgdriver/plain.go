@@ -12,10 +12,16 @@ import "slices"
 // partsSQL finds the defaults, constraints, indexes, policies and statistics of the table c.
 const partsSQL = `FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = c.oid AND deptype IN ('a', 'i')`
 
+// overloadsSQL is true if the user has a cast, an operator or a function on PostgreSQL's own types that one of the driver's
+// statements might resolve to. No table records a dependency on those.
+const overloadsSQL = `(EXISTS (SELECT FROM pg_cast WHERE oid >= 16384 AND castsource < 16384 AND casttarget < 16384)
+	OR EXISTS (SELECT FROM pg_operator WHERE oid >= 16384 AND oprleft < 16384 AND oprright < 16384 AND oprname IN ('=', '+', '>=', '<=', '||'))
+	OR EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND proname IN ('left', 'scale', 'trim_scale')))`
+
 // plainSQL is true if the table c is plain. PostgreSQL records what a table and its parts use, except for its
 // own types and functions. So the functions are taken from the parsed expressions, where set_config and nextval would be.
 // A foreign key and a deferrable constraint both have triggers.
-const plainSQL = `(c.relkind = 'r' AND NOT c.relispartition AND NOT c.relrowsecurity
+const plainSQL = `(c.relkind = 'r' AND NOT c.relispartition AND NOT c.relrowsecurity AND NOT ` + overloadsSQL + `
 	AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid)
 	AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid)
 	AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attidentity <> '')

@@ -29,7 +29,7 @@ func fragmentsOf(t *table) fragments {
 		spellings = append(spellings, c.spelling(param))
 	}
 	for i, c := range t.columns {
-		text := fmt.Sprintf("to_json(t.%s)::text", c.quoted)
+		text := fmt.Sprintf("pg_catalog.to_json(t.%s)::text", c.quoted)
 		if c.integerBits() > 0 {
 			text = fmt.Sprintf("t.%s::text", c.quoted)
 		} else {
@@ -153,7 +153,7 @@ func (b *builder) holds(v value, except []int) (sql string) {
 		case c.OID == pgtype.JSONBOID:
 			sql += " AND coalesce(t." + c.quoted + "::text, 'null') = " + b.param([]byte(v[i])) + "::jsonb::text"
 		default:
-			sql += " AND coalesce(to_json(t." + c.quoted + ")::text, 'null') = " + b.param([]byte(v[i]))
+			sql += " AND coalesce(pg_catalog.to_json(t." + c.quoted + ")::text, 'null') = " + b.param([]byte(v[i]))
 		}
 	}
 	return sql
@@ -190,7 +190,7 @@ func (t *table) convert(v value, columns []int, into *value) query {
 	for _, i := range columns {
 		name := "c" + strconv.Itoa(i)
 		members = append(members, `"`+name+`":`+v[i])
-		results = append(results, "to_json("+name+")::text")
+		results = append(results, "pg_catalog.to_json("+name+")::text")
 		definitions = append(definitions, name+" "+t.columns[i].Declared)
 	}
 	return query{

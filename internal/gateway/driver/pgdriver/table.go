@@ -36,7 +36,7 @@ const usersTypesSQL = `WITH RECURSIVE chain (type) AS (SELECT atttypid FROM pg_a
 
 // fingerprintSQL is an expression that changes whenever the description of the table named $1 does.
 const fingerprintSQL = `(SELECT concat_ws(' ', c.oid, c.relnamespace::regnamespace, c.relrowsecurity, c.relhassubclass,
-		` + unloggedSQL + `, ` + triggersSQL + `,
+		` + unloggedSQL + `, ` + triggersSQL + `, ` + overloadsSQL + `,
 		has_any_column_privilege(c.oid, 'UPDATE'), has_table_privilege(c.oid, 'DELETE'),
 		ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum),
 		ARRAY(SELECT pg_type.xmin FROM pg_type WHERE oid = ANY (ARRAY(` + usersTypesSQL + `)) ORDER BY oid),
@@ -245,11 +245,12 @@ func (c *column) spelling(text string) string {
 
 // equals returns the operator that compares two of the column's values as its index does.
 // Where citext's schema is outside the search path, a bare = would compare them as text.
+// And a user's own = for two values of varchar would be preferred to PostgreSQL's, which is for text.
 func (c *column) equals() string {
 	if c.BaseName == "citext" {
 		return "OPERATOR(" + c.Schema + ".=)"
 	}
-	return "="
+	return "OPERATOR(pg_catalog.=)"
 }
 
 // singlySpelled are the types whose equal values are printed alike. For numeric, that takes a declared scale.

@@ -36,8 +36,8 @@ type transaction struct {
 	restoreModes []query
 	pending      []query // control statements, which go with the next round trip
 	guesses      map[*usage]*stored
-	codeNotifies bool    // see notify.go
-	typeChecks   []query // before and after its intents, if those run the user's code (types.go)
+	notifiers    *notifiers // see notify.go
+	typeChecks   []query    // before and after its intents, if those run the user's code (types.go)
 
 	verdicts []*wire.Verdict
 	reported int
@@ -102,17 +102,19 @@ func (t *transaction) afterPlan(a *attempt) []query {
 // It resets the session. Even a row with no trigger can run the user's code, through a default, a check, a domain,
 // an index, a policy or a foreign key's action, and that code could set the next intent's tenant.
 func (t *transaction) keep() []query {
-	queries := append([]query{{sql: "RELEASE intent"}}, t.reset()...)
+	queries := append([]query{{sql: "RELEASE intent"}}, t.reset(true)...)
 	return append(append(queries, t.restoreModes...), query{sql: "SAVEPOINT intent"})
 }
 
 // rollBack resets the session too, since advisory locks and a sequence's last value outlast a rollback.
 func (t *transaction) rollBack() {
-	t.pending = append(append(t.pending, query{sql: "ROLLBACK TO intent"}), t.reset()...)
+	t.pending = append(append(t.pending, query{sql: "ROLLBACK TO intent"}), t.reset(false)...)
 }
 
-func (t *transaction) reset() []query {
-	return append(resetSession(), t.limits()...)
+func (t *transaction) reset(accepted bool) []query {
+	limits := t.limits() // the first of which returns a row
+	limits[0].onRow = func([]pgconn.FieldDescription, [][]byte) { t.notifiers.endAttempt(accepted) }
+	return append(resetSession(), limits...)
 }
 
 // limits returns the statements that limit the waits of an intent's first attempt.
