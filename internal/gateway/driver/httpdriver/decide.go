@@ -73,7 +73,8 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 		return nil, answer
 	}
 	var v verdict
-	wellFormed := response.status == http.StatusOK && !response.tooLong && json.Unmarshal(response.body, &v, jsontext.AllowInvalidUTF8(true)) == nil
+	wellFormed := response.status == http.StatusOK && !response.tooLong &&
+		json.Unmarshal(response.body, &v, jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true)) == nil
 	kind, known := verdictKinds[v.Verdict]
 	if !wellFormed || !known || v.Key != intent.Key {
 		answer.Kind, answer.StatusOnly, answer.Particular = driver.NoAnswer, false, isFromService(response)

@@ -84,10 +84,12 @@ func (d *Driver) Load(ctx context.Context, deadline time.Time, records *catalog.
 	switch {
 	case answer.Kind == driver.NotSeen && records.Account:
 		answer.Kind = driver.Refused
+	case answer.Kind == driver.NotSeen && isCutShort(response.body): // perhaps within its version
+		answer.Kind, answer.Reason = driver.NoAnswer, "its answer was cut short"
 	case answer.Kind == driver.NotSeen:
 		// A deleted record may still have a version, which its next write must name.
 		answer.Kind, answer.Reason = driver.Done, ""
-		answer.Version = gjson.GetBytes(response.body, records.VersionPath).Uint()
+		answer.Version = gjson.GetBytes(driver.Mend(response.body), records.VersionPath).Uint()
 	case answer.Kind != driver.Done:
 	case response.tooLong:
 		answer.Kind, answer.Reason = driver.Refused, fmt.Sprintf("it is longer than max_answer, %d bytes", d.service.MaxAnswer)

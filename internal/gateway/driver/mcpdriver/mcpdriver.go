@@ -60,6 +60,9 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 	if reason := post.turnedAway.Load(); reason != nil {
 		return driver.Answer{Kind: driver.Retry, Reason: *reason}
 	}
+	if !post.begun.Load() { // as when another call has just found the session forgotten
+		return driver.Answer{Kind: driver.Retry, Reason: "not sent: " + driver.Describe(err)}
+	}
 	return d.failed(call, err)
 }
 

@@ -169,7 +169,7 @@ func (p *sessions) transport(alive context.Context) mcp.Transport {
 // post is what is known of a call that the library does not pass on.
 type post struct {
 	recording
-	begun      atomic.Bool
+	begun      atomic.Bool            // it has been handed to the transport, which the library does before its call returns
 	turnedAway atomic.Pointer[string] // why it is known to have had no effect
 	forgotten  atomic.Bool            // the server does not know the session
 }
