@@ -65,7 +65,7 @@ func (s *sluggish) dawdle() {
 
 // overwrite commits a put, and waits for its delivery.
 func (s *sluggish) overwrite(key string, n int64) {
-	base := &wire.Base{Resource: "item/" + key, Value: s.items[key], Version: s.versions[key], Position: 1 << 60}
+	base := &wire.Base{Resource: "item/" + key, Position: 1 << 60} // it has not been written before
 	put := &wire.Access{Base: base, Service: "company", Ops: []*wire.Op{{Kind: wire.Op_PUT, Value: record.Integer(n)}}}
 	id := &wire.Attempt{Workflow: fmt.Sprint("put ", key, n), DeadlineUs: 1 << 60}
 	replies := s.apply(&wire.Command{Attempt: id, Body: &wire.Command_Seal{Seal: &wire.Seal{Records: []*wire.Access{put}}}}, 0)
