@@ -38,7 +38,8 @@ type Attempt struct {
 	mustLoad        []string // the records on which the log has refused to defer blind writes
 	opaqueReads     map[callName]*opaqueRead
 	buriedReads     map[callName]*wire.BuriedRead // from before it was adopted, until the run makes them
-	refusedBefore   map[callName]*refusedCall     // the calls whose refusals were dropped when it was adopted
+	refusedBefore   map[callName]bool             // the calls whose refusals were dropped when it was adopted
+	buriedRefusals  map[callName]*buriedRefusal   // those of them that are to be repeated in place
 	listings        map[listingName]*listing
 	pendingCalls    pendingCalls
 	approvalRequest string // the digest of the approval request that was open when the attempt came here, until its first commit
@@ -54,6 +55,7 @@ type Attempt struct {
 	approved        string         // the digest of the last seal that was sent back after a yes
 	declining       bool           // the run that is being reviewed
 	adopted         bool           // it has waited for a person with no worker, and this gateway has none of its earlier facts
+	repeatsInPlace  bool           // it has wasted an answer: see refusals.go
 	remaking        bool           // the review may make the run's reversible calls again: see remake.go
 	repair          *api.Repair    // set from the end of a stale run to the start of the next
 	outcome         *api.Outcome

@@ -171,6 +171,9 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 		if err := t.addReadDigests(ctx, seal); err != nil {
 			return err
 		}
+		if seal.Ask != nil && t.repeatsInPlace {
+			seal.BuriedReads = t.buryRefusals(ctx, seal.BuriedReads, min(maxBuriedBytes, (maxSealBytes-seal.SizeVT())/2))
+		}
 		if r.NeedsWorker {
 			t.returnAfterYes(seal)
 		}
@@ -226,7 +229,7 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 		if reply.Stale.Yes != 0 {
 			t.approved = seal.Ask.GetDigest()
 		}
-		t.remaking = reply.Stale.Undone
+		t.remaking = reply.Stale.Undone || t.refusalHasAged(seal, reply.Stale)
 	}
 }
 

@@ -214,6 +214,10 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 	if err != nil {
 		return err
 	}
+	return t.logCallAs(ctx, c, name)
+}
+
+func (t *Attempt) logCallAs(ctx context.Context, c *Call, name callName) error {
 	refused := t.pendingCall(c)
 	exclusive := doubtful(c, refused)
 	if exclusive {
@@ -238,7 +242,7 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 	}
 	if len(reply.Bases) > 0 {
 		if inPlace {
-			t.refusedBefore[name].inPlace = false // the balance may be short only by the run's later debits
+			delete(t.buriedRefusals, t.name(c)) // the balance may be short only by the run's later debits
 		}
 		return t.takeShortBalance(ctx, c, reply.Bases[0])
 	}

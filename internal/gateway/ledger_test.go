@@ -132,7 +132,7 @@ func TestAnUndoThatRefundsCannotHelpIsParkedThoughTheRefusalHasNoBalance(t *test
 
 func TestARefusalThatChangesTheEffectsEachTimeDoesNotKeepAPersonAsked(t *testing.T) {
 	onExactRig(t, "", func(r *rig) {
-		r.bareRefusals = true
+		r.bareRefusals, r.numbersNoes = true, true
 		a := r.begin("a")
 		run := func(requestID int) pending[string] {
 			a.call("charge", "ann", 10)
@@ -151,7 +151,7 @@ func TestARefusalThatChangesTheEffectsEachTimeDoesNotKeepAPersonAsked(t *testing
 func TestARefusedCallIsMadeAgainAfterAYes(t *testing.T) {
 	for limit, answer := range map[int64]string{5: "REFUSED", 50: "null"} {
 		onExactRig(t, "", func(r *rig) {
-			r.dailyLimit = 5
+			r.dailyLimit, r.numbersNoes = 5, true
 			r.move("ann", 100)
 			a := r.begin("a")
 			r.want("the charge", a.call("charge", "ann", 10), "REFUSED")

@@ -70,9 +70,6 @@ func TestARefreshDoesNotGrowWithTheReadsOfEarlierRuns(t *testing.T) {
 
 // The function ships another amount in each run, as a model may.
 func TestOneYesIsEnoughIfARefusalStillHolds(t *testing.T) {
-	if knownbug.Open(t, "refusal-asks-again") {
-		return
-	}
 	onRig(t, "", func(r *rig) {
 		r.dailyLimit = 10
 		r.move("ann", 100)

@@ -3,8 +3,10 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"sluice/api"
+	"sluice/internal/transport/wire"
 )
 
 // An attempt that waits for approval yields its reversible calls to whoever needs their resources. After the yes, the
@@ -15,7 +17,14 @@ import (
 //	the function runs again on the very same answers, and this time the model charges 11
 //	the person is asked again, and the attempt takes another turn on the account and yields again
 //
+// The same goes for a refused call, which is made again after a yes, and for the later calls that are undone for that.
 // After an answer that differs, the workflow may no longer want its later calls, so those are left to a repair.
+
+// refusalHasAged reports whether a seal was sent back for a refusal from before a wait. A hold that has aged is left to a
+// repair, since repairs are counted, and the next hold may be too old as well.
+func (t *Attempt) refusalHasAged(seal *wire.Seal, stale *wire.Stale) bool {
+	return t.gateway.atLevel(3) && slices.ContainsFunc(stale.Aged, func(effect uint64) bool { return slices.Contains(seal.Refusals, effect) })
+}
 
 // resolveAgain answers a call for the review, or returns nil if the next run must make the call.
 // unchanged says that all earlier calls still have the answers that the workflow was told.

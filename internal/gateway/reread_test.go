@@ -34,7 +34,7 @@ func TestAnOpaqueReadIsMadeAgainAfterAYes(t *testing.T) {
 
 func TestARefusalIsNotKeptOverASecondYes(t *testing.T) {
 	onRig(t, "", func(r *rig) {
-		r.bareRefusals = true
+		r.bareRefusals, r.numbersNoes = true, true
 		a := r.begin("a")
 		for parcel := range 2 {
 			r.want("the charge", a.call("charge", "ann", 10), "REFUSED")

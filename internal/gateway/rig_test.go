@@ -335,6 +335,9 @@ type company struct {
 	noOverdrafts   bool  // even by an undo
 	frozenVersions bool  // as with a coarse timestamp
 	refuseRefunds  bool
+	numbersNoes    bool // each refusal of an entry has a request id
+	down           bool // the profile tool is
+	hotel          *hotel
 	slow           map[string]chan struct{} // by request: it takes effect at once, and is answered when this closes
 
 	verdict *wire.Verdict // on the next intent
@@ -412,6 +415,10 @@ func (f *company) serve(c *driver.Call, key string) driver.Answer {
 	switch name := c.Tool.Name; {
 	case c.Account != "":
 		return f.enter(c)
+	case f.hotel != nil && name == "book":
+		return f.hotel.serve(c)
+	case name == "profile" && f.down:
+		return driver.Answer{Kind: driver.Retry, Reason: "it is down"}
 	case name == "profile":
 		return driver.Answer{Kind: driver.Done, Value: fmt.Appendf(nil, "[%d,%d]", f.profile, f.orders)}
 	case name == "open_order" && !c.Undo:
@@ -438,6 +445,9 @@ func (f *company) enter(c *driver.Call) driver.Answer {
 	overLimit := debited > 0 && f.dailyLimit > 0 && f.spent+debited > f.dailyLimit
 	overLimit = overLimit || amount > 0 && f.ceiling > 0 && f.balances[c.Account]+amount > f.ceiling
 	answer := driver.Answer{Kind: driver.Refused, Reason: "the ledger says no"}
+	if f.numbersNoes {
+		answer.Reason += fmt.Sprint(" to request ", len(f.requests))
+	}
 	if !overdraws && !overLimit && !(f.refuseRefunds && debited < 0) {
 		if debited > 0 {
 			amount -= f.fee

@@ -14,9 +14,12 @@ import (
 //
 // So the log is told while a call or a commit is stalled, which is once it has taken a quarter of its attempt's time-out.
 // A function that makes quick calls in an endless loop is never stalled.
+//
+// At the deadline, nobody can tell whether a call that has just begun will stall. So that call is watched to its end. If it
+// stalls, or its service fails it, the attempt is excused after the event. The log itself excuses one whose call waits there.
 
-// WatchForStall starts to time a call or a commit. Call stop when that has its answer.
-func (t *Attempt) WatchForStall() (stop func()) {
+// WatchForStall starts to time a call, or a commit if c is nil. Call stop when that has its answer.
+func (t *Attempt) WatchForStall(c *Call) (stop func()) {
 	if t.id.Grant == 0 || !t.gateway.atLevel(3) {
 		return func() {}
 	}
@@ -26,18 +29,46 @@ func (t *Attempt) WatchForStall() (stop func()) {
 		close(counted)
 	})
 	return func() {
-		if !timer.Stop() {
-			<-counted
-			t.countStall(-1)
+		if timer.Stop() {
+			t.excuseIfFailed(c)
+			return
 		}
+		<-counted
+		t.countStall(-1)
 	}
 }
 
 func (t *Attempt) countStall(change int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.stalls += change; t.outcome == nil {
+	t.stalls += change
+	switch {
+	case t.outOfTime() && change > 0:
+		t.excuse()
+	case !t.outOfTime():
 		t.logged = true
 		t.gateway.LeaderClient.Send(&wire.Command{Attempt: t.id, Lookup: t.lookup, Body: t.keepAliveBody()})
 	}
+}
+
+// excuseIfFailed excuses an attempt if a call, or any of a commit's, has outlasted it and a service has failed that call.
+func (t *Attempt) excuseIfFailed(c *Call) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.outOfTime() {
+		return
+	}
+	for _, call := range t.calls {
+		if call != nil && (c == nil || call.index == c.index) && len(call.waits) > 0 && !call.waits[len(call.waits)-1].Answered {
+			t.excuse()
+			return
+		}
+	}
+}
+
+// outOfTime reports whether the attempt has ended, or is about to.
+func (t *Attempt) outOfTime() bool { return t.outcome != nil || t.Overdue() }
+
+func (t *Attempt) excuse() {
+	t.gateway.LeaderClient.Send(&wire.Command{Body: &wire.Command_Excuse{Excuse: &wire.Excuse{Workflow: t.id.Workflow, Grant: t.id.Grant}}})
 }

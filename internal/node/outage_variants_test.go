@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"sluice/client"
-	"sluice/internal/lab/knownbug"
 )
 
 func TestASubmissionOutlivesAReadFunctionsOutageHoweverItsErrorTravels(t *testing.T) {
@@ -47,9 +46,6 @@ func TestASubmissionOutlivesAReadFunctionsOutageHoweverItsErrorTravels(t *testin
 
 // The workflow needs four fifths of its time-out before its one call, and commits if its service is up.
 func TestASubmissionOutlivesAnOutageThatItMeetsLate(t *testing.T) {
-	if knownbug.Sometimes(t, "late-outage") { // on a busy machine a deadline may be enforced late enough for the call to stall
-		return
-	}
 	t.Parallel()
 	c := start(t)
 	worker := c.dial(c.gateways...)

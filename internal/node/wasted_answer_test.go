@@ -8,12 +8,12 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"sluice/api"
 	"sluice/client"
 	"sluice/client/clienttest"
-	"sluice/internal/lab/knownbug"
 )
 
 const hotelConfig = `
@@ -149,8 +149,9 @@ func TestAQuestionMayQuoteTheBookingThatTookARefusedCallsPlace(t *testing.T) {
 
 func TestAWorkflowWhoseQuestionChangesAfterEveryAnswerIsParked(t *testing.T) {
 	t.Parallel()
+	var runs atomic.Int32
 	h := startHotel(t, true, func(ctx context.Context, tx *client.Tx, refusal error, _ int) error {
-		_, err := client.Pause[bool](ctx, tx, refusal.Error())
+		_, err := client.Pause[bool](ctx, tx, fmt.Sprint(refusal, runs.Add(1)))
 		return err
 	})
 	status, answers := h.answerAll(func(int) {})
@@ -177,11 +178,8 @@ func TestAPersonMayMendOneRefusalAfterAnother(t *testing.T) {
 	}
 }
 
-// The question quotes only the booking, which need not change. But no two refusals are the same, so each is taken for news.
+// The question quotes only the booking, which need not change. No two refusals are the same, but that is no news.
 func TestAQuestionMayQuoteABookingThatFollowsANumberedRefusal(t *testing.T) {
-	if knownbug.Open(t, "numbered-refusal") {
-		return
-	}
 	status, answers := startHotel(t, true, questions(1, true)).answerAll(func(int) {})
 	if status.Outcome.GetResultJson() != "3" {
 		t.Fatalf("after %d answers it is %v", answers, status)

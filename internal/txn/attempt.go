@@ -181,6 +181,9 @@ func (m *Machine) submittedName(id *wire.Attempt) string {
 
 // abortRun is abort for a caller that knows which tools the last run called.
 func (m *Machine) abortRun(t *attempts.Attempt, reason *api.Error, tools wire.ToolSet) *api.Outcome {
+	if len(t.Waits) > 0 && t.Id.Grant != 0 && m.log.Level() >= 3 {
+		m.submissions.Excuse(t.Id.Workflow, t.Id.Grant) // if it is out of time, it was being kept waiting
+	}
 	if t.HasIntent {
 		m.intents.Revoke(t, reason)
 		return nil

@@ -80,14 +80,12 @@ func (m *Machine) adopt(t *attempts.Attempt, id *wire.Attempt) {
 // A call that is refused later, but was sent before now, is left to validation: see approvals.Stale.
 func (m *Machine) forgetRefusals(t *attempts.Attempt) {
 	refused := func(c *attempts.Call) bool { return c.Result != nil && c.Result.Kind != wire.Result_DONE }
-	earlier, wasted := t.RefusalDigests, m.submissions.Get(t.Id.Workflow).WastedAnswers > 0
-	t.RefusedBefore, t.RefusalDigests = nil, nil
+	earlier, wasted := t.RefusedBefore, m.submissions.Get(t.Id.Workflow).WastedAnswers > 0
+	t.RefusedBefore = nil
 	for _, c := range t.PendingCalls {
 		if refused(c) {
 			t.RefusedBefore = append(t.RefusedBefore, bytes.Clone(c.Name))
-			digest := submissions.RefusalDigest(c.Result)
-			t.RefusalDigests = append(t.RefusalDigests, digest)
-			if wasted && slices.Contains(earlier, digest) {
+			if wasted && slices.ContainsFunc(earlier, func(name []byte) bool { return bytes.Equal(name, c.Name) }) {
 				t.RepeatsInPlace = true
 			}
 		}
@@ -99,9 +97,7 @@ func (m *Machine) forgetRefusals(t *attempts.Attempt) {
 func (m *Machine) withWhatWasKept(t *attempts.Attempt, reply *wire.Reply) *wire.Reply {
 	if row := m.submissions.Get(t.Id.Workflow); row != nil && row.Attempt == t.Id.Attempt && m.log.Level() >= 3 {
 		reply.BuriedReads, reply.RefusedBefore, reply.ApprovedAt = m.submissions.BuriedReads(row), t.RefusedBefore, m.approvals.ApprovedAt(t)
-		if t.RepeatsInPlace {
-			reply.RefusalDigests = t.RefusalDigests
-		}
+		reply.RepeatsInPlace = t.RepeatsInPlace
 	}
 	return reply
 }

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -85,6 +86,54 @@ func TestRunningOutOfTimeIsALossUnlessTheAttemptWasStalled(t *testing.T) {
 		if attempts != story.attempts {
 			t.Errorf("after %v it made %d attempts, and not %d", story.stalled, attempts, story.attempts)
 		}
+	}
+}
+
+func TestATimeOutThatIsExcusedIsNoLoss(t *testing.T) {
+	for _, story := range []struct {
+		name     string
+		steps    []string
+		attempts uint32
+	}{
+		{"in time", []string{"excuse", "release a HUNG by=w"}, 49},
+		{"afterwards", []string{"release a HUNG by=w", "excuse"}, 49},
+		{"another grant", []string{"release a HUNG by=w", "excuse another"}, 5},
+		{"it waits in the log", []string{"holder: call lock doc/1", "A: call lock doc/1", "release a HUNG by=w"}, 49},
+	} {
+		attempts, _ := runUntilParked(t, func(w *world, attempt string) {
+			grant := w.machine.submissions.Get("a").Grant
+			for _, line := range story.steps {
+				switch {
+				case strings.HasPrefix(line, "excuse"):
+					excuse(w, grant+uint64(len(line)-len("excuse")))
+				case strings.HasPrefix(line, "holder"):
+					w.step(strings.Replace(line, "holder", "h"+attempt[2:], 1))
+				default:
+					w.step(strings.Replace(line, "A:", attempt+":", 1))
+				}
+			}
+		})
+		if attempts != story.attempts {
+			t.Errorf("%s: it made %d attempts, and not %d", story.name, attempts, story.attempts)
+		}
+	}
+}
+
+func excuse(w *world, grant uint64) {
+	w.log(1, &wire.Command{Body: &wire.Command_Excuse{Excuse: &wire.Excuse{Workflow: "a", Grant: grant}}}, func(*wire.Reply) {})
+}
+
+// The fifth attempt, which parks the submission, is excused twice. That takes back one loss, and the sixth parks it again.
+func TestAnExcuseTakesBackOneLossAndItsParking(t *testing.T) {
+	attempts, _ := runUntilParked(t, func(w *world, attempt string) {
+		grant := w.machine.submissions.Get("a").Grant
+		if w.step("release a HUNG by=w"); attempt == "a.5" {
+			excuse(w, grant)
+			excuse(w, grant)
+		}
+	})
+	if attempts != 6 {
+		t.Errorf("it was parked after %d attempts", attempts)
 	}
 }
 

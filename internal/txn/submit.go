@@ -31,6 +31,8 @@ func (m *Machine) serveSubmission(gateway uint64, command *wire.Command) (reply 
 		m.releaseGrant(body.Release, nil)
 	case *wire.Command_PauseWithReads:
 		m.releaseGrant(body.PauseWithReads.Release, body.PauseWithReads.Reads)
+	case *wire.Command_Excuse:
+		m.submissions.Excuse(body.Excuse.GetWorkflow(), body.Excuse.GetGrant())
 	case *wire.Command_EndedBefore:
 		m.submissions.End(body.EndedBefore, nil)
 	default:

@@ -36,4 +36,4 @@ An approval's preview is not treated in this way. One that quotes such an id sti
 ## The attempt to break it
 
 Run on a node: a service that numbers its refusals, with 1, 3 and 12 questions. If the questions quote nothing, the workflow commits with no wasted answer.
-If they quote only the later booking's id, it is parked after eight answers, since no two refusals are the same. That is visible and loses nothing, but such a workflow must keep the id out of its questions.
+If they quote only the later booking's id, it was parked after eight answers, since no two refusals are the same. That has been fixed since, as [numbered-refusal](numbered-refusal.md), which refines the rule above.

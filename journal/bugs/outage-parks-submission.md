@@ -11,7 +11,7 @@ Every deadline counted as a lost attempt, as if the function had hung.
 ## Fix
 
 From level 3, a gateway tells the log while a call or a commit has taken over a quarter of its attempt's time-out (`gateway/stall.go`). An attempt that runs out of time then is retried, and is not lost.
-One whose function hangs, or makes quick calls for ever, is still lost. So is one that meets its outage only in the last quarter of its time.
+One whose function hangs, or makes quick calls for ever, is still lost.
 
 ## Tests
 
@@ -23,4 +23,4 @@ A workflow whose service is always too slow for its time-out is retried without 
 
 ## The attempt to break it
 
-A workflow that meets its outage in the last quarter of its time was run, and was parked. That is open, as [late-outage](late-outage.md). The rest of the fix was only read.
+A workflow that meets its outage in the last quarter of its time was run, and was parked. That has been fixed since, as [late-outage](late-outage.md). The rest of the fix was only read.

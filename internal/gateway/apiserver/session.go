@@ -268,7 +268,7 @@ func (d *session) answer(key attemptKey, t *openAttempt, call *gateway.Call, res
 			}
 		})
 		defer overdue.Stop()
-		defer t.WatchForStall()()
+		defer t.WatchForStall(call)()
 	}
 	first(t.Answer(d.ctx, call))
 }
@@ -309,7 +309,7 @@ func (d *session) commit(r *api.CommitRequest) (*api.CommitResponse, error) {
 		return &api.CommitResponse{Outcome: outcome}, err
 	}
 	asked := d.Recorder.Now()
-	defer t.WatchForStall()()
+	defer t.WatchForStall(nil)()
 	response, err := t.Commit(d.ctx, r)
 	if response.GetRepair() != nil {
 		t.kept.nextRun(d.caller)

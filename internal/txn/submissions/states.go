@@ -31,10 +31,7 @@ func (s *Table) requeue(row *Row, afterMs int64, change func()) {
 // service down, must not charge and refund its customer every two seconds, so its pause keeps growing.
 func (s *Table) Retry(row *Row, reason string, afterMs int64) {
 	pause := min(int64(firstRetryMs)<<min(row.Retries, 20), maxRetryMs)
-	if row.Compensated > slowAfterCompensated {
-		n := int64(min(row.Compensated-slowAfterCompensated, 1000))
-		pause = min(maxRetryMs*n*n, maxSlowRetryMs)
-	}
+	pause = max(pause, slowPauseMs(row))
 	// The jitter is a hash of the submission's position, since every replica must draw the same.
 	s.requeue(row, afterMs+pause/2+int64(row.Born*2654435761%uint64(pause/2)), func() {
 		row.Retries++
@@ -42,15 +39,43 @@ func (s *Table) Retry(row *Row, reason string, afterMs int64) {
 	})
 }
 
+// slowPauseMs is the pause of a submission that keeps making calls which are then undone, or 0.
+func slowPauseMs(row *Row) int64 {
+	n := int64(min(max(row.Compensated, slowAfterCompensated)-slowAfterCompensated, 1000))
+	return min(maxRetryMs*n*n, maxSlowRetryMs)
+}
+
 // Lose counts an attempt whose worker died or hung. The workflow may be the cause, so it is not run for ever.
 func (s *Table) Lose(row *Row, reason string) { s.lose(row, reason, "may be what stops its workers") }
 
 // TimeOut ends the grant of a submission whose attempt has run out of time. That is a loss, unless it was being kept waiting.
 func (s *Table) TimeOut(row *Row, reason string) {
-	if row.Stalled {
-		s.Retry(row, reason+", while it waited for a service or another workflow", 0)
-	} else {
-		s.Lose(row, reason)
+	if row.Stalled || row.Excused {
+		s.Retry(row, reason+keptWaiting, 0)
+		return
+	}
+	grant := row.Grant
+	if s.Lose(row, reason); s.log.Level() >= 3 {
+		row.TimedOut = grant
+	}
+}
+
+const keptWaiting = ", while it waited for a service or another workflow"
+
+// Excuse notes that a grant's attempt was being kept waiting at its end. That may show only after its time-out
+// has been counted as a loss, which is then taken back. A repeat changes nothing.
+func (s *Table) Excuse(workflow string, grant uint64) {
+	switch row := s.Get(workflow); {
+	case row == nil || grant == 0:
+	case row.Grant == grant:
+		s.rows.Edit(workflow).Excused = true
+	case row.TimedOut == grant && row.Lost == parkAfter && row.State == api.Submission_PARKED:
+		s.requeue(row, slowPauseMs(row), func() { row.Lost, row.TimedOut, row.Reason = parkAfter-1, 0, "it ran out of time"+keptWaiting })
+	case row.TimedOut == grant && row.Lost > 0:
+		s.rows.Edit(workflow)
+		s.unindex(row)
+		row.Lost, row.TimedOut = row.Lost-1, 0
+		s.index(row)
 	}
 }
 
@@ -62,15 +87,15 @@ func (s *Table) LoseToRecurrence(row *Row, reason string) { s.lose(row, reason, 
 
 func (s *Table) lose(row *Row, reason, suspicion string) {
 	lost := row.Lost + 1
-	change := func() { row.Lost, row.Reason = lost, reason }
+	change := func() { row.Lost, row.Reason, row.TimedOut = lost, reason, 0 }
 	switch {
 	case lost >= parkAfter:
 		reason = fmt.Sprintf("it has lost %d attempts, and %s. The last: %s", lost, suspicion, reason)
 		s.move(row, api.Submission_PARKED, change)
 	case lost >= suspectAfter:
-		s.requeue(row, firstLossMs<<(lost-suspectAfter), change)
+		s.requeue(row, max(firstLossMs<<(lost-suspectAfter), slowPauseMs(row)), change)
 	default:
-		s.requeue(row, 0, change)
+		s.requeue(row, slowPauseMs(row), change)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"sluice/api"
@@ -104,12 +103,6 @@ func (s *Table) Answer(row *Row, answer *api.RecordedStep) *api.Error {
 // AnswerDigest stands for an answer to a question in the outcome of the workflow that was given it.
 func AnswerDigest(key []byte, answer string) uint64 {
 	sum := sha256.Sum256(slices.Concat(key, []byte(answer)))
-	return binary.BigEndian.Uint64(sum[:])
-}
-
-// RefusalDigest stands for all that a workflow can learn from a call's result.
-func RefusalDigest(r *wire.Result) uint64 {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%d %d %q %s", r.Kind, r.Status, r.Reason, r.Value))
 	return binary.BigEndian.Uint64(sum[:])
 }
 

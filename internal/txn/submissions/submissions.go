@@ -175,7 +175,8 @@ func (s *Table) End(workflow string, outcome *api.Outcome) {
 func (s *Table) move(row *Row, state api.Submission_State, change func()) {
 	s.rows.Edit(row.Workflow)
 	s.unindex(row)
-	row.State, row.Grant, row.Lease, row.Question, row.Stalled = state, 0, 0, nil, false
+	row.State, row.Grant, row.Lease, row.Question = state, 0, 0, nil
+	row.Stalled, row.Excused = false, false
 	change()
 	s.index(row)
 	if needsPerson(row) {
