@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
@@ -82,6 +83,7 @@ func (m *Machine) makeWay(o *claims.Blocker) bool {
 		if !m.yield(t) {
 			break
 		}
+		t.Yielded = strings.Clone(o.Resource)
 		m.scratch.yields++
 	}
 	return true
@@ -143,6 +145,8 @@ func (m *Machine) decideApproval(command uint64, v *api.ApprovalDecision) *wire.
 		for _, t := range slices.Clone(m.attempts.Branches(v.Workflow)) {
 			m.abort(t, denial)
 		}
+	default:
+		m.noteLateAnswer(v.Workflow)
 	}
 	return reply
 }

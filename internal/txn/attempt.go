@@ -29,7 +29,7 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 	if t == nil {
 		t = m.attempts.Open(command.Attempt)
 		reason = m.unwelcome(t)
-		m.claims.Inherit(t, command.GetBegin().GetScope(), m.dispatch.RetryState(t.Id.Workflow))
+		m.inherit(t, command.GetBegin().GetScope())
 	}
 	t.Edit()
 	if m.deferCommand(t, gateway, command) {
@@ -52,11 +52,9 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 	switch body := command.Body.(type) {
 	case *wire.Command_Begin:
 		begun(t, gateway)
-		m.claims.ClaimScope(t, body.Begin.Scope)
-		return m.withWhatWasKept(t, &wire.Reply{
-			PendingCalls: briefPendingCalls(t), Undoing: t.Undoing > 0, WorkflowName: m.submittedName(t.Id),
-			ApprovalRequest: m.approvals.Request(t).GetAsk().GetDigest(), ClockUs: m.log.ClockUs,
-		})
+		if t.StandsBackUntilUs == 0 || len(body.Begin.Scope) == 0 {
+			return m.begin(t, body.Begin)
+		}
 	case *wire.Command_Query: // true only while the attempt is open, since an abort undoes what it has seen
 		if quiet := body.Query.GetQuiet(); m.tooOld(quiet.GetSince()) {
 			m.claims.KeepHorizons(t, quiet.Resources)
@@ -68,11 +66,19 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 			m.submissions.SetStalled(row, body.KeepAlive.Stalled)
 		}
 		return &wire.Reply{}
-	default:
-		w := m.scratch.waits.Next()
-		*w = wire.Wait{Gateway: gateway, Command: command, SinceUs: m.log.ClockUs}
-		return m.submit(t, w)
 	}
+	w := m.scratch.waits.Next()
+	*w = wire.Wait{Gateway: gateway, Command: command, SinceUs: m.log.ClockUs}
+	return m.submit(t, w)
+}
+
+// begin claims an attempt's scope, and tells its gateway what the attempt has done elsewhere.
+func (m *Machine) begin(t *attempts.Attempt, begin *wire.Begin) *wire.Reply {
+		m.claims.ClaimScope(t, begin.Scope)
+		return m.withWhatWasKept(t, &wire.Reply{
+			PendingCalls: briefPendingCalls(t), Undoing: t.Undoing > 0, WorkflowName: m.submittedName(t.Id),
+			ApprovalRequest: m.approvals.Request(t).GetAsk().GetDigest(), ClockUs: m.log.ClockUs,
+		})
 }
 
 // begun notes where an attempt was begun. A caller that repeats its Begin on another gateway, with the
@@ -274,8 +280,8 @@ func (m *Machine) expire(t *attempts.Attempt) {
 		return
 	}
 	var retryState *wire.RetryState
-	if m.approvals.Request(t) != nil {
-		retryState = turnOf(t)
+	if request := m.approvals.Request(t); request != nil {
+		retryState = afterExpiry(t, request)
 	}
 	m.abortLeaving(t, m.tooLate(t), retryState)
 }

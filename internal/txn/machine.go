@@ -241,6 +241,7 @@ func (m *Machine) passTime() {
 		m.embedded.BuildIndexes()
 		m.claims.TendReadQueues()
 		m.resumeYields()
+		m.wakeThoseThatStandBack()
 		m.settle()
 		m.abortIdlers()
 	}

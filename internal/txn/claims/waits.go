@@ -197,6 +197,15 @@ func (c *Table) WakeWaitersOn(r *resources.Row) {
 // WakeWaitersOnName is WakeWaitersOn for a resource that has no row, such as an ordering key.
 func (c *Table) WakeWaitersOnName(resource string) { c.wakeAll(c.byResource[resource]) }
 
+// WakeChosenWaitersOnName is WakeWaitersOnName for some of the attempts.
+func (c *Table) WakeChosenWaitersOnName(resource string, chosen func(*attempts.Attempt) bool) {
+	for _, t := range c.byResource[resource] {
+		if chosen(t) {
+			c.Wake(t)
+		}
+	}
+}
+
 // WakeWaitersOf wakes the waits for the reconciliation that started at a position.
 func (c *Table) WakeWaitersOf(reconciliation uint64) { c.wakeAll(c.byReconciliation[reconciliation]) }
 
