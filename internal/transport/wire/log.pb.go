@@ -174,7 +174,7 @@ func (x Decider_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decider_Kind.Descriptor instead.
 func (Decider_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{38, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{39, 0}
 }
 
 type Verdict_Kind int32
@@ -232,7 +232,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46, 0}
 }
 
 type Result_Kind int32
@@ -284,7 +284,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -438,6 +438,7 @@ type Command struct {
 	//	*Command_RecordSteps
 	//	*Command_Release
 	//	*Command_PauseWithReads
+	//	*Command_Excuse
 	//	*Command_EndedBefore
 	//	*Command_Join
 	//	*Command_Configure
@@ -650,6 +651,15 @@ func (x *Command) GetPauseWithReads() *PauseWithReads {
 	if x != nil {
 		if x, ok := x.Body.(*Command_PauseWithReads); ok {
 			return x.PauseWithReads
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetExcuse() *Excuse {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Excuse); ok {
+			return x.Excuse
 		}
 	}
 	return nil
@@ -890,6 +900,10 @@ type Command_PauseWithReads struct {
 	PauseWithReads *PauseWithReads `protobuf:"bytes,410,opt,name=pause_with_reads,json=pauseWithReads,proto3,oneof"`
 }
 
+type Command_Excuse struct {
+	Excuse *Excuse `protobuf:"bytes,430,opt,name=excuse,proto3,oneof"`
+}
+
 type Command_EndedBefore struct {
 	EndedBefore string `protobuf:"bytes,406,opt,name=ended_before,json=endedBefore,proto3,oneof"` // a submitted id that the gateway has found to have a final outcome
 }
@@ -995,6 +1009,8 @@ func (*Command_RecordSteps) isCommand_Body() {}
 func (*Command_Release) isCommand_Body() {}
 
 func (*Command_PauseWithReads) isCommand_Body() {}
+
+func (*Command_Excuse) isCommand_Body() {}
 
 func (*Command_EndedBefore) isCommand_Body() {}
 
@@ -1461,14 +1477,14 @@ type Reply struct {
 	PendingCalls         []*PendingCall               `protobuf:"bytes,7,rep,name=pending_calls,json=pendingCalls,proto3" json:"pending_calls,omitempty"`
 	Jobs                 []*Job                       `protobuf:"bytes,8,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	Stale                *Stale                       `protobuf:"bytes,9,opt,name=stale,proto3" json:"stale,omitempty"`
-	ApprovalRequest      string                       `protobuf:"bytes,60,opt,name=approval_request,json=approvalRequest,proto3" json:"approval_request,omitempty"`        // to a Begin, the digest of the attempt's open approval request
-	WorkflowName         string                       `protobuf:"bytes,700,opt,name=workflow_name,json=workflowName,proto3" json:"workflow_name,omitempty"`                // to a Begin or a peek of a submitted workflow
-	BuriedReads          []*BuriedRead                `protobuf:"bytes,410,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`                   // to a Begin under a grant, as are the next three
-	RefusedBefore        [][]byte                     `protobuf:"bytes,411,rep,name=refused_before,json=refusedBefore,proto3" json:"refused_before,omitempty"`             // as in AttemptRow
-	RefusalDigests       []uint64                     `protobuf:"fixed64,413,rep,packed,name=refusal_digests,json=refusalDigests,proto3" json:"refusal_digests,omitempty"` // as in AttemptRow, if that has repeats_in_place
-	ApprovedAt           uint64                       `protobuf:"varint,412,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`                     // the position of the attempt's latest yes
-	HasCalls             bool                         `protobuf:"varint,810,opt,name=has_calls,json=hasCalls,proto3" json:"has_calls,omitempty"`                           // to a peek: the attempt has pending calls or compensations, of which only a Begin tells
-	Undoing              bool                         `protobuf:"varint,130,opt,name=undoing,proto3" json:"undoing,omitempty"`                                             // to a Begin: some of the attempt's compensations are not delivered yet
+	ApprovalRequest      string                       `protobuf:"bytes,60,opt,name=approval_request,json=approvalRequest,proto3" json:"approval_request,omitempty"`  // to a Begin, the digest of the attempt's open approval request
+	WorkflowName         string                       `protobuf:"bytes,700,opt,name=workflow_name,json=workflowName,proto3" json:"workflow_name,omitempty"`          // to a Begin or a peek of a submitted workflow
+	BuriedReads          []*BuriedRead                `protobuf:"bytes,410,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`             // to a Begin under a grant, as are the next three
+	RefusedBefore        [][]byte                     `protobuf:"bytes,411,rep,name=refused_before,json=refusedBefore,proto3" json:"refused_before,omitempty"`       // as in AttemptRow
+	RepeatsInPlace       bool                         `protobuf:"varint,413,opt,name=repeats_in_place,json=repeatsInPlace,proto3" json:"repeats_in_place,omitempty"` // as in AttemptRow
+	ApprovedAt           uint64                       `protobuf:"varint,412,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`               // the position of the attempt's latest yes
+	HasCalls             bool                         `protobuf:"varint,810,opt,name=has_calls,json=hasCalls,proto3" json:"has_calls,omitempty"`                     // to a peek: the attempt has pending calls or compensations, of which only a Begin tells
+	Undoing              bool                         `protobuf:"varint,130,opt,name=undoing,proto3" json:"undoing,omitempty"`                                       // to a Begin: some of the attempt's compensations are not delivered yet
 	LostLeases           []uint64                     `protobuf:"varint,10,rep,packed,name=lost_leases,json=lostLeases,proto3" json:"lost_leases,omitempty"`
 	Strangers            []uint32                     `protobuf:"varint,30,rep,packed,name=strangers,proto3" json:"strangers,omitempty"` // the heartbeats of a HeartbeatBatch, by index, that are not from their lease's owner
 	Lease                uint64                       `protobuf:"varint,11,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -1638,11 +1654,11 @@ func (x *Reply) GetRefusedBefore() [][]byte {
 	return nil
 }
 
-func (x *Reply) GetRefusalDigests() []uint64 {
+func (x *Reply) GetRepeatsInPlace() bool {
 	if x != nil {
-		return x.RefusalDigests
+		return x.RepeatsInPlace
 	}
-	return nil
+	return false
 }
 
 func (x *Reply) GetApprovedAt() uint64 {
@@ -4291,6 +4307,59 @@ func (x *Submit) GetDigest() uint64 {
 	return 0
 }
 
+// Excuse says that a call or a commit, which was under way when a grant's attempt ran out of time, met an outage.
+type Excuse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Grant         uint64                 `protobuf:"varint,2,opt,name=grant,proto3" json:"grant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Excuse) Reset() {
+	*x = Excuse{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Excuse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Excuse) ProtoMessage() {}
+
+func (x *Excuse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Excuse.ProtoReflect.Descriptor instead.
+func (*Excuse) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Excuse) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+func (x *Excuse) GetGrant() uint64 {
+	if x != nil {
+		return x.Grant
+	}
+	return 0
+}
+
 // PauseWithReads is a Release of the kind PAUSE, for a run that has buried reads.
 type PauseWithReads struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4302,7 +4371,7 @@ type PauseWithReads struct {
 
 func (x *PauseWithReads) Reset() {
 	*x = PauseWithReads{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4314,7 +4383,7 @@ func (x *PauseWithReads) String() string {
 func (*PauseWithReads) ProtoMessage() {}
 
 func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4327,7 +4396,7 @@ func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseWithReads.ProtoReflect.Descriptor instead.
 func (*PauseWithReads) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{35}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PauseWithReads) GetRelease() *api.Release {
@@ -4347,18 +4416,20 @@ func (x *PauseWithReads) GetReads() []*BuriedRead {
 // BuriedRead is an opaque read on whose resources its run has since made a reversible call. The log keeps it for the
 // gateway that adopts the attempt: see gateway/reread.go.
 type BuriedRead struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	OpaqueRead    *OpaqueRead            `protobuf:"bytes,2,opt,name=opaque_read,json=opaqueRead,proto3" json:"opaque_read,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"` // of what it returned just before the wait, and of the calls that stood then
-	Result        *Result                `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"` // what the run was told, unless that is the same
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	OpaqueRead *OpaqueRead            `protobuf:"bytes,2,opt,name=opaque_read,json=opaqueRead,proto3" json:"opaque_read,omitempty"`
+	Digest     []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"` // of what it returned just before the wait, and of the calls that stood then
+	Result     *Result                `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"` // what the run was told, unless that is the same
+	// If set, it is a refused call and no read, and this is what a repeat in place should get: see gateway/refusals.go.
+	Refusal       *Result `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BuriedRead) Reset() {
 	*x = BuriedRead{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4370,7 +4441,7 @@ func (x *BuriedRead) String() string {
 func (*BuriedRead) ProtoMessage() {}
 
 func (x *BuriedRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4383,7 +4454,7 @@ func (x *BuriedRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuriedRead.ProtoReflect.Descriptor instead.
 func (*BuriedRead) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{36}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BuriedRead) GetName() []byte {
@@ -4414,6 +4485,13 @@ func (x *BuriedRead) GetResult() *Result {
 	return nil
 }
 
+func (x *BuriedRead) GetRefusal() *Result {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
 // Take is a request whose names start with their owner's name.
 type Take struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4426,7 +4504,7 @@ type Take struct {
 
 func (x *Take) Reset() {
 	*x = Take{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4438,7 +4516,7 @@ func (x *Take) String() string {
 func (*Take) ProtoMessage() {}
 
 func (x *Take) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4451,7 +4529,7 @@ func (x *Take) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Take.ProtoReflect.Descriptor instead.
 func (*Take) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{37}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Take) GetRequest() *api.Take {
@@ -4488,7 +4566,7 @@ type Decider struct {
 
 func (x *Decider) Reset() {
 	*x = Decider{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4500,7 +4578,7 @@ func (x *Decider) String() string {
 func (*Decider) ProtoMessage() {}
 
 func (x *Decider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4513,7 +4591,7 @@ func (x *Decider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decider.ProtoReflect.Descriptor instead.
 func (*Decider) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Decider) GetKind() Decider_Kind {
@@ -4559,7 +4637,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4571,7 +4649,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4584,7 +4662,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{39}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Intents) GetService() string {
@@ -4643,7 +4721,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4655,7 +4733,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4668,7 +4746,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Intent) GetNumber() uint64 {
@@ -4720,7 +4798,7 @@ type StoppedIntent struct {
 
 func (x *StoppedIntent) Reset() {
 	*x = StoppedIntent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4732,7 +4810,7 @@ func (x *StoppedIntent) String() string {
 func (*StoppedIntent) ProtoMessage() {}
 
 func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4745,7 +4823,7 @@ func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedIntent.ProtoReflect.Descriptor instead.
 func (*StoppedIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StoppedIntent) GetService() string {
@@ -4798,7 +4876,7 @@ type Verdicts struct {
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4810,7 +4888,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4823,7 +4901,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Verdicts) GetService() string {
@@ -4878,7 +4956,7 @@ type Steps struct {
 
 func (x *Steps) Reset() {
 	*x = Steps{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4890,7 +4968,7 @@ func (x *Steps) String() string {
 func (*Steps) ProtoMessage() {}
 
 func (x *Steps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4903,7 +4981,7 @@ func (x *Steps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steps.ProtoReflect.Descriptor instead.
 func (*Steps) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Steps) GetSteps() []*Step {
@@ -4930,7 +5008,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4942,7 +5020,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4955,7 +5033,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Step) GetResource() string {
@@ -5018,7 +5096,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5030,7 +5108,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5043,7 +5121,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Verdict) GetKind() Verdict_Kind {
@@ -5105,7 +5183,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5117,7 +5195,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5130,7 +5208,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Row) GetResource() string {
@@ -5160,7 +5238,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5172,7 +5250,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5185,7 +5263,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Join) GetSettings() *Settings {
@@ -5227,7 +5305,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5239,7 +5317,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5252,7 +5330,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Configure) GetRequest() *api.ConfigureRequest {
@@ -5286,7 +5364,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5298,7 +5376,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5311,7 +5389,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -5386,7 +5464,7 @@ type Declare struct {
 
 func (x *Declare) Reset() {
 	*x = Declare{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5398,7 +5476,7 @@ func (x *Declare) String() string {
 func (*Declare) ProtoMessage() {}
 
 func (x *Declare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5411,7 +5489,7 @@ func (x *Declare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declare.ProtoReflect.Descriptor instead.
 func (*Declare) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Declare) GetReplaces() uint64 {
@@ -5468,7 +5546,7 @@ type EarlierLifetime struct {
 
 func (x *EarlierLifetime) Reset() {
 	*x = EarlierLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5480,7 +5558,7 @@ func (x *EarlierLifetime) String() string {
 func (*EarlierLifetime) ProtoMessage() {}
 
 func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5493,7 +5571,7 @@ func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
 func (*EarlierLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *EarlierLifetime) GetService() string {
@@ -5526,7 +5604,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5538,7 +5616,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5551,7 +5629,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
 }
 
 type Identity struct {
@@ -5564,7 +5642,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5576,7 +5654,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5589,7 +5667,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Identity) GetCluster() string {
@@ -5628,7 +5706,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5640,7 +5718,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5653,7 +5731,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -5765,7 +5843,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5777,7 +5855,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5790,7 +5868,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -5820,7 +5898,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5832,7 +5910,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5845,7 +5923,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Route) GetName() string {
@@ -5890,7 +5968,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5902,7 +5980,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5915,7 +5993,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -5976,7 +6054,7 @@ type HeartbeatBatch struct {
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5988,7 +6066,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6001,7 +6079,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -6057,7 +6135,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6069,7 +6147,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6082,7 +6160,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -6109,7 +6187,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6121,7 +6199,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6134,7 +6212,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Offer) GetService() string {
@@ -6168,7 +6246,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6180,7 +6258,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6193,7 +6271,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -6256,7 +6334,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6268,7 +6346,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6281,7 +6359,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -6309,7 +6387,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6321,7 +6399,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6334,7 +6412,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Grant) GetWorker() string {
@@ -6363,7 +6441,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6375,7 +6453,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6388,7 +6466,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Payload) GetTool() string {
@@ -6447,7 +6525,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6459,7 +6537,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6472,7 +6550,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -6700,7 +6778,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6712,7 +6790,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6725,7 +6803,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Links) GetInherited() bool {
@@ -7027,7 +7105,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7039,7 +7117,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7052,7 +7130,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Write) GetResource() string {
@@ -7088,7 +7166,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7100,7 +7178,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7113,7 +7191,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -7159,7 +7237,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7171,7 +7249,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7184,7 +7262,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -7234,7 +7312,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7246,7 +7324,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7259,7 +7337,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -7299,7 +7377,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7311,7 +7389,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7324,7 +7402,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -7385,7 +7463,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7397,7 +7475,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7410,7 +7488,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -7476,7 +7554,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7488,7 +7566,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7501,7 +7579,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -7553,7 +7631,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7565,7 +7643,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7578,7 +7656,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -7633,7 +7711,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7645,7 +7723,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7658,7 +7736,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -7738,7 +7816,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7750,7 +7828,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7763,7 +7841,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -7813,7 +7891,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7825,7 +7903,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7838,7 +7916,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -7877,7 +7955,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xb6\x0e\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xe6\x0e\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\aattempt\x18\x02 \x01(\v2\x14.sluice.wire.AttemptR\aattempt\x12+\n" +
@@ -7899,7 +7977,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04take\x18\x93\x03 \x01(\v2\x11.sluice.wire.TakeH\x00R\x04take\x12<\n" +
 	"\frecord_steps\x18\x94\x03 \x01(\v2\x16.sluice.v1.RecordStepsH\x00R\vrecordSteps\x12/\n" +
 	"\arelease\x18\x95\x03 \x01(\v2\x12.sluice.v1.ReleaseH\x00R\arelease\x12H\n" +
-	"\x10pause_with_reads\x18\x9a\x03 \x01(\v2\x1b.sluice.wire.PauseWithReadsH\x00R\x0epauseWithReads\x12$\n" +
+	"\x10pause_with_reads\x18\x9a\x03 \x01(\v2\x1b.sluice.wire.PauseWithReadsH\x00R\x0epauseWithReads\x12.\n" +
+	"\x06excuse\x18\xae\x03 \x01(\v2\x13.sluice.wire.ExcuseH\x00R\x06excuse\x12$\n" +
 	"\fended_before\x18\x96\x03 \x01(\tH\x00R\vendedBefore\x12'\n" +
 	"\x04join\x18\v \x01(\v2\x11.sluice.wire.JoinH\x00R\x04join\x126\n" +
 	"\tconfigure\x18d \x01(\v2\x16.sluice.wire.ConfigureH\x00R\tconfigure\x121\n" +
@@ -7952,7 +8031,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\x80\x10\n" +
+	"\x04body\"\x81\x10\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -7968,8 +8047,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x10approval_request\x18< \x01(\tR\x0fapprovalRequest\x12$\n" +
 	"\rworkflow_name\x18\xbc\x05 \x01(\tR\fworkflowName\x12;\n" +
 	"\fburied_reads\x18\x9a\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\x12&\n" +
-	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x12(\n" +
-	"\x0frefusal_digests\x18\x9d\x03 \x03(\x06R\x0erefusalDigests\x12 \n" +
+	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x12)\n" +
+	"\x10repeats_in_place\x18\x9d\x03 \x01(\bR\x0erepeatsInPlace\x12 \n" +
 	"\vapproved_at\x18\x9c\x03 \x01(\x04R\n" +
 	"approvedAt\x12\x1c\n" +
 	"\thas_calls\x18\xaa\x06 \x01(\bR\bhasCalls\x12\x19\n" +
@@ -8238,17 +8317,21 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tmay_recur\x18\xaa\x06 \x01(\bR\bmayRecur\"T\n" +
 	"\x06Submit\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.sluice.v1.SubmitRequestR\arequest\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"m\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\":\n" +
+	"\x06Excuse\x12\x1a\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
+	"\x05grant\x18\x02 \x01(\x04R\x05grant\"m\n" +
 	"\x0ePauseWithReads\x12,\n" +
 	"\arelease\x18\x01 \x01(\v2\x12.sluice.v1.ReleaseR\arelease\x12-\n" +
-	"\x05reads\x18\x02 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"\x9f\x01\n" +
+	"\x05reads\x18\x02 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"\xce\x01\n" +
 	"\n" +
 	"BuriedRead\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x128\n" +
 	"\vopaque_read\x18\x02 \x01(\v2\x17.sluice.wire.OpaqueReadR\n" +
 	"opaqueRead\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12+\n" +
-	"\x06result\x18\x04 \x01(\v2\x13.sluice.wire.ResultR\x06result\"f\n" +
+	"\x06result\x18\x04 \x01(\v2\x13.sluice.wire.ResultR\x06result\x12-\n" +
+	"\arefusal\x18\x05 \x01(\v2\x13.sluice.wire.ResultR\arefusal\"f\n" +
 	"\x04Take\x12)\n" +
 	"\arequest\x18\x01 \x01(\v2\x0f.sluice.v1.TakeR\arequest\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1d\n" +
@@ -8599,7 +8682,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
@@ -8641,83 +8724,84 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*KeepAlive)(nil),                   // 37: sluice.wire.KeepAlive
 	(*Abort)(nil),                       // 38: sluice.wire.Abort
 	(*Submit)(nil),                      // 39: sluice.wire.Submit
-	(*PauseWithReads)(nil),              // 40: sluice.wire.PauseWithReads
-	(*BuriedRead)(nil),                  // 41: sluice.wire.BuriedRead
-	(*Take)(nil),                        // 42: sluice.wire.Take
-	(*Decider)(nil),                     // 43: sluice.wire.Decider
-	(*Intents)(nil),                     // 44: sluice.wire.Intents
-	(*Intent)(nil),                      // 45: sluice.wire.Intent
-	(*StoppedIntent)(nil),               // 46: sluice.wire.StoppedIntent
-	(*Verdicts)(nil),                    // 47: sluice.wire.Verdicts
-	(*Steps)(nil),                       // 48: sluice.wire.Steps
-	(*Step)(nil),                        // 49: sluice.wire.Step
-	(*Verdict)(nil),                     // 50: sluice.wire.Verdict
-	(*Row)(nil),                         // 51: sluice.wire.Row
-	(*Join)(nil),                        // 52: sluice.wire.Join
-	(*Configure)(nil),                   // 53: sluice.wire.Configure
-	(*Configuration)(nil),               // 54: sluice.wire.Configuration
-	(*Declare)(nil),                     // 55: sluice.wire.Declare
-	(*EarlierLifetime)(nil),             // 56: sluice.wire.EarlierLifetime
-	(*Leave)(nil),                       // 57: sluice.wire.Leave
-	(*Identity)(nil),                    // 58: sluice.wire.Identity
-	(*Settings)(nil),                    // 59: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 60: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 61: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 62: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 63: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 64: sluice.wire.Offers
-	(*Offer)(nil),                       // 65: sluice.wire.Offer
-	(*Forward)(nil),                     // 66: sluice.wire.Forward
-	(*Ticket)(nil),                      // 67: sluice.wire.Ticket
-	(*Grant)(nil),                       // 68: sluice.wire.Grant
-	(*Payload)(nil),                     // 69: sluice.wire.Payload
-	(*Effect)(nil),                      // 70: sluice.wire.Effect
-	(*Links)(nil),                       // 71: sluice.wire.Links
-	(*Write)(nil),                       // 72: sluice.wire.Write
-	(*Reference)(nil),                   // 73: sluice.wire.Reference
-	(*Job)(nil),                         // 74: sluice.wire.Job
-	(*Assigned)(nil),                    // 75: sluice.wire.Assigned
-	(*Send)(nil),                        // 76: sluice.wire.Send
-	(*Report)(nil),                      // 77: sluice.wire.Report
-	(*Postponement)(nil),                // 78: sluice.wire.Postponement
-	(*Failing)(nil),                     // 79: sluice.wire.Failing
-	(*Result)(nil),                      // 80: sluice.wire.Result
-	(*Receipt)(nil),                     // 81: sluice.wire.Receipt
-	(*Digest)(nil),                      // 82: sluice.wire.Digest
-	(*api.GetSubmissionRequest)(nil),    // 83: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 84: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 85: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 86: sluice.v1.Release
-	(*api.ResolveRequest)(nil),          // 87: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 88: sluice.v1.ApprovalDecision
-	(*api.GetOutcomeRequest)(nil),       // 89: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 90: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 91: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 92: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 93: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 94: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 95: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 96: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 97: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 98: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 99: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 100: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 101: sluice.v1.Status
-	(*api.HotResource)(nil),             // 102: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 103: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 104: sluice.v1.ListWorkflowsResponse
-	(*api.Submission)(nil),              // 105: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 106: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 107: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 108: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 109: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 110: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 111: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 112: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 113: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 114: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 115: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 116: sluice.v1.Return
+	(*Excuse)(nil),                      // 40: sluice.wire.Excuse
+	(*PauseWithReads)(nil),              // 41: sluice.wire.PauseWithReads
+	(*BuriedRead)(nil),                  // 42: sluice.wire.BuriedRead
+	(*Take)(nil),                        // 43: sluice.wire.Take
+	(*Decider)(nil),                     // 44: sluice.wire.Decider
+	(*Intents)(nil),                     // 45: sluice.wire.Intents
+	(*Intent)(nil),                      // 46: sluice.wire.Intent
+	(*StoppedIntent)(nil),               // 47: sluice.wire.StoppedIntent
+	(*Verdicts)(nil),                    // 48: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 49: sluice.wire.Steps
+	(*Step)(nil),                        // 50: sluice.wire.Step
+	(*Verdict)(nil),                     // 51: sluice.wire.Verdict
+	(*Row)(nil),                         // 52: sluice.wire.Row
+	(*Join)(nil),                        // 53: sluice.wire.Join
+	(*Configure)(nil),                   // 54: sluice.wire.Configure
+	(*Configuration)(nil),               // 55: sluice.wire.Configuration
+	(*Declare)(nil),                     // 56: sluice.wire.Declare
+	(*EarlierLifetime)(nil),             // 57: sluice.wire.EarlierLifetime
+	(*Leave)(nil),                       // 58: sluice.wire.Leave
+	(*Identity)(nil),                    // 59: sluice.wire.Identity
+	(*Settings)(nil),                    // 60: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 61: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 62: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 63: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 64: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 65: sluice.wire.Offers
+	(*Offer)(nil),                       // 66: sluice.wire.Offer
+	(*Forward)(nil),                     // 67: sluice.wire.Forward
+	(*Ticket)(nil),                      // 68: sluice.wire.Ticket
+	(*Grant)(nil),                       // 69: sluice.wire.Grant
+	(*Payload)(nil),                     // 70: sluice.wire.Payload
+	(*Effect)(nil),                      // 71: sluice.wire.Effect
+	(*Links)(nil),                       // 72: sluice.wire.Links
+	(*Write)(nil),                       // 73: sluice.wire.Write
+	(*Reference)(nil),                   // 74: sluice.wire.Reference
+	(*Job)(nil),                         // 75: sluice.wire.Job
+	(*Assigned)(nil),                    // 76: sluice.wire.Assigned
+	(*Send)(nil),                        // 77: sluice.wire.Send
+	(*Report)(nil),                      // 78: sluice.wire.Report
+	(*Postponement)(nil),                // 79: sluice.wire.Postponement
+	(*Failing)(nil),                     // 80: sluice.wire.Failing
+	(*Result)(nil),                      // 81: sluice.wire.Result
+	(*Receipt)(nil),                     // 82: sluice.wire.Receipt
+	(*Digest)(nil),                      // 83: sluice.wire.Digest
+	(*api.GetSubmissionRequest)(nil),    // 84: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 85: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 86: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 87: sluice.v1.Release
+	(*api.ResolveRequest)(nil),          // 88: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 89: sluice.v1.ApprovalDecision
+	(*api.GetOutcomeRequest)(nil),       // 90: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 91: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 92: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 93: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 94: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 95: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 96: sluice.v1.ListSubmissionsRequest
+	(*api.ListResolutionsRequest)(nil),  // 97: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 98: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 99: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 100: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 101: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 102: sluice.v1.Status
+	(*api.HotResource)(nil),             // 103: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 104: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 105: sluice.v1.ListWorkflowsResponse
+	(*api.Submission)(nil),              // 106: sluice.v1.Submission
+	(*api.Assignment)(nil),              // 107: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 108: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 109: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 110: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 111: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 112: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 113: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 114: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 115: sluice.v1.Declaration
+	(*api.Invocation)(nil),              // 116: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 117: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	6,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
@@ -8733,157 +8817,159 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	37,  // 10: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
 	38,  // 11: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
 	39,  // 12: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	83,  // 13: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	84,  // 14: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	42,  // 15: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	85,  // 16: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	86,  // 17: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	40,  // 18: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	52,  // 19: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	53,  // 20: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	55,  // 21: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	66,  // 22: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	63,  // 23: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	68,  // 24: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	76,  // 25: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	77,  // 26: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	87,  // 27: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	8,   // 28: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	57,  // 29: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	36,  // 30: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	88,  // 31: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	47,  // 32: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	19,  // 33: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	12,  // 34: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	13,  // 35: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	20,  // 36: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	11,  // 37: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	18,  // 38: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	20,  // 39: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	23,  // 40: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	32,  // 41: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	25,  // 42: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	75,  // 43: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	89,  // 44: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	90,  // 45: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	91,  // 46: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	92,  // 47: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	93,  // 48: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	94,  // 49: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	95,  // 50: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	96,  // 51: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	97,  // 52: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	98,  // 53: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	10,  // 54: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	99,  // 55: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	100, // 56: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	22,  // 57: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	27,  // 58: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	74,  // 59: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	35,  // 60: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	41,  // 61: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	58,  // 62: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	54,  // 63: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	101, // 64: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	102, // 65: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	103, // 66: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	104, // 67: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	70,  // 68: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	46,  // 69: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	105, // 70: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	105, // 71: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	106, // 72: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	107, // 73: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	108, // 74: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	11,  // 75: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	15,  // 76: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	19,  // 77: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	16,  // 78: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	82,  // 79: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	14,  // 80: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	12,  // 81: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	17,  // 82: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	16,  // 83: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	16,  // 84: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	0,   // 85: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	22,  // 86: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	22,  // 87: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	22,  // 88: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	20,  // 89: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	27,  // 90: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	80,  // 91: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	31,  // 92: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	25,  // 93: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	32,  // 94: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	34,  // 95: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	39,  // 96: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	99,  // 97: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	30,  // 98: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	43,  // 99: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	41,  // 100: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	109, // 101: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	22,  // 102: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	33,  // 103: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,   // 104: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	50,  // 105: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	99,  // 106: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	110, // 107: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	86,  // 108: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	41,  // 109: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	25,  // 110: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	80,  // 111: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	111, // 112: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	2,   // 113: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	45,  // 114: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	50,  // 115: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	49,  // 116: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	33,  // 117: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	80,  // 118: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	3,   // 119: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	51,  // 120: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	59,  // 121: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	58,  // 122: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	112, // 123: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	59,  // 124: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	61,  // 125: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	113, // 126: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	56,  // 127: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	114, // 128: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	114, // 129: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	59,  // 130: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	62,  // 131: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	61,  // 132: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	60,  // 133: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	64,  // 134: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	82,  // 135: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	65,  // 136: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	115, // 137: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	116, // 138: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	77,  // 139: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	76,  // 140: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	72,  // 141: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	73,  // 142: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	80,  // 143: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	79,  // 144: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	71,  // 145: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	33,  // 146: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	27,  // 147: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	70,  // 148: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	44,  // 149: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	66,  // 150: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	80,  // 151: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	78,  // 152: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	79,  // 153: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	4,   // 154: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	50,  // 155: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	22,  // 156: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	25,  // 157: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	80,  // 158: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	159, // [159:159] is the sub-list for method output_type
-	159, // [159:159] is the sub-list for method input_type
-	159, // [159:159] is the sub-list for extension type_name
-	159, // [159:159] is the sub-list for extension extendee
-	0,   // [0:159] is the sub-list for field type_name
+	84,  // 13: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	85,  // 14: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	43,  // 15: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	86,  // 16: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	87,  // 17: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	41,  // 18: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	40,  // 19: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
+	53,  // 20: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	54,  // 21: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	56,  // 22: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	67,  // 23: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	64,  // 24: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	69,  // 25: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	77,  // 26: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	78,  // 27: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	88,  // 28: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	8,   // 29: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	58,  // 30: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	36,  // 31: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	89,  // 32: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	48,  // 33: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	19,  // 34: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	12,  // 35: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	13,  // 36: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	20,  // 37: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	11,  // 38: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	18,  // 39: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	20,  // 40: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	23,  // 41: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	32,  // 42: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	25,  // 43: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	76,  // 44: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	90,  // 45: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	91,  // 46: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	92,  // 47: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	93,  // 48: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	94,  // 49: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	95,  // 50: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	96,  // 51: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	97,  // 52: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	98,  // 53: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	99,  // 54: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	10,  // 55: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	100, // 56: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	101, // 57: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	22,  // 58: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	27,  // 59: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	75,  // 60: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	35,  // 61: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	42,  // 62: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	59,  // 63: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	55,  // 64: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	102, // 65: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	103, // 66: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	104, // 67: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	105, // 68: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	71,  // 69: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	47,  // 70: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	106, // 71: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	106, // 72: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	107, // 73: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	108, // 74: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	109, // 75: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	11,  // 76: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	15,  // 77: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	19,  // 78: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	16,  // 79: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	83,  // 80: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	14,  // 81: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	12,  // 82: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	17,  // 83: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	16,  // 84: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	16,  // 85: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	0,   // 86: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	22,  // 87: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	22,  // 88: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	22,  // 89: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	20,  // 90: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	27,  // 91: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	81,  // 92: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	31,  // 93: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	25,  // 94: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	32,  // 95: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	34,  // 96: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	39,  // 97: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	100, // 98: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	30,  // 99: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	44,  // 100: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	42,  // 101: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	110, // 102: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	22,  // 103: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	33,  // 104: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	1,   // 105: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	51,  // 106: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	100, // 107: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	111, // 108: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	87,  // 109: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	42,  // 110: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	25,  // 111: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	81,  // 112: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	81,  // 113: sluice.wire.BuriedRead.refusal:type_name -> sluice.wire.Result
+	112, // 114: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	2,   // 115: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	46,  // 116: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	51,  // 117: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	50,  // 118: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	33,  // 119: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	81,  // 120: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	3,   // 121: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	52,  // 122: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	60,  // 123: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	59,  // 124: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	113, // 125: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	60,  // 126: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	62,  // 127: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	114, // 128: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	57,  // 129: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	115, // 130: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	115, // 131: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	60,  // 132: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	63,  // 133: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	62,  // 134: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	61,  // 135: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	65,  // 136: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	83,  // 137: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	66,  // 138: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	116, // 139: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	117, // 140: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	78,  // 141: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	77,  // 142: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	73,  // 143: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	74,  // 144: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	81,  // 145: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	80,  // 146: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	72,  // 147: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	33,  // 148: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	27,  // 149: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	71,  // 150: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	45,  // 151: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	67,  // 152: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	81,  // 153: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	79,  // 154: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	80,  // 155: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	4,   // 156: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	51,  // 157: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	22,  // 158: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	25,  // 159: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	81,  // 160: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	161, // [161:161] is the sub-list for method output_type
+	161, // [161:161] is the sub-list for method input_type
+	161, // [161:161] is the sub-list for extension type_name
+	161, // [161:161] is the sub-list for extension extendee
+	0,   // [0:161] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -8907,6 +8993,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Command_RecordSteps)(nil),
 		(*Command_Release)(nil),
 		(*Command_PauseWithReads)(nil),
+		(*Command_Excuse)(nil),
 		(*Command_EndedBefore)(nil),
 		(*Command_Join)(nil),
 		(*Command_Configure)(nil),
@@ -8952,17 +9039,17 @@ func file_internal_transport_wire_log_proto_init() {
 	file_internal_transport_wire_log_proto_msgTypes[22].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[24].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[28].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[65].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[66].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[72].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[75].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[67].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[73].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[76].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   78,
+			NumMessages:   79,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -423,33 +423,34 @@ func (x *LeaseRow) GetOwner() string {
 }
 
 type AttemptRow struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Id             *Attempt               `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Born           uint64                 `protobuf:"varint,2,opt,name=born,proto3" json:"born,omitempty"` // the position of its first command
-	BornUs         int64                  `protobuf:"varint,3,opt,name=born_us,json=bornUs,proto3" json:"born_us,omitempty"`
-	ActiveUs       int64                  `protobuf:"varint,4,opt,name=active_us,json=activeUs,proto3" json:"active_us,omitempty"`
-	Timestamp      uint64                 `protobuf:"varint,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Waits          []*Wait                `protobuf:"bytes,6,rep,name=waits,proto3" json:"waits,omitempty"`
-	Incarnation    uint32                 `protobuf:"varint,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // the latest
-	Repairs        uint32                 `protobuf:"varint,8,opt,name=repairs,proto3" json:"repairs,omitempty"`
-	NextSeal       uint32                 `protobuf:"varint,9,opt,name=next_seal,json=nextSeal,proto3" json:"next_seal,omitempty"`                             // a lower one has been sent for repair, and must not commit
-	Undoing        uint32                 `protobuf:"varint,10,opt,name=undoing,proto3" json:"undoing,omitempty"`                                              // its compensations in the outbox
-	LastUndo       uint64                 `protobuf:"varint,11,opt,name=last_undo,json=lastUndo,proto3" json:"last_undo,omitempty"`                            // the compensation that its next one must follow
-	RefusedGateway uint64                 `protobuf:"fixed64,12,opt,name=refused_gateway,json=refusedGateway,proto3" json:"refused_gateway,omitempty"`         // the last LogCall that was turned down, by its gateway and
-	RefusedCommand uint64                 `protobuf:"varint,13,opt,name=refused_command,json=refusedCommand,proto3" json:"refused_command,omitempty"`          // its id
-	BegunOn        uint64                 `protobuf:"fixed64,14,opt,name=begun_on,json=begunOn,proto3" json:"begun_on,omitempty"`                              // the gateway of its last Begin at this incarnation, or 0
-	MultiGateway   bool                   `protobuf:"varint,15,opt,name=multi_gateway,json=multiGateway,proto3" json:"multi_gateway,omitempty"`                // another gateway has begun it at this incarnation too, so it is never absent
-	Absent         bool                   `protobuf:"varint,16,opt,name=absent,proto3" json:"absent,omitempty"`                                                // as the last KeepAlive said
-	HasIntent      bool                   `protobuf:"varint,17,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`                         // from its intent until the verdict
-	SnapshotAt     uint64                 `protobuf:"varint,18,opt,name=snapshot_at,json=snapshotAt,proto3" json:"snapshot_at,omitempty"`                      // the position of the values with which its last decline was sent back
-	Since          uint64                 `protobuf:"varint,19,opt,name=since,proto3" json:"since,omitempty"`                                                  // the birth of an earlier attempt whose seniority in a deadlock it has, or 0
-	Contested      string                 `protobuf:"bytes,20,opt,name=contested,proto3" json:"contested,omitempty"`                                           // a resource that it needs to itself, as a deadlock or a run of its id has shown, or empty
-	ResumedAt      uint64                 `protobuf:"varint,410,opt,name=resumed_at,json=resumedAt,proto3" json:"resumed_at,omitempty"`                        // the position at which its last wait for a person ended
-	RefusedBefore  [][]byte               `protobuf:"bytes,411,rep,name=refused_before,json=refusedBefore,proto3" json:"refused_before,omitempty"`             // the names of the refused calls that were dropped when it was last adopted
-	RefusalDigests []uint64               `protobuf:"fixed64,412,rep,packed,name=refusal_digests,json=refusalDigests,proto3" json:"refusal_digests,omitempty"` // of those calls' results
-	RepeatsInPlace bool                   `protobuf:"varint,413,opt,name=repeats_in_place,json=repeatsInPlace,proto3" json:"repeats_in_place,omitempty"`       // an answer was wasted, and a call was refused as before: see gateway/refusals.go
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Id                *Attempt               `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Born              uint64                 `protobuf:"varint,2,opt,name=born,proto3" json:"born,omitempty"` // the position of its first command
+	BornUs            int64                  `protobuf:"varint,3,opt,name=born_us,json=bornUs,proto3" json:"born_us,omitempty"`
+	ActiveUs          int64                  `protobuf:"varint,4,opt,name=active_us,json=activeUs,proto3" json:"active_us,omitempty"`
+	Timestamp         uint64                 `protobuf:"varint,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Waits             []*Wait                `protobuf:"bytes,6,rep,name=waits,proto3" json:"waits,omitempty"`
+	Incarnation       uint32                 `protobuf:"varint,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // the latest
+	Repairs           uint32                 `protobuf:"varint,8,opt,name=repairs,proto3" json:"repairs,omitempty"`
+	NextSeal          uint32                 `protobuf:"varint,9,opt,name=next_seal,json=nextSeal,proto3" json:"next_seal,omitempty"`                                  // a lower one has been sent for repair, and must not commit
+	Undoing           uint32                 `protobuf:"varint,10,opt,name=undoing,proto3" json:"undoing,omitempty"`                                                   // its compensations in the outbox
+	LastUndo          uint64                 `protobuf:"varint,11,opt,name=last_undo,json=lastUndo,proto3" json:"last_undo,omitempty"`                                 // the compensation that its next one must follow
+	RefusedGateway    uint64                 `protobuf:"fixed64,12,opt,name=refused_gateway,json=refusedGateway,proto3" json:"refused_gateway,omitempty"`              // the last LogCall that was turned down, by its gateway and
+	RefusedCommand    uint64                 `protobuf:"varint,13,opt,name=refused_command,json=refusedCommand,proto3" json:"refused_command,omitempty"`               // its id
+	BegunOn           uint64                 `protobuf:"fixed64,14,opt,name=begun_on,json=begunOn,proto3" json:"begun_on,omitempty"`                                   // the gateway of its last Begin at this incarnation, or 0
+	MultiGateway      bool                   `protobuf:"varint,15,opt,name=multi_gateway,json=multiGateway,proto3" json:"multi_gateway,omitempty"`                     // another gateway has begun it at this incarnation too, so it is never absent
+	Absent            bool                   `protobuf:"varint,16,opt,name=absent,proto3" json:"absent,omitempty"`                                                     // as the last KeepAlive said
+	HasIntent         bool                   `protobuf:"varint,17,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`                              // from its intent until the verdict
+	SnapshotAt        uint64                 `protobuf:"varint,18,opt,name=snapshot_at,json=snapshotAt,proto3" json:"snapshot_at,omitempty"`                           // the position of the values with which its last decline was sent back
+	Since             uint64                 `protobuf:"varint,19,opt,name=since,proto3" json:"since,omitempty"`                                                       // the birth of an earlier attempt whose seniority in a deadlock it has, or 0
+	Contested         string                 `protobuf:"bytes,20,opt,name=contested,proto3" json:"contested,omitempty"`                                                // a resource that it needs to itself, as a deadlock or a run of its id has shown, or empty
+	ResumedAt         uint64                 `protobuf:"varint,410,opt,name=resumed_at,json=resumedAt,proto3" json:"resumed_at,omitempty"`                             // the position at which its last wait for a person ended
+	RefusedBefore     [][]byte               `protobuf:"bytes,411,rep,name=refused_before,json=refusedBefore,proto3" json:"refused_before,omitempty"`                  // the names of the refused calls that were dropped when it was last adopted
+	RepeatsInPlace    bool                   `protobuf:"varint,413,opt,name=repeats_in_place,json=repeatsInPlace,proto3" json:"repeats_in_place,omitempty"`            // an answer was wasted, and a call was refused again: see gateway/refusals.go
+	Yielded           string                 `protobuf:"bytes,430,opt,name=yielded,proto3" json:"yielded,omitempty"`                                                   // the resource for which it, or the attempt before, last had to yield, from level 3
+	StandsBackUntilUs int64                  `protobuf:"varint,431,opt,name=stands_back_until_us,json=standsBackUntilUs,proto3" json:"stands_back_until_us,omitempty"` // 0 once it has taken its place: see txn/standback.go
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AttemptRow) Reset() {
@@ -636,18 +637,25 @@ func (x *AttemptRow) GetRefusedBefore() [][]byte {
 	return nil
 }
 
-func (x *AttemptRow) GetRefusalDigests() []uint64 {
-	if x != nil {
-		return x.RefusalDigests
-	}
-	return nil
-}
-
 func (x *AttemptRow) GetRepeatsInPlace() bool {
 	if x != nil {
 		return x.RepeatsInPlace
 	}
 	return false
+}
+
+func (x *AttemptRow) GetYielded() string {
+	if x != nil {
+		return x.Yielded
+	}
+	return ""
+}
+
+func (x *AttemptRow) GetStandsBackUntilUs() int64 {
+	if x != nil {
+		return x.StandsBackUntilUs
+	}
+	return 0
 }
 
 // SubmissionRow is a submitted workflow that has not ended. Its input and its steps are in BlobRows.
@@ -675,6 +683,8 @@ type SubmissionRow struct {
 	WastedAnswers    uint32                 `protobuf:"varint,416,opt,name=wasted_answers,json=wastedAnswers,proto3" json:"wasted_answers,omitempty"`          // the answers since then after which it made refused calls again, and got no further
 	Compensated      uint32                 `protobuf:"varint,810,opt,name=compensated,proto3" json:"compensated,omitempty"`                                   // its attempts whose reversible calls had to be undone at their end
 	Stalled          bool                   `protobuf:"varint,811,opt,name=stalled,proto3" json:"stalled,omitempty"`                                           // as in the last KeepAlive under its present grant
+	TimedOut         uint64                 `protobuf:"varint,430,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`                         // the grant of its last lost attempt, if that ran out of time and may yet be excused
+	Excused          bool                   `protobuf:"varint,431,opt,name=excused,proto3" json:"excused,omitempty"`                                           // its present grant's attempt has been
 	Starts           uint32                 `protobuf:"varint,11,opt,name=starts,proto3" json:"starts,omitempty"`
 	Lost             uint32                 `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
 	Retries          uint32                 `protobuf:"varint,13,opt,name=retries,proto3" json:"retries,omitempty"` // in a row
@@ -869,6 +879,20 @@ func (x *SubmissionRow) GetCompensated() uint32 {
 func (x *SubmissionRow) GetStalled() bool {
 	if x != nil {
 		return x.Stalled
+	}
+	return false
+}
+
+func (x *SubmissionRow) GetTimedOut() uint64 {
+	if x != nil {
+		return x.TimedOut
+	}
+	return 0
+}
+
+func (x *SubmissionRow) GetExcused() bool {
+	if x != nil {
+		return x.Excused
 	}
 	return false
 }
@@ -1890,11 +1914,14 @@ func (x *LaneRow) GetStoppedIds() []uint64 {
 // RetryState is what an attempt leaves to the next attempt of its id, if it lost a deadlock, or if its approval request
 // expired and it has a contested resource.
 type RetryState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Since         uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`      // the birth of the first attempt in an unbroken row of lost deadlocks, or 0
-	Resource      string                 `protobuf:"bytes,2,opt,name=resource,proto3" json:"resource,omitempty"` // what it was waiting for, or had to yield
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Since    uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`      // the birth of the first attempt in an unbroken row of lost deadlocks, or 0
+	Resource string                 `protobuf:"bytes,2,opt,name=resource,proto3" json:"resource,omitempty"` // what it was waiting for, or had to yield
+	// As in AttemptRow, if its request for approval has expired, and not even a late answer has come.
+	Yielded           string `protobuf:"bytes,430,opt,name=yielded,proto3" json:"yielded,omitempty"`
+	StandsBackUntilUs int64  `protobuf:"varint,431,opt,name=stands_back_until_us,json=standsBackUntilUs,proto3" json:"stands_back_until_us,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RetryState) Reset() {
@@ -1939,6 +1966,20 @@ func (x *RetryState) GetResource() string {
 		return x.Resource
 	}
 	return ""
+}
+
+func (x *RetryState) GetYielded() string {
+	if x != nil {
+		return x.Yielded
+	}
+	return ""
+}
+
+func (x *RetryState) GetStandsBackUntilUs() int64 {
+	if x != nil {
+		return x.StandsBackUntilUs
+	}
+	return 0
 }
 
 // ApprovalRequest is an Ask that has been put. Until it is closed, its attempt's deadline is when it expires.
@@ -3634,7 +3675,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\"\x8e\x06\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xb1\x06\n" +
 	"\n" +
 	"AttemptRow\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.sluice.wire.AttemptR\x02id\x12\x12\n" +
@@ -3662,9 +3703,10 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\tcontested\x18\x14 \x01(\tR\tcontested\x12\x1e\n" +
 	"\n" +
 	"resumed_at\x18\x9a\x03 \x01(\x04R\tresumedAt\x12&\n" +
-	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x12(\n" +
-	"\x0frefusal_digests\x18\x9c\x03 \x03(\x06R\x0erefusalDigests\x12)\n" +
-	"\x10repeats_in_place\x18\x9d\x03 \x01(\bR\x0erepeatsInPlace\"\xe8\a\n" +
+	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x12)\n" +
+	"\x10repeats_in_place\x18\x9d\x03 \x01(\bR\x0erepeatsInPlace\x12\x19\n" +
+	"\ayielded\x18\xae\x03 \x01(\tR\ayielded\x120\n" +
+	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xa1\b\n" +
 	"\rSubmissionRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12#\n" +
 	"\rdue_before_ms\x18\xcd\x06 \x01(\x03R\vdueBeforeMs\x12\x1d\n" +
@@ -3690,7 +3732,9 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x11furthest_progress\x18\x9f\x03 \x01(\rR\x10furthestProgress\x12&\n" +
 	"\x0ewasted_answers\x18\xa0\x03 \x01(\rR\rwastedAnswers\x12!\n" +
 	"\vcompensated\x18\xaa\x06 \x01(\rR\vcompensated\x12\x19\n" +
-	"\astalled\x18\xab\x06 \x01(\bR\astalled\x12\x16\n" +
+	"\astalled\x18\xab\x06 \x01(\bR\astalled\x12\x1c\n" +
+	"\ttimed_out\x18\xae\x03 \x01(\x04R\btimedOut\x12\x19\n" +
+	"\aexcused\x18\xaf\x03 \x01(\bR\aexcused\x12\x16\n" +
 	"\x06starts\x18\v \x01(\rR\x06starts\x12\x12\n" +
 	"\x04lost\x18\f \x01(\rR\x04lost\x12\x18\n" +
 	"\aretries\x18\r \x01(\rR\aretries\x12\x16\n" +
@@ -3783,11 +3827,13 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	" \x01(\x03R\x06fullUs\x12\x18\n" +
 	"\astopped\x18\v \x01(\bR\astopped\x12\x1f\n" +
 	"\vstopped_ids\x18\f \x03(\x06R\n" +
-	"stoppedIds\">\n" +
+	"stoppedIds\"\x8b\x01\n" +
 	"\n" +
 	"RetryState\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1a\n" +
-	"\bresource\x18\x02 \x01(\tR\bresource\"\x8d\x01\n" +
+	"\bresource\x18\x02 \x01(\tR\bresource\x12\x19\n" +
+	"\ayielded\x18\xae\x03 \x01(\tR\ayielded\x120\n" +
+	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\x8d\x01\n" +
 	"\x0fApprovalRequest\x12\"\n" +
 	"\x03ask\x18\x01 \x01(\v2\x10.sluice.wire.AskR\x03ask\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +

@@ -428,6 +428,22 @@ func (m *AttemptRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StandsBackUntilUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StandsBackUntilUs))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf8
+	}
+	if len(m.Yielded) > 0 {
+		i -= len(m.Yielded)
+		copy(dAtA[i:], m.Yielded)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Yielded)))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.RepeatsInPlace {
 		i--
 		if m.RepeatsInPlace {
@@ -439,17 +455,6 @@ func (m *AttemptRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x19
 		i--
 		dAtA[i] = 0xe8
-	}
-	if len(m.RefusalDigests) > 0 {
-		for iNdEx := len(m.RefusalDigests) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RefusalDigests[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusalDigests)*8))
-		i--
-		dAtA[i] = 0x19
-		i--
-		dAtA[i] = 0xe2
 	}
 	if len(m.RefusedBefore) > 0 {
 		for iNdEx := len(m.RefusedBefore) - 1; iNdEx >= 0; iNdEx-- {
@@ -682,6 +687,25 @@ func (m *SubmissionRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x32
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.Excused {
+		i--
+		if m.Excused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.TimedOut != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimedOut))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.WastedAnswers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WastedAnswers))
@@ -1811,6 +1835,22 @@ func (m *RetryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StandsBackUntilUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StandsBackUntilUs))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf8
+	}
+	if len(m.Yielded) > 0 {
+		i -= len(m.Yielded)
+		copy(dAtA[i:], m.Yielded)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Yielded)))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf2
 	}
 	if len(m.Resource) > 0 {
 		i -= len(m.Resource)
@@ -3563,11 +3603,15 @@ func (m *AttemptRow) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.RefusalDigests) > 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RefusalDigests)*8)) + len(m.RefusalDigests)*8
-	}
 	if m.RepeatsInPlace {
 		n += 3
+	}
+	l = len(m.Yielded)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StandsBackUntilUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StandsBackUntilUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3673,6 +3717,12 @@ func (m *SubmissionRow) SizeVT() (n int) {
 	}
 	if m.WastedAnswers != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WastedAnswers))
+	}
+	if m.TimedOut != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimedOut))
+	}
+	if m.Excused {
+		n += 3
 	}
 	if m.Compensated != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Compensated))
@@ -4078,6 +4128,13 @@ func (m *RetryState) SizeVT() (n int) {
 	l = len(m.Resource)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Yielded)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StandsBackUntilUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StandsBackUntilUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6095,58 +6152,6 @@ func (m *AttemptRow) UnmarshalVT(dAtA []byte) error {
 			m.RefusedBefore = append(m.RefusedBefore, make([]byte, postIndex-iNdEx))
 			copy(m.RefusedBefore[len(m.RefusedBefore)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 412:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.RefusalDigests = append(m.RefusalDigests, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.RefusalDigests) == 0 {
-					m.RefusalDigests = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.RefusalDigests = append(m.RefusalDigests, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field RefusalDigests", wireType)
-			}
 		case 413:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsInPlace", wireType)
@@ -6167,6 +6172,57 @@ func (m *AttemptRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RepeatsInPlace = bool(v != 0)
+		case 430:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Yielded", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Yielded = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 431:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandsBackUntilUs", wireType)
+			}
+			m.StandsBackUntilUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StandsBackUntilUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6851,6 +6907,45 @@ func (m *SubmissionRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimedOut", wireType)
+			}
+			m.TimedOut = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimedOut |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 431:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Excused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Excused = bool(v != 0)
 		case 810:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Compensated", wireType)
@@ -9213,6 +9308,57 @@ func (m *RetryState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Resource = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 430:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Yielded", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Yielded = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 431:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandsBackUntilUs", wireType)
+			}
+			m.StandsBackUntilUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StandsBackUntilUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
