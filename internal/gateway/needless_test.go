@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
