@@ -74,11 +74,11 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 
 // begin claims an attempt's scope, and tells its gateway what the attempt has done elsewhere.
 func (m *Machine) begin(t *attempts.Attempt, begin *wire.Begin) *wire.Reply {
-		m.claims.ClaimScope(t, begin.Scope)
-		return m.withWhatWasKept(t, &wire.Reply{
-			PendingCalls: briefPendingCalls(t), Undoing: t.Undoing > 0, WorkflowName: m.submittedName(t.Id),
-			ApprovalRequest: m.approvals.Request(t).GetAsk().GetDigest(), ClockUs: m.log.ClockUs,
-		})
+	m.claims.ClaimScope(t, begin.Scope)
+	return m.withWhatWasKept(t, &wire.Reply{
+		PendingCalls: briefPendingCalls(t), Undoing: t.Undoing > 0, WorkflowName: m.submittedName(t.Id),
+		ApprovalRequest: m.approvals.Request(t).GetAsk().GetDigest(), ClockUs: m.log.ClockUs,
+	})
 }
 
 // begun notes where an attempt was begun. A caller that repeats its Begin on another gateway, with the
