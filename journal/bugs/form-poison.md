@@ -24,3 +24,4 @@ A call with such a form is refused. It can use shorter names, or several calls.
 ## The attempt to break it
 
 The fix was read, and `TestAFormIsBoundedAtTheCall` was seen to fail without it. The same arguments were then run against a schema that refuses them, and multiplied the error instead, which is [many-faults](many-faults.md).
+Long lists, odd names and odd numbers were run later, and no form was larger than it had been reckoned (`TestAFormIsNoLargerThanItWasReckoned`). Values that are nested too deep are refused before their size is reckoned.

@@ -23,4 +23,5 @@ One more read, with no system call, for each request over TLS.
 
 ## The attempt to break it
 
-It was read, and not run with new cases. A whole spare record is seen, and any other outcome of the look drops the connection. The original case is unchanged.
+It was broken, and that was run. If only a part of the spare answer's record came with the real answer, TLS kept that part to itself, and the load of `b` again got the value of `a`.
+The driver now follows the bounds of the records under TLS, and drops a connection that has stopped within one (`TestAPartOfASpareAnswerOverTLSEndsItsConnection`). The original case is unchanged.

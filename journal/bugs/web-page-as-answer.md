@@ -25,3 +25,4 @@ A service that answers a plain `OK` labelled as HTML must now declare `done.cont
 ## The attempt to break it
 
 The fix was read for each kind of request and each framing, and nothing was found. The added test was seen to fail with the fix taken out. The original cases are unchanged.
+A page that is cut after each of its bytes was run later, and never counted as done (`TestAnAnswerThatIsCutAnywhereIsNotMisread`).

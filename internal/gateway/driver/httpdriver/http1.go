@@ -162,7 +162,8 @@ func (t *http1) dial(ctx context.Context, deadline time.Time) (*connection, erro
 	c := &connection{conn: tcp, tcp: tcp, budget: t.pools.Budget}
 	err = tcp.SetDeadline(deadline)
 	if err == nil && t.tls != nil {
-		secure := tls.Client(tcp, t.tls)
+		c.records = &tlsRecords{Conn: tcp}
+		secure := tls.Client(c.records, t.tls)
 		c.conn, err = secure, secure.HandshakeContext(ctx)
 	}
 	if err != nil {
@@ -220,7 +221,8 @@ func (t *http1) close() {
 // at once. The large one that headers may need is borrowed when bytes arrive.
 type connection struct {
 	conn      net.Conn
-	tcp       net.Conn // under conn, or the same
+	tcp       net.Conn    // under conn, or the same
+	records   *tlsRecords // between the two, or nil
 	budget    *socket.Budget
 	closed    atomic.Bool
 	idleSince time.Time
@@ -255,7 +257,7 @@ func (c *connection) hasBuffered() bool {
 		return true
 	}
 	n, err := c.conn.Read(c.first[:1])
-	return n > 0 || !errors.Is(err, os.ErrDeadlineExceeded)
+	return n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || c.records.withinRecord()
 }
 
 func (c *connection) exchange(r *request, maxBody int) (got response, reusable bool, err error) {
