@@ -23,4 +23,5 @@ A run with over 4,096 secrets shows no values.
 
 ## The attempt to break it
 
-The fix was read, and its tests were run. Thousands of secrets that overlap can still take seconds of the goroutine that records details, but no more memory, and no workflow waits for it.
+A thousand secrets that overlap were run. They took no more memory, but 23 s of the one goroutine that records all workflows' details, whose queue would have overflowed meanwhile.
+The bytes that are compared are now bounded, and a run beyond that bound is withheld whole (`TestARunWhoseSecretsTakeTooLongToFindIsWithheld`).

@@ -189,3 +189,18 @@ func TestAnEffectShowsOnlyWhatItsRunShows(t *testing.T) {
 		t.Errorf("got %v", h)
 	}
 }
+
+// Each secret matches at each byte of half a megabyte. All other workflows' details would wait for that, and be dropped.
+func TestARunWhoseSecretsTakeTooLongToFindIsWithheld(t *testing.T) {
+	var secrets []string
+	for n := range 1000 {
+		secrets = append(secrets, strings.Repeat("a", leastSecretBytes+n))
+	}
+	arguments := slices.Repeat([]string{`"` + strings.Repeat("a", 16_000) + `"`}, 30)
+	run := recorded(t, `{"pin":["`+strings.Join(secrets, `","`)+`"]}`, nil, arguments...)
+	for _, c := range run.Calls {
+		if c.ArgumentsJson != withheldValue {
+			t.Fatalf("got %.100s", c.ArgumentsJson)
+		}
+	}
+}

@@ -30,6 +30,8 @@ const (
 	// These bound the work of redacting one detail. One that is beyond any of them is withheld whole.
 	maxSecrets, maxSecretBytes = 4096, 1 << 20
 	maxLeftOutBytes            = 4 << 20
+	// maxCompared bounds the bytes that are compared with secrets. One goroutine redacts the details of all workflows.
+	maxCompared = 256 << 20
 	// maxEmbedding is how deep JSON may lie within strings of JSON. Encoding it again doubles its escapes at each level.
 	maxEmbedding = 4
 )
@@ -153,6 +155,9 @@ func (f *fields) redact(settings catalog.History) {
 			*text = r.hideCutEnd(*text)
 		}
 	}
+	if r.compared > maxCompared {
+		f.withhold()
+	}
 }
 
 // withhold is for fields that may quote secrets which are not known.
@@ -174,6 +179,7 @@ type redactor struct {
 	secrets     []string
 	noted       map[string]bool
 	secretBytes int
+	compared    int  // beyond maxCompared, some secrets may not have been hidden
 	overwhelmed bool // some secrets may not have been noted
 }
 
@@ -241,7 +247,10 @@ func (r *redactor) hideText(text string) string {
 		}
 	}
 	for _, secret := range r.secrets {
-		for from := 0; len(text)-from >= len(secret); {
+		if !r.mayCompare(len(text)) {
+			break
+		}
+		for from := 0; len(text)-from >= len(secret) && r.mayCompare(len(secret)); {
 			i := strings.Index(text[from:], secret)
 			if i < 0 {
 				break
@@ -267,6 +276,12 @@ func (r *redactor) hideText(text string) string {
 	return hidden.String()
 }
 
+func (r *redactor) mayCompare(bytes int) bool {
+	const least = 8 // for the step itself
+	r.compared = min(r.compared+least+bytes, maxCompared+1)
+	return r.compared <= maxCompared
+}
+
 // hideCutEnd hides an end of a text that may be the start of something secret, such as 15 digits of a card's 16.
 func (r *redactor) hideCutEnd(text string) string {
 	start := len(text)
@@ -276,7 +291,7 @@ func (r *redactor) hideCutEnd(text string) string {
 		}
 	}
 	for _, secret := range r.secrets {
-		for i := max(len(text)-len(secret), 0); i < start && i+leastSecretBytes <= len(text); i++ {
+		for i := max(len(text)-len(secret), 0); i < start && i+leastSecretBytes <= len(text) && r.mayCompare(len(text)-i); i++ {
 			if strings.HasPrefix(secret, text[i:]) {
 				start = i
 			}
