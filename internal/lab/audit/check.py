@@ -216,13 +216,31 @@ class Check:
         for e in self.of["effect"]:
             if e["tool"] in REVERSIBLE and self.runs[owner(e["args"]["memo"])] <= 1:
                 made[owner(e["args"]["memo"])].append(e)
-        for attempt, effects in made.items():
-            times = [self.undone[e["id"]][0] for e in effects if e["id"] in self.undone]
-            if attempt in self.winner:
-                self.expect("no effect repeated on resume", not times, attempt, self.heard.get(attempt))
-            elif len(times) > 1:
-                order = sorted((e for e in effects if e["id"] in self.undone), key=lambda e: self.undone[e["id"]][0])
-                self.expect("newest first", self.newest_first(attempt, order, effects), attempt, times)
+        for attempt, rounds in ((attempt, self.rounds(attempt, effects)) for attempt, effects in made.items()):
+            for effects in rounds:
+                times = [self.undone[e["id"]][0] for e in effects if e["id"] in self.undone]
+                if attempt in self.winner and effects is rounds[-1]:
+                    self.expect("no effect repeated on resume", not times, attempt, self.heard.get(attempt))
+                elif len(times) > 1:
+                    order = sorted((e for e in effects if e["id"] in self.undone), key=lambda e: self.undone[e["id"]][0])
+                    self.expect("newest first", self.newest_first(attempt, order, effects), attempt, times)
+
+    def rounds(self, attempt, effects):
+        """An attempt that waits for approval may yield all its calls, which its gateway makes again after the yes, from the
+        first and within the same run. So each yes to the attempt's own request may begin one more round of its effects."""
+        digests = {e["digest"] for e in self.of["approval_request"] if name(e) == attempt}
+        yeses = [e["t"] for e in self.of["judge"] if e["kind"] == "APPROVE" and e["digest"] in digests]
+        sealed = min((e["t"] for e in self.of["seal"] if name(e) == attempt), default=math.inf) if yeses else math.inf
+        rounds = [effects[:1]]
+        for e in effects[1:]:
+            last = rounds[-1]
+            again = (content(e["tool"], e["args"]) == content(last[0]["tool"], last[0]["args"])
+                     and any(last[-1]["t"] < yes < e["t"] for yes in yeses)
+                     and all(old["id"] in self.undone and self.undone[old["id"]][0] > sealed for old in last))
+            if again:
+                rounds.append([])
+            rounds[-1].append(e)
+        return rounds
 
     def newest_first(self, attempt, order, effects):
         """A sealed run's stale tally is read again, after an undo of what the run then did to that key. So for each
