@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"sync"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -90,6 +92,7 @@ func (o *oddCaller) callMethods(ctx context.Context, service string) {
 		if o.count(fmt.Sprint(method.Name(), " succeeded: ", err == nil)); strings.Contains(fmt.Sprint(err, response.Interface()), survivedPanic) {
 			o.t.Errorf("%s %v: %v", method.Name(), request.Interface(), err)
 		}
+		o.checkShown(response.Interface(), err)
 		o.remember(response)
 	}
 }
@@ -109,7 +112,10 @@ func (o *oddCaller) invoke(ctx context.Context, method protoreflect.MethodDescri
 		return err
 	}
 	defer answer.Body.Close()
-	text, _ := io.ReadAll(answer.Body)
+	text, err := io.ReadAll(answer.Body)
+	if err == nil && !(json.Valid(text) && utf8.Valid(text)) {
+		o.t.Errorf("%s %v is answered %q", method.Name(), request, text)
+	}
 	if answer.StatusCode != http.StatusOK {
 		return fmt.Errorf("%s", text)
 	}
@@ -129,7 +135,9 @@ func (o *oddCaller) useStream(ctx context.Context) {
 		if heartbeat := request.GetHeartbeat(); heartbeat != nil {
 			heartbeat.Cluster = "" // or the gateway hangs up
 		}
-		o.remember(o.ask(request, 30).ProtoReflect())
+		response := o.ask(request, 30)
+		o.checkShown(response, nil)
+		o.remember(response.ProtoReflect())
 		if oneIn(o.r, 10) {
 			o.declareAndCall()
 		}

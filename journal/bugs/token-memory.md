@@ -22,4 +22,4 @@ A gateway with enough memory refuses nothing that it took before.
 ## Cost
 
 An attempt that has begun can now be aborted for want of room, where its whole gateway would soon have been killed. Each call of a token takes a lock and two atomic additions.
-The bounds are for each token, so several that are all at theirs can still exceed a gateway's memory. Without tokens nothing is counted, since any caller may then change the configuration too.
+The replicas have a like fault, which is [paused-memory](paused-memory.md). The bounds are for each token, so several that are all at theirs can still exceed a gateway's memory. Without tokens nothing is counted, since any caller may then change the configuration too.
