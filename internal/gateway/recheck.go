@@ -123,6 +123,9 @@ func (t *Attempt) readStands(ctx context.Context, c *Call) (bool, error) {
 		return false, nil
 	}
 	second, err := t.readAgain(ctx, c)
+	if err == nil && t.gateway.atLevel(3) {
+		return sameResult(first.result, second), nil // a workflow may act on a refusal's reason too
+	}
 	return err == nil && second.Kind == first.result.Kind && bytes.Equal(second.Value, first.result.Value), err
 }
 

@@ -122,7 +122,7 @@ func (t *Attempt) readInPlace(ctx context.Context, c *Call) (result *wire.Result
 	if result, err = t.readAgain(ctx, c); err != nil {
 		return nil, nil, err
 	}
-	sum := sha256.Sum256(fmt.Appendf(nil, "%v %d %d %s", effects, result.Kind, result.Status, result.Value))
+	sum := sha256.Sum256(fmt.Appendf(nil, "%v %d %d %q %s", effects, result.Kind, result.Status, result.Reason, result.Value))
 	return result, sum[:], nil
 }
 
@@ -246,6 +246,10 @@ func (t *Attempt) readDigest(ctx context.Context, c *Call) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	digest := sha256.Sum256(slices.Concat(c.digest[:], []byte{byte(result.Kind)}, result.Value))
+	told := slices.Concat(c.digest[:], []byte{byte(result.Kind)}, result.Value)
+	if result.Kind != wire.Result_DONE && t.gateway.atLevel(3) {
+		told = fmt.Appendf(told, "\x00%d %s", result.Status, result.Reason) // no JSON has a zero byte
+	}
+	digest := sha256.Sum256(told)
 	return digest[:], nil
 }
