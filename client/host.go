@@ -42,6 +42,7 @@ type host struct {
 
 	mu       sync.Mutex
 	refusal  error           // of the last registration
+	answered *stream         // on which that was answered, while the functions are offered
 	busy     map[*stream]int // invocations that are running, or whose results are unacknowledged
 	lastBusy time.Time
 }
@@ -63,6 +64,9 @@ func (h *host) start(ctx context.Context) (*api.Welcome, error) {
 		if err := resp.GetError(); err != nil {
 			return nil, err
 		}
+		h.mu.Lock()
+		h.answered = s
+		h.mu.Unlock()
 		var life context.Context
 		life, h.stopOffering = context.WithCancel(h.client.ctx)
 		h.offering.Go(func() { h.keepOffering(life, s) })
@@ -75,6 +79,9 @@ func (h *host) keepOffering(life context.Context, s *stream) {
 	for {
 		next, err := h.client.awaitStream(life, s)
 		if err != nil {
+			h.mu.Lock()
+			h.answered = nil
+			h.mu.Unlock()
 			h.register(h.client.ctx, s, &api.Register{})
 			return
 		}
@@ -91,7 +98,7 @@ func (h *host) registerAgain(life context.Context, s *stream) (refused bool) {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.refusal = nil
+	h.refusal, h.answered = nil, s
 	if err := resp.GetError(); err != nil {
 		h.refusal = err
 		h.client.config.Logger.Error("the worker no longer offers its functions", "worker", h.client.config.Name, "reason", err)
@@ -103,6 +110,14 @@ func (h *host) refused() error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.refusal
+}
+
+// isRegistering reports whether the cluster has yet to say, on the present stream, if it still accepts the functions.
+func (h *host) isRegistering() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	s := h.answered
+	return s != nil && (s != h.client.link.Load().stream || s.ctx.Err() != nil)
 }
 
 func (h *host) register(ctx context.Context, s *stream, r *api.Register) *api.Response {

@@ -19,7 +19,8 @@ import (
 const (
 	defaultSlots = 100
 	// handBackFor bounds the time for which a Server that stops tries to hand its workflows back.
-	handBackFor = 2 * time.Second
+	handBackFor      = 2 * time.Second
+	registrationPoll = 10 * time.Millisecond
 )
 
 // Handler runs one submitted workflow, by giving w to [Run] and returning its error. It may set w.Scope, w.Timeout
@@ -116,6 +117,11 @@ func (s *Server) outdated() bool {
 	return h != nil && h.refused() != nil
 }
 
+func (s *Server) isRegistering() bool {
+	h := s.client.host.Load()
+	return h != nil && h.isRegistering()
+}
+
 func (s *Server) take(ctx context.Context, slots int) ([]*api.Assignment, error) {
 	for {
 		resp, err := s.client.ask(ctx, func() *api.Request {
@@ -150,6 +156,13 @@ func (s *Server) run(given *api.Assignment) {
 		failure = ErrStopping
 		return
 	}
+	// A worker may wake after a function's contract has changed, and its calls would then fail for good.
+	for s.isRegistering() && !s.outdated() {
+		if !sleep(s.ctx, registrationPoll) {
+			failure = ErrStopping
+			return
+		}
+	}
 	if s.outdated() {
 		failure = errOutdated
 		return
@@ -168,6 +181,9 @@ func (s *Server) release(a *assignment, failure error) {
 		}
 	}
 	r := a.release(failure)
+	if r.Kind == api.Release_FAIL && s.isRegistering() {
+		r.Kind = api.Release_RETRY // the cluster may be about to refuse the functions
+	}
 	for {
 		_, err := s.client.ask(s.releasing, func() *api.Request { return &api.Request{Body: &api.Request_Release{Release: r}} })
 		if _, retryable := Retryable(err); !retryable && err != nil && r.Kind == api.Release_PAUSE {

@@ -10,6 +10,26 @@ import (
 )
 
 func TestAWorkerWhoseFunctionsAreRefusedHandsWorkflowsBackAndTakesNoMore(t *testing.T) {
+	playARefusedWorker(t, func(_ *script, refuse, assign func()) {
+		refuse()
+		time.Sleep(time.Millisecond)
+		assign()
+	})
+}
+
+func TestAWorkerRunsNoWorkflowBeforeItsFunctionsAreAccepted(t *testing.T) {
+	playARefusedWorker(t, func(s *script, refuse, assign func()) {
+		assign()
+		if next := <-s.requests; next.GetTake() == nil {
+			s.Fatalf("got %v, want only the next Take", next.Request)
+		}
+		time.Sleep(time.Second)
+		refuse()
+	})
+}
+
+// playARefusedWorker has a worker reconnect, and expects nothing more of it than that it hands a workflow back.
+func playARefusedWorker(t *testing.T, answer func(s *script, refuse, assign func())) {
 	play(t, func(s *script) {
 		s.client.Close()
 		var app client.App
@@ -29,9 +49,10 @@ func TestAWorkerWhoseFunctionsAreRefusedHandsWorkflowsBackAndTakesNoMore(t *test
 		if register.GetTake() != nil {
 			register, take = take, register
 		}
-		register.reply(`error{code:INVALID message:"a live worker has another contract"}`)
-		time.Sleep(time.Millisecond)
-		take.reply(`assignments{assignments{workflow:"w" name:"quote" grant:1}}`)
+		answer(s,
+			func() { register.reply(`error{code:INVALID message:"a live worker has another contract"}`) },
+			func() { take.reply(`assignments{assignments{workflow:"w" name:"quote" grant:1}}`) },
+		)
 		release := <-s.requests
 		if r := release.GetRelease(); r == nil || r.Kind != api.Release_RETRY {
 			s.Fatalf("got %v, want the workflow to be handed back", release.Request)
