@@ -1910,7 +1910,8 @@ type Register struct {
 	// How many held calls, or undos, of each function the worker will run at once. As many again may come from other
 	// workers' calls. Its own workflows' reads and reversible calls are not limited.
 	Slots         uint32 `protobuf:"varint,2,opt,name=slots,proto3" json:"slots,omitempty"`
-	First         bool   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"` // the worker has just started, so its descriptions replace the cluster's
+	First         bool   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`         // the worker has just started, so its descriptions replace the cluster's
+	Completes     bool   `protobuf:"varint,4,opt,name=completes,proto3" json:"completes,omitempty"` // its functions may have defaults, and it answers Invocation.complete
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1962,6 +1963,13 @@ func (x *Register) GetSlots() uint32 {
 func (x *Register) GetFirst() bool {
 	if x != nil {
 		return x.First
+	}
+	return false
+}
+
+func (x *Register) GetCompletes() bool {
+	if x != nil {
+		return x.Completes
 	}
 	return false
 }
@@ -2297,6 +2305,9 @@ type Invocation struct {
 	ResultJson    string                 `protobuf:"bytes,6,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"` // this. It is empty if the result was lost
 	Workflow      string                 `protobuf:"bytes,7,opt,name=workflow,proto3" json:"workflow,omitempty"`                       // the cluster's id of the workflow that made the call. Empty for a read
 	Ticket        []byte                 `protobuf:"bytes,8,opt,name=ticket,proto3" json:"ticket,omitempty"`                           // opaque; empty for a read
+	// Run nothing, and return the arguments with their defaults filled in, or null if they have them all.
+	// It is asked only of a worker that has registered with completes.
+	Complete      bool `protobuf:"varint,9,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2387,6 +2398,13 @@ func (x *Invocation) GetTicket() []byte {
 	return nil
 }
 
+func (x *Invocation) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
 // Return says how an Invocation ended. If it has a ticket and its stream ends before the answer, send it again on the
 // next stream, with the invocation 0. That settles a call which would otherwise be in doubt.
 type Return struct {
@@ -2395,6 +2413,7 @@ type Return struct {
 	Ticket     []byte                 `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Kind       Return_Kind            `protobuf:"varint,3,opt,name=kind,proto3,enum=sluice.v1.Return_Kind" json:"kind,omitempty"`
 	// The result, or the data of a refusal. It is empty with DONE if the result could not be made JSON.
+	// It is made compact, except that "null " keeps its space. That is JavaScript's undefined, and null to any other language.
 	ValueJson string `protobuf:"bytes,4,opt,name=value_json,json=valueJson,proto3" json:"value_json,omitempty"`
 	// The reason for any other kind. With DONE it says why the result is of no use to the workflow: a value is then only for the undo.
 	Message       string `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
@@ -8773,11 +8792,12 @@ const file_api_sluice_proto_rawDesc = "" +
 	"backlogged\x18\x04 \x01(\bR\n" +
 	"backlogged\x12\x12\n" +
 	"\x04busy\x18\x05 \x01(\bR\x04busy\x12\x19\n" +
-	"\acluster\x18\xf0\x01 \x01(\tR\acluster\"r\n" +
+	"\acluster\x18\xf0\x01 \x01(\tR\acluster\"\x90\x01\n" +
 	"\bRegister\x12:\n" +
 	"\fdeclarations\x18\x01 \x03(\v2\x16.sluice.v1.DeclarationR\fdeclarations\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\rR\x05slots\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\bR\x05first\"\x8b\x01\n" +
+	"\x05first\x18\x03 \x01(\bR\x05first\x12\x1c\n" +
+	"\tcompletes\x18\x04 \x01(\bR\tcompletes\"\x8b\x01\n" +
 	"\vDeclaration\x120\n" +
 	"\x04tool\x18\x01 \x01(\v2\x1a.sluice.v1.ToolDeclarationH\x00R\x04tool\x12B\n" +
 	"\n" +
@@ -8812,7 +8832,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\fno_resources\x18\r \x01(\bR\vnoResources\x12#\n" +
 	"\rnever_refuses\x18\x0e \x01(\bR\fneverRefuses\x12\x1d\n" +
 	"\n" +
-	"may_refuse\x18\x0f \x01(\bR\tmayRefuse\"\xd2\x01\n" +
+	"may_refuse\x18\x0f \x01(\bR\tmayRefuse\"\xee\x01\n" +
 	"\n" +
 	"Invocation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -8823,7 +8843,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\vresult_json\x18\x06 \x01(\tR\n" +
 	"resultJson\x12\x1a\n" +
 	"\bworkflow\x18\a \x01(\tR\bworkflow\x12\x16\n" +
-	"\x06ticket\x18\b \x01(\fR\x06ticket\"\x80\x02\n" +
+	"\x06ticket\x18\b \x01(\fR\x06ticket\x12\x1a\n" +
+	"\bcomplete\x18\t \x01(\bR\bcomplete\"\x80\x02\n" +
 	"\x06Return\x12\x1e\n" +
 	"\n" +
 	"invocation\x18\x01 \x01(\x04R\n" +

@@ -97,6 +97,8 @@ type Service struct {
 	function             string   // of a hosted service: its name without its version
 	refusal              refusal  // of its buffered writes
 	declaresDedupe       bool
+
+	optional optionalArguments // of a hosted function
 }
 
 // The kinds of service.
@@ -193,6 +195,8 @@ type Tool struct {
 	Decides bool
 	// Rechecked says that a read is made again in its workflow's SQL transaction, and must get the same answer.
 	Rechecked bool
+	// Completes says that it is the tool of a Call.Completion.
+	Completes bool
 	// Retired says that workflows may no longer call it, though what is owed is delivered and undone.
 	Retired bool
 	// Approval is how long a run that uses it may wait for a person's yes, or 0 if it needs none.

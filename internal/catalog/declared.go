@@ -187,7 +187,7 @@ func parseHosted(d Declared, t *table) *Service {
 	defer t.finish()
 	contract := d.Contract()
 	service := &Service{
-		Name: d.Service(), Driver: DriverWorker, function: d.Function,
+		Name: d.Service(), Driver: DriverWorker, function: d.Function, optional: optionalArgumentsOf(d.contract["schema"]),
 		Contract: contract, Definition: contract, terms: contract,
 		Concurrency: 1_000_000, MaxBacklog: 5_000_000, MaxAnswer: MaxHostedAnswer,
 		RetryTimeout: 30 * time.Second, RetryFor: 30 * time.Minute, ClockError: time.Second,

@@ -18,6 +18,7 @@ type Call struct {
 	*catalog.Call            // nil if it is invalid
 	invalid       *api.Error // and why
 	reversible    *catalog.Call
+	completed     []byte // the reversible call's arguments with its function's defaults, once a worker has been asked
 	index         int
 	version       uint64 // of the catalog that it is bound to
 	asked         struct{ tool, arguments string }
@@ -174,7 +175,7 @@ func (c *Call) abridge(maxArguments int) {
 }
 
 func (t *Attempt) bind(c *Call, tools *catalog.Catalog) {
-	c.version, c.reversible = tools.Version, nil
+	c.version, c.reversible, c.completed = tools.Version, nil, nil
 	if c.abridged {
 		return
 	}

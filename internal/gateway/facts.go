@@ -210,6 +210,9 @@ func (t *Attempt) confirmOpaqueRead(ctx context.Context, c *Call) error {
 
 // logCall logs a reversible call, and then makes it.
 func (t *Attempt) logCall(ctx context.Context, c *Call) error {
+	if completion := t.completionOf(c); completion != nil {
+		return t.fillDefaults(ctx, c, completion)
+	}
 	name, err := t.makeRoom(ctx, c)
 	if err != nil {
 		return err
@@ -311,7 +314,11 @@ func newPendingCall(c *Call, name callName) *wire.PendingCall {
 	call := c.reversible
 	p := &wire.PendingCall{Name: name[:], Service: call.Tool.Service.Name, Resources: call.Resources}
 	p.ConfigurationVersion = c.version
-	p.Payload = encode(&wire.Payload{Tool: call.Tool.Name, Arguments: call.Arguments})
+	payload := &wire.Payload{Tool: call.Tool.Name, Arguments: call.Arguments}
+	if c.completed != nil {
+		payload.Arguments = c.completed
+	}
+	p.Payload = encode(payload)
 	if call.Op != nil {
 		p.Account, p.Delta, p.Floor, p.Ceiling = true, call.Op.Delta, call.Op.Min, call.Op.Max
 		p.SharesWithOpposites = call.Tool.Records.HasNoHiddenBounds()

@@ -23,4 +23,4 @@ Such a workflow needs a worker after the yes, and one more run. If its effects c
 
 ## The attempt to break it
 
-An async Python workflow, and a TypeScript one that registers its hook inside a step, were run through an approval. Each called its hook once. Text that a program's own step streams is retracted and not sent again, because the run after the yes reuses the step. The guide now says so, and the behaviour is unchanged. Restarts and changes of leader were not tried.
+An async Python workflow, and a TypeScript one that registers its hook inside a step, were run through an approval. Each called its hook once. Text that a program's own step streamed was retracted and not sent again: see [stream-opened-in-a-step](stream-opened-in-a-step.md). Restarts and changes of leader were not tried.

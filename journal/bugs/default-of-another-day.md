@@ -1,23 +1,27 @@
-# default-of-another-day: an undo gets another default than its call, if the caller did not have the function
+# default-of-another-day: an undo got another default than its call, if the caller did not have the function
 
 ## How it showed
 
-**Open.** It is what remains of [undo-gets-another-default](undo-gets-another-default.md). A caller that does not have a reversible function, such as an MCP client, leaves out an argument that has a default. The default changes before the undo runs, which then releases another hold. In TypeScript that can be today's date. In Python and TypeScript it can be a fixed default that a new release has changed.
+It is what remained of [undo-gets-another-default](undo-gets-another-default.md). A caller that does not have a reversible function, such as an MCP client, left out an argument that has a default. The default changed before the undo ran, which then released another hold. In TypeScript that could be today's date. In Python and TypeScript it could be a fixed default that a new release had changed.
 
 ## Cause
 
-The cluster logs the arguments as the caller gave them, and each invocation fills in the defaults anew.
+The cluster logged the arguments as the caller gave them, and each invocation filled in the defaults anew.
 
 ## Fix
 
-Refusing such calls was tried, and goes part of the way. Python refuses a call that needs a `default_factory`, other than a class or an empty container. TypeScript refuses one whose default is no longer what it was when the function was declared. But a Standard Schema does not say whether a default is fixed, and refusing every default would refuse calls that have always been safe.
+From level 3 the gateway has a worker fill in the defaults before it logs the call ([F5](../../docs/protocol.md)). Every run of the call, and its undo, is then given the logged arguments. The log's rules and rows are unchanged. Only a worker that has registered with `completes` is asked, since an older one would run the function. Go has no defaults.
 
-A whole fix exists, and has not been built: the worker returns the completed arguments with its result, and the log keeps them for the undo. Until then the safe way is for such a caller to give the argument, or for the function to return it, since the undo is given the result.
+Logging the arguments with the result would not have been enough. A keyed call may act in one run, and return from another that has the next day's default.
+
+TypeScript no longer refuses a default that differs from the declared one. Both workers still refuse a default that was not filled in and may vary, as at level 2, or if no JSON stands for it. TypeScript also refuses one that follows a `transform`, and names the way round. In Python a parameter's fixed default that JSON would change, such as a connection, is a part of the function's code, and is not logged.
 
 ## Tests
 
-`TestDefaultOfAnotherDay` in internal/lab/repro, which is expected to fail.
+`TestDefaultOfAnotherDay` in internal/lab/repro; the tests of defaults in sdk/python/tests/test_values.py and sdk/typescript/test/records.test.ts, which include a call that is run twice; internal/catalog/defaults_test.go; and `TestAWorkerThatCannotFillInDefaultsIsNotAsked` in internal/gateway/driver/workerdriver.
+
+Two tests in each SDK expected such a caller to be refused. They now require that its call runs, and that the undo gets the same values.
 
 ## Cost
 
-None.
+A reversible call takes one more round trip to a worker if it leaves out an optional argument, or if its schema has an optional member at any depth. The API has two new fields.

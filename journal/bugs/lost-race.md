@@ -15,16 +15,18 @@ The language tells the SDK nothing when a race is lost. These two executions mak
 
 None is possible in general. Refusing changes that overlap would not do: the first charge may be answered between the time-out and the second, so that nothing overlaps, and it would refuse every `gather` and `Promise.all` of two changes.
 
+TypeScript does catch the commonest form, `Promise.race([charge(card), timer])`, also through a helper such as `withTimeout`. A call's promise sees that `Promise.race` or `Promise.any` is what subscribes to it, and learns whether it won from whether the race looks at its value. A change that has lost, and that nothing else awaits, aborts the attempt. Execution 2 awaits it, and commits. This does not see a call behind an `async` function or a `then`. Python's tasks do not show whether a result was read, and Go's `select` shows nothing.
+
 Every documented way to limit a call's time cancels the call, and so aborts the attempt. The one that did not is fixed in [timeout-around-thread](timeout-around-thread.md). A repeat with the same arguments aborts too.
 
 ## Tests
 
-`TestLostRace` in internal/lab/repro, which is expected to fail.
+`TestLostRace` in internal/lab/repro, which is expected to fail. `TestAChangeThatIsRacedDirectlyDoesNotCommitWithItsReplacement` there, and a test in `records.test.ts`, show the form that is caught.
 
 ## Cost
 
-None.
+In TypeScript, awaiting a change takes up to two stack traces, of two frames each.
 
 ## The attempt to break it
 
-The proof was read, and holds. Two more rules were considered. Looking for `Promise.race` on the stack misses a call inside any async function, and the second execution may race a timer too. Refusing a change while an earlier one of the same tool is unanswered misses one that is answered first, and refuses an agent's parallel calls.
+The proof was read, and holds. Refusing a change while an earlier one of the same tool is unanswered misses one that is answered first, and refuses an agent's parallel calls.

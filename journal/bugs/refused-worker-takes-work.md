@@ -22,4 +22,5 @@ While every worker that offers a name is refused, its submissions wait.
 
 ## The attempt to break it
 
-This was only read, in all three SDKs. Each hands back a workflow that arrives or fails while its functions are refused. Nothing was found.
+The fix did not hold if submissions were waiting when the old worker woke. A refusal takes about a second, in which the worker failed 20 of 20 for good, in Python and in TypeScript. The first tests had waited for the refusal.
+In all three SDKs a workflow now starts only once the functions are accepted on the present stream, and one that fails before that is handed back. `TestAWorkerRunsNoWorkflowBeforeItsFunctionsAreAccepted`, in internal/lab/repro and in client, shows it.

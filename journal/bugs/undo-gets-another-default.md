@@ -24,4 +24,4 @@ A default that is made at random makes the call a new one in each repair, so the
 
 ## The attempt to break it
 
-A caller without the function could leave out a default such as today's date, on which two loads agree. Python now refuses that, and TypeScript does once the default has changed; a test of each was run. What remains is [default-of-another-day](default-of-another-day.md).
+A caller without the function could leave out a default such as today's date, on which two loads agree. That was run, and is fixed in [default-of-another-day](default-of-another-day.md).

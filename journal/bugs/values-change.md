@@ -12,7 +12,7 @@ The SDKs checked that a value's JSON loaded, and not that it loaded as the same 
 
 Each record, and each argument and result of an app's function or submitted workflow, is loaded again before it is sent, and compared part by part, classes included. A difference is an error that names the part. What the declared type itself makes of a value is allowed, such as 7 for "7" or a dataclass for a dict, and in a record only if a second trip changes nothing more. Go does this for records and functions, where it finds a struct in an interface. Python now dumps models by name.
 
-An irreversible function's result is exempt, since it is used only as JSON. In Python, an irreversible call whose argument does not load now fails at the call, and not after the commit. In TypeScript a result of `undefined` still arrives as `null`, since a function that returns nothing looks the same, and its type says so.
+An irreversible function's result is exempt, since it is used only as JSON. In Python, an irreversible call whose argument does not load now fails at the call, and not after the commit. For a result of `undefined`, see [undefined-becomes-null](undefined-becomes-null.md).
 
 ## Tests
 
@@ -24,4 +24,4 @@ Each value is decoded once more, and a record twice. A tuple, a date or a datacl
 
 ## The attempt to break it
 
-Twenty-two ordinary pairs of a Python type and a value were written and read back, and none came back wrong. But a tuple for a `Sequence`, as in `tags: Sequence[str] = ()`, was refused, and a reversible function's refund was [lost to its result's type](refund-lost-to-a-type.md). Both are fixed, with tests. In TypeScript the input of an asynchronous schema is now compared too, and a result's type has `null` in the place of `undefined`, so the compiler finds code that expects otherwise.
+Twenty-two ordinary pairs of a Python type and a value were written and read back, and none came back wrong. But a tuple for a `Sequence`, as in `tags: Sequence[str] = ()`, was refused, and a reversible function's refund was [lost to its result's type](refund-lost-to-a-type.md). Both are fixed, with tests. In TypeScript the input of an asynchronous schema is now compared too.

@@ -59,6 +59,7 @@ func (st *stream) register(host *workerdriver.Host, r *api.Register) error {
 		host.Offer(nil, 0)
 		return nil
 	}
+	host.Completes(r.Completes)
 	// Another worker may replace a contract between its declaration and its offer. Then this one is the newcomer.
 	for {
 		if err := st.declare(r); err != nil {

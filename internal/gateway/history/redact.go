@@ -425,7 +425,7 @@ func asRecorded(logged *api.Outcome, runs []*api.HistoryRun) *api.Outcome {
 			result, message = cmp.Or(r.ResultJson, result), cmp.Or(r.Error.GetMessage(), message)
 		}
 	}
-	if o.ResultJson != "" && o.ResultJson != "null" {
+	if o.ResultJson != "" && strings.TrimSpace(o.ResultJson) != "null" {
 		o.ResultJson = result
 	}
 	if o.Error != nil {

@@ -145,9 +145,6 @@ func TestUnboundJob(t *testing.T) {
 }
 
 func TestDefaultOfAnotherDay(t *testing.T) {
-	if knownbug.Open(t, "default-of-another-day") {
-		return
-	}
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs undo_gets_the_next_days_default")
 }
 
@@ -158,10 +155,25 @@ func TestLostRace(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs call_that_lost_a_race_commits")
 }
 
-func TestFrozenToolSet(t *testing.T) {
-	if knownbug.Open(t, "frozen-tool-set") {
+func TestAChangeThatIsRacedDirectlyDoesNotCommitWithItsReplacement(t *testing.T) {
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs call_that_lost_a_race_is_never_awaited")
+}
+
+func TestStreamOfAReusedStep(t *testing.T) {
+	play(t,
+		"$SCRIPTS/run.sh $SLUICE py_steps.py step_streams_before_an_approval",
+		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs step_streams_before_an_approval",
+	)
+}
+
+func TestStreamOpenedInAStep(t *testing.T) {
+	if knownbug.Open(t, "stream-opened-in-a-step") {
 		return
 	}
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs step_opens_its_stream_before_an_approval")
+}
+
+func TestFrozenToolSet(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unadapted_agent_with_a_frozen_tool_set")
 }
 
@@ -193,6 +205,21 @@ func TestErrorForACommit(t *testing.T) {
 
 func TestMcpSaysStartOver(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py mcp_begins_an_id_that_an_sdk_committed")
+}
+
+func TestAWorkerRunsNoWorkflowBeforeItsFunctionsAreAccepted(t *testing.T) {
+	play(t,
+		"$SCRIPTS/run.sh $SLUICE py_functions.py worker_takes_work_before_it_is_refused",
+		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs worker_takes_work_before_it_is_refused",
+	)
+}
+
+func TestAnUnreadableResultIsStillACommit(t *testing.T) {
+	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py unreadable_result_of_a_commit")
+}
+
+func TestARefusalsReasonIsComparedWhenItsReadIsRepeated(t *testing.T) {
+	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py stale_reason_after_an_approval stale_reason_after_a_pause stale_reason_of_a_decline")
 }
 
 func TestRefusedWorkerTakesWork(t *testing.T) {

@@ -168,7 +168,7 @@ func committed(id string, epoch uint64, stored json.RawMessage, byAnother bool) 
 	} else {
 		r.made = made
 	}
-	if len(result) > 0 && string(result) != "null" {
+	if len(result) > 0 && strings.TrimSpace(string(result)) != "null" {
 		r.Message += " Its result: " + string(result)
 	}
 	return r
@@ -250,7 +250,7 @@ func (c call) told() string {
 		return fmt.Sprintf("was refused (%s)", c.reason())
 	case c.failed():
 		return fmt.Sprintf("failed (%s)", c.reason())
-	case c.tool.Tier != tierRead && c.value() == "null":
+	case c.tool.Tier != tierRead && strings.TrimSpace(c.value()) == "null":
 		return "was accepted"
 	}
 	return "returned " + c.value()

@@ -137,3 +137,24 @@ def test_steps_on_threads_side_by_side_are_paid_for_once(with_a_repair):
 
     first, second = with_a_repair(body)
     assert first == second
+
+
+class Screen(list):
+    def send(self, event):
+        self.clear() if isinstance(event, sluice.Retraction) else self.append(event)
+
+
+@pytest.mark.parametrize(("opened_before", "runs"), [(True, 1), (False, 2)])
+def test_a_repair_streams_a_steps_events_again(with_a_repair, opened_before, runs):
+    screen = Screen()
+
+    async def speak():
+        sluice.provisional(screen.send)(("ship", "it"))
+        return next(serial)
+
+    async def body(tx):
+        if opened_before:
+            sluice.provisional(screen.send)
+        return await tx.step("speak", None, speak)
+
+    assert (len(set(with_a_repair(body))), screen) == (runs, [("ship", "it")])

@@ -152,29 +152,65 @@ def test_an_undo_gets_the_defaults_of_its_call():
         with pytest.raises(ZeroDivisionError):
             app.run(lambda: (hold({}), 1 / 0))
         until(lambda: released)
-        with pytest.raises(sluice.RefusedError, match="no fixed default"):
-            app.client.run(lambda tx: tx.call(name, {"seat": {}}), id=name)
+        with pytest.raises(ZeroDivisionError):
+            app.client.run(lambda tx: (tx.call(name, {"seat": {}}), 1 / 0), id=name)
+        until(lambda: len(released) == 2)
     assert held == released
+
+
+today = [DAY]
 
 
 @dataclasses.dataclass
 class Stay:
-    day: datetime.date = dataclasses.field(default_factory=datetime.date.today)
+    day: datetime.date = dataclasses.field(default_factory=lambda: today[0])
     guests: list[str] = dataclasses.field(default_factory=list)
 
 
-def test_a_caller_without_the_function_cannot_leave_out_a_default_that_changes_slowly():
-    app, name = new_app(), unique()
+@pytest.mark.parametrize("is_async", [False, True])
+def test_each_run_of_a_call_and_its_undo_get_the_same_defaults_from_a_caller_without_the_function(is_async):
+    app, name, seen, today[0] = new_app(), unique(), [], DAY
 
-    @app.reversible(name=name, undo=lambda _, stays: None, dedupe="key", resources=[])
-    def hold(stays: list[Stay]) -> None:
-        pass
+    def hold(stays: list[Stay], nights: int = 1) -> None:
+        today[0] += datetime.timedelta(days=1)
+        seen.append((stays, nights))
+        if len(seen) == 1:
+            raise OSError("its answer was lost")
 
+    async def hold_async(stays: list[Stay], nights: int = 1) -> None:
+        hold(stays, nights)
+
+    def release(_, stays, nights):
+        seen.append((stays, nights))
+
+    app.reversible(name=name, undo=release, dedupe="key", resources=[])(hold_async if is_async else hold)
     with app:
-        with pytest.raises(sluice.RefusedError, match="no fixed default"):
-            app.client.run(lambda tx: tx.call(name, {"stays": [{}]}), id=unique())
-        app.client.run(lambda tx: tx.call(name, {"stays": [{"day": "2030-01-02"}]}), id=unique())
-        app.run(lambda: hold([{}]))
+        with pytest.raises(ZeroDivisionError):
+            app.client.run(lambda tx: (tx.call(name, {"stays": [{}]}), 1 / 0), id=unique())
+        until(lambda: len(seen) == 3)
+    assert seen == [([Stay(DAY)], 1)] * 3
+
+
+def test_the_undo_of_a_later_release_gets_the_default_of_its_call():
+    old, new, name, released = new_app(), new_app(), unique(), []
+    declare = {"name": name, "undo": lambda _, nights: released.append(nights), "dedupe": "key", "resources": []}
+    old.reversible(**declare)(lambda nights=1: None)
+    new.reversible(**declare)(lambda nights=2: None)
+
+    def workflow(tx):
+        tx.call(name, {})
+        old.stop()
+        new.start()
+        raise LookupError
+
+    with old, new_app() as caller:
+        try:
+            with pytest.raises(LookupError):
+                caller.client.run(workflow, id=unique())
+            until(lambda: released)
+        finally:
+            new.stop()
+    assert released == [1]
 
 
 def test_an_undo_is_given_plain_json_but_never_another_value():

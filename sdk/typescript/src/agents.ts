@@ -56,6 +56,8 @@ export class Agents {
   readonly unanswered = new Map<string, string>();
   /** Counts the turns that are being prepared, and have not asked their model yet. */
   turnsBegun = 0;
+  /** Stands for the settings with which an agent has been started, and has not come to a turn. Another start that does clears one. */
+  readonly starting = new Set<object>();
   readonly #turns: Turn[] = [];
   #unusableAnswer?: string;
   readonly #uses = new Map<string, ToolUse>(); // by id, the latest, since some models reuse ids
@@ -148,7 +150,8 @@ export class Agents {
   }
 
   #unfinished(): string | undefined {
-    const early = this.turnsBegun > 0 ? "it had not asked its model yet, or its stream was not read" : undefined;
+    const unasked = this.turnsBegun > 0 || this.starting.size > 0;
+    const early = unasked ? "it had not asked its model yet, or its stream was not read, or its prompt or settings were rejected" : undefined;
     const [reason = this.#unusableAnswer ?? early] = [...this.unanswered.values(), ...this.#turns.flatMap((turn) => turn.open?.() ?? [])];
     return reason && `an agent did not finish: ${reason}`;
   }

@@ -19,7 +19,7 @@ import { requireRun } from "./provisional.js";
 import { jsonSchemaOf } from "./schema.js";
 import type { StepOptions } from "./steps.js";
 import { Placeholder } from "./tx.js";
-import { adaptedTools, unwatched } from "./unadapted.js";
+import { adaptedTools, forgetToolCall, unwatched } from "./unadapted.js";
 
 export { separateTasks } from "./agents.js";
 
@@ -97,14 +97,17 @@ export interface RecordedOptions {
 export function recorded<const S extends Settings>(settings: S, { finalTools = [] }: RecordedOptions = {}): S {
   const agents = Agents.of(requireRun("recorded"));
   const [final, inWorkflow] = [new Set(finalTools), AsyncLocalStorage.snapshot()];
+  const start = {};
   // A stream's callbacks may run in the context of whoever reads it.
+  const ask = <T>(request: () => T): T => (agents.starting.delete(start), inWorkflow(request));
   const record = (given: LanguageModel) => {
     const model = recordModel(given, agents, final);
-    const bound: typeof model = { ...model, doGenerate: (r) => inWorkflow(() => model.doGenerate(r)), doStream: (r) => inWorkflow(() => model.doStream(r)) };
+    const bound: typeof model = { ...model, doGenerate: (r) => ask(() => model.doGenerate(r)), doStream: (r) => ask(() => model.doStream(r)) };
     ours.add(bound);
     return bound;
   };
   const prepareStep = async (options: unknown) => {
+    agents.starting.delete(start);
     agents.turnsBegun++;
     const prepared = await (settings.prepareStep ?? settings.experimental_prepareStep)?.(options);
     return prepared?.model && !ours.has(prepared.model) ? { ...prepared, model: record(prepared.model) } : prepared;
@@ -114,7 +117,9 @@ export function recorded<const S extends Settings>(settings: S, { finalTools = [
   // By default streamText prints every error. A pause or an abort is the workflow's to report.
   const onError = ({ error }: { error: unknown }) => void (error instanceof AbortedError || console.error(error));
   const output = settings.output ?? settings.experimental_output;
-  return { onError, ...settings, model: record(settings.model), tools, prepareStep, ...(output && { output: watchOutput(agents, output) }) };
+  // The SDK checks a model's version before all else. If it then rejects the prompt or a setting, it calls nothing of the adapter's.
+  const model = Object.defineProperty(record(settings.model), "specificationVersion", { enumerable: false, get: () => (agents.starting.add(start), "v3") });
+  return { onError, ...settings, model, tools, prepareStep, ...(output && { output: watchOutput(agents, output) }) };
 }
 
 /** An answer that does not fit the output's schema ends the agent with an error, after its last response has been heard. */
@@ -166,6 +171,7 @@ function watch(agents: Agents, name: string, tool: Marked, final: boolean, inWor
   };
 
   const execute = (input: unknown, options: ToolExecutionOptions) => {
+    forgetToolCall(options);
     const use = agents.use(options.toolCallId) ?? agents.refuse(`${name} was called, but no model of this run had asked for it`);
     return inWorkflow(() => agents.execute(use, () => run(use, input, options))).catch((error) => refusalOf(agents, error));
   };

@@ -148,15 +148,22 @@ export class ClosedError extends Error {
 }
 
 /** Finds the SluiceError that an error is, or is caused by. */
-export function causeOf(error: unknown): SluiceError | undefined {
-  for (const seen = new Set(); error instanceof Error && !seen.has(error); error = error.cause) {
-    if (error instanceof SluiceError) return error;
-    seen.add(error);
+export function causeOf(error: unknown, found = new Map<unknown, SluiceError | undefined>()): SluiceError | undefined {
+  const chain: Error[] = [];
+  let cause;
+  for (; !cause && error instanceof Error; error = error.cause) {
+    if (found.has(error)) {
+      cause = found.get(error); // which is undefined if this is a cycle
+      break;
+    }
+    chain.push(error);
+    found.set(error, undefined);
+    if (error instanceof SluiceError) cause = error;
     // As from Promise.any. Another attempt may succeed if that is so for any of its errors.
-    const passing = error instanceof AggregateError && error.errors.map(causeOf).find((cause) => cause?.retryable);
-    if (passing) return passing;
+    else if (error instanceof AggregateError) cause = error.errors.map((member) => causeOf(member, found)).find((own) => own?.retryable);
   }
-  return undefined;
+  for (const link of chain) found.set(link, cause);
+  return cause;
 }
 
 export function fromWire(e: WireError | undefined): SluiceError {

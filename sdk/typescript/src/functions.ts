@@ -2,14 +2,15 @@
 import { isDeepStrictEqual } from "node:util";
 import type { App } from "./app.js";
 import { currentTx } from "./current.js";
+import { defaultedMember, withAllDefaults, withItsDefaults } from "./defaults.js";
 import { describe, Refused, SluiceError } from "./errors.js";
 import type * as pb from "./gen/sluice_pb.js";
 import { currentInvocation, ResultLost } from "./host.js";
-import { decode, encode } from "./json.js";
+import { decode, decodeReturned, encode } from "./json.js";
 import { jsonSchemaOf, parse, type Schema } from "./schema.js";
 import type { Run } from "./tx.js";
 import { currentUnit } from "./unit.js";
-import { checkInput, difference, encodeResult, finished, parseNow, refuseGenerator, withDeclaredDefaults, withDefaults } from "./values.js";
+import { checkInput, encodeResult, finished, refuseGenerator } from "./values.js";
 
 /** The optional settings of any function. */
 export interface ReadOptions {
@@ -59,8 +60,8 @@ export interface ReversibleOptions<Input, Result> extends ChangeOptions {
   undo(result: Result, input: Input): unknown;
 }
 
-/** What a function's result is after its trip through JSON, which has null in the place of undefined. */
-export type Returned<R> = [Awaited<R>] extends [void] ? void : undefined extends Awaited<R> ? Exclude<Awaited<R>, undefined> | null : Awaited<R>;
+/** What a function's caller is given. */
+export type Returned<R> = Awaited<R>;
 
 /** A function whose calls join the current workflow. A call outside a workflow is an error: make it in App.run. */
 export interface HostedFunction<Input, Result> {
@@ -104,22 +105,32 @@ export function addFunction(app: App, tier: Tier, name: string, schema: Schema<a
     });
   };
 
-  // A caller that does not have the function, such as a model, has not filled in its defaults.
-  const requireSameForUndo = async (invocation: pb.Invocation, input: unknown): Promise<void> => {
+  /** Returns the arguments with their defaults, for a caller that does not have the function, such as a model. */
+  const complete = async (invocation: pb.Invocation): Promise<string> => {
     const args = decode(invocation.argumentsJson);
-    const earlier = await parse(schema, withDeclaredDefaults(isObject ? args : args.input, JSON.parse(JSON.stringify(own)))).catch(() => input);
-    if (isDeepStrictEqual(input, earlier) && isDeepStrictEqual(input, await inputOf(invocation))) return;
-    throw new Refused(`the undo of ${tool} would get other arguments: give those that have no fixed default`);
+    const filled = await withAllDefaults(schema, isObject ? args : args.input, path).catch(() => undefined); // the call itself will say what is wrong
+    const completed = isObject ? filled : { input: filled };
+    return filled === undefined || isDeepStrictEqual(completed, args) ? "null" : encode(completed, path);
+  };
+
+  /** Finds a default that was not filled in, because the input cannot hold it or the cluster is being upgraded. */
+  const requireSameForUndo = async (invocation: pb.Invocation, input: unknown): Promise<void> => {
+    if (!isDeepStrictEqual(input, await inputOf(invocation))) throw new Refused(`the undo of ${tool} would get other arguments: give those that have no fixed default`);
+    const args = decode(invocation.argumentsJson);
+    const given = isObject ? args : args.input;
+    const lost = defaultedMember(given, input, own, path) && defaultedMember(await withAllDefaults(schema, given, path), input, own, path);
+    if (lost) throw new Refused(`the default of ${lost} cannot be kept for the undo, since it is no input of its schema: give it, or put the default before the transform`);
   };
 
   const serve = async (invocation: pb.Invocation): Promise<string> => {
+    if (invocation.complete) return complete(invocation);
     const input = await inputOf(invocation);
     if (!invocation.undo) {
       if (options.undo) await requireSameForUndo(invocation, input);
       return resultOf(tier, finished(await fn(input), tool));
     }
     if (!invocation.resultJson) throw new Refused(`the undo of ${tool} needs the call's result, which was lost`);
-    finished(await options.undo!(decode(invocation.resultJson), input), `the undo of ${tool}`);
+    finished(await options.undo!(decodeReturned(invocation.resultJson), input), `the undo of ${tool}`);
     return "null";
   };
   app.declare({ kind: { case: "tool", value: { name, version, description, tier: options.decides ? "deciding" : tier, schemaJson, ...termsOf(options) } } }, tool, serve);
@@ -138,7 +149,7 @@ export function addFunction(app: App, tier: Tier, name: string, schema: Schema<a
       };
       try {
         const checked = checkInput(schema, input, path);
-        return checked ? (tx as Run).track(`a call of ${tool}`, checked.then(send)) : send();
+        return checked ? (tx as Run).track(`a call of ${tool}`, checked.then(send), () => tier !== "read") : send();
       } catch (error) {
         return (tx as Run).track(`a call of ${tool}`, Promise.reject(error));
       }
@@ -156,19 +167,6 @@ function termsOf({ dedupe, remembersRefusals, neverRefuses, mayRefuse, resources
   const whole = (ms = 0) => BigInt(Math.round(ms));
   const stated = { unkeyed: dedupe === "none", noResources: resources?.length === 0, neverRefuses, mayRefuse };
   return { ...stated, keyed: dedupe === "key", remembersRefusals, resources, approvalMs: whole(approvalMs), timeoutMs: whole(timeoutMs), keyLifetimeMs: whole(keyLifetimeMs) };
-}
-
-/** Fills in the defaults of an input that an undo must get too, since they may be made at random. */
-function withItsDefaults(schema: Schema<any, unknown>, input: unknown, path: string): unknown {
-  const sent = input === undefined ? undefined : decode(encode(input, path));
-  try {
-    const { value } = parseNow(schema, sent)!;
-    const complete = decode(encode(value, path));
-    const filled = sent === undefined ? complete : withDefaults(sent, complete);
-    return difference(value, parseNow(schema, filled)!.value, path) ? input : filled;
-  } catch {
-    return input; // it does not fit, or the schema's output is not its input. The worker that runs it says which
-  }
 }
 
 function resultOf(tier: Tier, value: unknown): string {

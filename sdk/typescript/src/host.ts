@@ -56,6 +56,7 @@ export class Host {
     private readonly logger: Logger,
   ) {
     link.followers.add(this);
+    link.isRegistering = () => this.#declarations.length > 0 && !(this.#answered.isSet && this.#stream === link.stream && !link.stream?.life.over);
   }
 
   /** Replaces what the worker offers, and resolves once the cluster has agreed. */
@@ -120,7 +121,7 @@ export class Host {
     const registration = this.#expectAnswer();
     this.#stream = stream;
     stream.onInvocation = (invocation) => void this.#invoke(stream, invocation);
-    const value = { declarations: this.#declarations, slots: this.slots, first: this.#first };
+    const value = { declarations: this.#declarations, slots: this.slots, first: this.#first, completes: true };
     const tooLarge = stream.send({ case: "register", value }, (answer) => {
       if (registration !== this.#registration) return;
       if (answer.case === "registered") this.#accept(stream, answer.value);

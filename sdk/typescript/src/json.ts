@@ -35,6 +35,19 @@ export function encode(value: unknown, path: string): string {
   return `{${members.map(([key, member]) => `${JSON.stringify(key)}:${encode(member, `${path}.${key}`)}`).join(",")}}`;
 }
 
+/** A result of undefined is null with a space after it, which every other language reads as null. The cluster keeps that space. */
+const undefinedResult = "null ";
+
+/** Is encode for the result of a function or of a workflow. */
+export function encodeReturned(value: unknown, path: string): string {
+  return value === undefined ? undefinedResult : encode(value, path);
+}
+
+/** Is decode for such a result. */
+export function decodeReturned(json = ""): any {
+  return json === undefinedResult ? undefined : decode(json || "null");
+}
+
 /** Copies plain data, Dates and ExactNumbers. It refuses other classes, whose methods and getters a copy would lack. */
 export function copy<T>(value: T, path: string): T {
   if (value instanceof ExactNumber || Object(value) !== value) return value;

@@ -44,6 +44,7 @@ export class Link {
   opened = 0; // how many Begins in a row have opened an attempt
   beginsUnawaited = false; // the last of those was answered before its function needed that
   outdated = false; // the cluster no longer accepts this worker's functions
+  isRegistering = () => false; // it has yet to say so on the present stream
   serving = false; // a lease has one Take at a time
   #retiring?: Stream; // the one that was left open for its attempts
   #clockUs = 0n;

@@ -1,6 +1,7 @@
 // What a run shows or stores outside Sluice. The run may yet be repaired or aborted, so neither is final.
 import { currentTx } from "./current.js";
 import { SluiceError } from "./errors.js";
+import { noteShown } from "./steps.js";
 import type { Run } from "./tx.js";
 
 /** Withdraws all that a workflow has streamed. If the workflow runs again, it streams again from the start. */
@@ -28,6 +29,7 @@ export function provisional<T>(send: (event: T | Retraction) => void): (event: T
   const show = (event: T) => {
     if (withdrawn) return;
     shown = true;
+    noteShown(run, send, event);
     send(event);
   };
   run.streams.set(send, show);

@@ -7,6 +7,7 @@ import { heartbeatMs, type Link } from "./link.js";
 import type { Tx } from "./tx.js";
 import { type Options, runJob } from "./workflow.js";
 
+const pollMs = 10;
 const defaultSlots = 100;
 const handBackMs = 2000;
 const maxReasonLength = 2000;
@@ -113,6 +114,8 @@ export class Server {
     const [ended, stop, offer] = [new Latch(), new AbortController(), this.#offers.get(name)];
     this.#held.set(assignment, { ended, stop });
     try {
+      // A worker may wake after a function's contract has changed, and its calls would then fail for good.
+      while (this.#link.isRegistering() && !this.#link.outdated && !this.#stopping && (await this.#link.life.sleep(pollMs)));
       if (!offer || this.#stopping) throw new ClosedError(); // it may have been granted to this lease's earlier server
       if (this.#link.outdated) throw outdated();
       const fn = (tx: Tx) => offer.fn(tx, inputJson ? decode(inputJson) : undefined, id);
@@ -134,8 +137,9 @@ export class Server {
       return this.#link.ask("Release", () => ({ case: "release", value }));
     };
     const reason = (failure instanceof Error ? `${failure.name}: ${failure.message}` : describe(failure)).slice(0, maxReasonLength);
+    const kind = kindOf(failure) === FAIL && this.#link.isRegistering() ? RETRY : kindOf(failure); // the cluster may be about to refuse its functions
     await Promise.allSettled([...unsaved.keys()].map((request) => this.#link.ask("RecordSteps", () => request)));
-    const released = question ? send(PAUSE, "").catch((error) => send(FAIL, `it could not pause: ${describe(error)}`)) : send(kindOf(failure), reason);
+    const released = question ? send(PAUSE, "").catch((error) => send(FAIL, `it could not pause: ${describe(error)}`)) : send(kind, reason);
     await released.catch(() => {}); // the client has closed, so the lease's end frees the workflow
   }
 }

@@ -77,7 +77,42 @@ class Group {
 }
 
 const lastMark = new AsyncLocalStorage<Mark>();
-const enclosing = new AsyncLocalStorage<{ hasInnerStep: boolean }>();
+const enclosing = new AsyncLocalStorage<Running>();
+const warned = new Set<string>(); // the names of steps whose events could not be recorded
+
+/** An event, and the name of the function that its stream sends to. */
+type Shown = [stream: string, event: unknown];
+
+/** What has happened inside a step. */
+interface Running {
+  run: Run;
+  hasInnerStep: boolean;
+  /** The streams that a later run can find for it, by name. */
+  streams: Map<string, Function>;
+  shown: Shown[];
+  /** It has streamed something that a later run could not send again. */
+  unrepeatable?: boolean;
+}
+
+/** Keeps an event with the step that streams it. A retraction withdraws it, so a run that reuses the step must send it again. */
+export function noteShown(run: Run, send: Function, event: unknown): void {
+  const step = enclosing.getStore();
+  if (step?.run !== run) return;
+  try {
+    step.shown.push([send.name, copy(event, "an event")]);
+    step.unrepeatable ||= step.streams.get(send.name) !== send;
+  } catch {
+    step.unrepeatable = true;
+  }
+}
+
+/** Leaves out the streams that share a name. Concurrent branches may open those in another order in the next run. */
+function namedStreams(run: Run): Map<string, Function> {
+  const all = [...run.streams.keys()];
+  const counts = new Map<string, number>();
+  for (const send of all) increment(counts, send.name);
+  return new Map(all.filter((send) => counts.get(send.name) === 1).map((send) => [send.name, send]));
+}
 
 /** The steps of one run. */
 export class Steps {
@@ -121,6 +156,10 @@ export class Steps {
     const reusable = pure || this.#isUnambiguous(name, identity);
     const member: Member = { key, pure, found: reusable ? this.#recall(key) : undefined };
     if (reusable && !pure && !member.found) member.follower = this.#recallFollower(key);
+    const [streams, recalled] = [namedStreams(run), member.found ?? member.follower?.result];
+    const shown = ((recalled && this.#recall(asShown(key, recalled))?.value) ?? []) as Shown[];
+    const canShow = shown.every(([stream]) => streams.has(stream));
+    if (!canShow && !run.submitted) member.found = member.follower = undefined;
     if (member.found || member.follower) this.#reused.add(identity);
     const group = (this.#group ??= new Group());
     group.members.push(member);
@@ -137,10 +176,14 @@ export class Steps {
       this.#group = undefined;
       group.findResults();
     }
-    if (member.found) return deliver(member.found, true);
+    if (member.found) {
+      for (const [stream, event] of canShow ? shown : []) run.streams.get(streams.get(stream)!)!(copy(event, "an event"));
+      return deliver(member.found, true);
+    }
     const activity = recordActivity.getStore();
     const state = () => `${run.effects()} ${activity?.()}`;
-    const [start, before, own] = [performance.now(), state(), { hasInnerStep: false }];
+    const [start, before] = [performance.now(), state()];
+    const own: Running = { run, hasInnerStep: false, streams, shown: [] };
     let value: T;
     try {
       value = copy(await (isModelRequest ? fn(run.signal) : enclosing.run(own, fn, run.signal)), path);
@@ -153,13 +196,26 @@ export class Steps {
     const tookMs = performance.now() - start;
     owner.slowestStepMs = Math.max(owner.slowestStepMs, tookMs);
     const quiet = state() === before && (pure || this.#gifts === gifts + group.ended) && !own.hasInnerStep;
-    const keep = isModelRequest || (reusable && quiet && isStill(spellInput, inputJson));
     const resultJson = resultJsonOf(value);
     const result = { value, token: resultJson ?? randomUUID() };
+    const keep = isModelRequest || (reusable && quiet && isStill(spellInput, inputJson) && this.#rememberShown(name, asShown(key, result), own));
     if (pure || group.ended === 0) return deliver(result, keep && this.#remember(name, key, result, resultJson), tookMs);
     const token = `["${group.results}"${result.token && ","}${result.token}]`;
     const record = { value: [String(group.results), value], token };
     return deliver(result, keep && this.#remember(name, asFollower(key), record, resultJson === undefined ? undefined : token), tookMs);
+  }
+
+  /**
+   * Records what a step has streamed, ahead of its result, and reports whether that result may be recorded. In a submitted workflow it may even
+   * without its events. Otherwise a draft would be made anew after the answer to a question about it, and the person be asked for ever.
+   */
+  #rememberShown(name: string, key: string, { shown, unrepeatable }: Running): boolean {
+    if (!unrepeatable && shown.length > 0) this.#remember(`${name}'s stream`, key, { value: [...shown], token: "" }, resultJsonOf(shown));
+    if (!unrepeatable) return true;
+    const advice = "stream plain data, call provisional before the step, and give each stream's function a name of its own";
+    if (!warned.has(name)) process.emitWarning(`sluice: a later run cannot send the events of step ${name} again: ${advice}`);
+    warned.add(name);
+    return this.run.submitted;
   }
 
   /** Such a record is ["sum",result], or ["sum"] for a result of undefined. */
@@ -215,6 +271,10 @@ export function increment(counts: Map<string, number>, key: string): number {
 
 function asFollower(key: string): string {
   return `${key} follower`;
+}
+
+function asShown(key: string, { token }: StepResult): string {
+  return `${key} shown ${token}`;
 }
 
 function digestOf(...parts: string[]): bigint {

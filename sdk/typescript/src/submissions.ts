@@ -4,7 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { FailedError, fromWire, SluiceError } from "./errors.js";
 import * as pb from "./gen/sluice_pb.js";
-import { decode, encode } from "./json.js";
+import { decode, decodeReturned, encode } from "./json.js";
 import type { Link } from "./link.js";
 
 const watchMs = 30_000; // how long one request waits
@@ -67,7 +67,7 @@ export async function submit(link: Link, name: string, input: unknown, options: 
 export async function result<T>(link: Link, id: string, signal?: AbortSignal): Promise<T> {
   for (; ; await sleep(pollMs, undefined, { signal })) {
     const { state, outcome } = await watch(link, id, watchMs, signal);
-    if (state === pb.Submission_State.COMMITTED) return decode(outcome?.resultJson || "null");
+    if (state === pb.Submission_State.COMMITTED) return decodeReturned(outcome?.resultJson);
     if (state === pb.Submission_State.FAILED) throw new FailedError(id, fromWire(outcome?.error));
   }
 }
@@ -77,7 +77,7 @@ export async function status(link: Link, id: string, waitMs: number, signal?: Ab
   return {
     id,
     state: pb.Submission_State[state] as Status["state"],
-    result: decode(outcome?.resultJson || "null"),
+    result: decodeReturned(outcome?.resultJson),
     question: decode(question?.valueJson || "null"),
     questionKey: Buffer.from(question?.key ?? []).toString("hex"),
     reason: outcome?.error?.message ?? reason,

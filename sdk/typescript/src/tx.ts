@@ -5,7 +5,7 @@ import { startedCalls } from "./current.js";
 import { AbortedError, CallError, describe, fromWire, RefusedError, SluiceError } from "./errors.js";
 import * as pb from "./gen/sluice_pb.js";
 import type { NotedStep } from "./history.js";
-import { decode, encode, sameValue } from "./json.js";
+import { decode, decodeReturned, encode, sameValue } from "./json.js";
 import { increment, type StepCall, type StepOptions, Steps } from "./steps.js";
 import type { Stream } from "./stream.js";
 import { type Schedule, submitRequest } from "./submissions.js";
@@ -134,7 +134,7 @@ export class Run implements Tx {
   readonly submissions: pb.SubmitRequest[] = []; // which its commit makes
   readonly notedSteps: NotedStep[] = []; // for the history
   readonly objections: (() => string | undefined)[] = []; // each may say why it must not commit
-  readonly streams = new Map<unknown, (event: any) => void>(); // see provisional.ts for these three
+  readonly streams = new Map<Function, (event: any) => void>(); // see provisional.ts for these three
   readonly onWithdrawal: (() => void)[] = [];
   readonly afterCommit: (() => unknown)[] = [];
   readonly documents = new Map<string, unknown>(); // by resource, the JSON of each record that its functions have seen
@@ -179,18 +179,25 @@ export class Run implements Tx {
   }
 
   call<T>(tool: string, args?: object, options?: CallOptions): Promise<T> {
+    const index = this.calls.length;
     const value = this.#tryCall(tool, args, options).then((answer) => {
       if (answer.error) {
         trackUnhandled(answer.error, this.#unhandled);
         throw answer.error;
       }
-      return answer.kind === "HELD" ? new Placeholder(decode(answer.json)) : decode(answer.json);
+      return answer.kind === "HELD" ? new Placeholder(decode(answer.json)) : decodeReturned(answer.json);
     });
-    return new Work(`a call of ${tool}`, value, this.#work);
+    return new Work(`a call of ${tool}`, value, this.#work, this.#mayChange(tool, index));
   }
 
   tryCall(tool: string, args?: object, options?: CallOptions): Promise<Answer> {
-    return new Work(`a call of ${tool}`, this.#tryCall(tool, args, options), this.#work);
+    const index = this.calls.length;
+    return new Work(`a call of ${tool}`, this.#tryCall(tool, args, options), this.#work, this.#mayChange(tool, index));
+  }
+
+  #mayChange(tool: string, index: number): () => boolean {
+    const call = this.calls[index];
+    return () => call?.tool === tool && this.mayHaveChanged(call);
   }
 
   step<T>(name: string, input: unknown, fn: (signal: AbortSignal) => T | Promise<T>, options?: StepOptions): Promise<T> {
@@ -261,12 +268,12 @@ export class Run implements Tx {
   }
 
   /** Keeps the run from committing until some work has ended and has been awaited. */
-  track<T>(name: string, work: Promise<T>): Promise<T> {
+  track<T>(name: string, work: Promise<T>, mayChange?: () => boolean): Promise<T> {
     const watched = work.catch((error) => {
       if (Object(error) === error) trackUnhandled(error, this.#unhandled);
       throw error;
     });
-    return new Work(name, watched, this.#work);
+    return new Work(name, watched, this.#work, mayChange);
   }
 
   /** Reports whether a call is not a read, and has taken effect or still may. */
@@ -326,6 +333,10 @@ export class Run implements Tx {
     // Code that was not awaited may have just been answered, and be about to make its next call.
     await nextTurn();
     this.#hearObjections(); // an agent that was started last may only now have begun
+    if (unfinished?.lostARace) {
+      const advice = "To limit a call's time, pass { signal: AbortSignal.timeout(ms) }. If it is meant to take effect, await it too";
+      this.#owner.life.cancel(new SluiceError("INVALID", `${unfinished.name} lost a race, and would take effect all the same. ${advice}`));
+    }
     const left = unfinished?.name ?? (this.#usedAfterSeal ? "code that went on to use tx" : undefined);
     if (left) this.#owner.life.cancel(new SluiceError("INVALID", `the function returned before it had awaited ${left}: await every call and step, or throw`));
     if (this.#unhandled.size > 0) {

@@ -227,12 +227,16 @@ export function runAsUnit<T>(run: Run, name: string, body: () => T | Promise<T>)
   const caller = store?.unit.run === run ? store : undefined;
   const queue = caller?.nested ?? queues.get(run) ?? {};
   if (!caller) queues.set(run, queue);
+  const calls: Call[] = [];
   const result = Promise.resolve(queue.last).then(() => {
     const unit = caller?.unit ?? new Unit(run, name);
-    return current.run({ unit, nested: {} }, () => guardEffects(run, () => (caller ? runNested(unit, body) : runAlone(unit, body))));
+    return current.run({ unit, nested: {} }, () => guardEffects(run, calls, () => (caller ? runNested(unit, body) : runAlone(unit, body))));
   });
-  queue.last = result.catch(() => {});
-  return run.track(name, caller ? caller.unit.during(name, result) : result);
+  let ended = false;
+  const end = () => void (ended = true);
+  queue.last = result.then(end, end);
+  const mayChange = () => !ended || calls.some((call) => run.mayHaveChanged(call));
+  return run.track(name, caller ? caller.unit.during(name, result) : result, mayChange);
 }
 
 async function runAlone<T>(unit: Unit, body: () => T | Promise<T>): Promise<T> {
@@ -270,8 +274,7 @@ async function runNested<T>(unit: Unit, body: () => T | Promise<T>): Promise<T> 
  * Ends the workflow with a function's error, even if that is caught, once the function has called a tool that
  * changes something. Otherwise its mail would go out, and the order that the mail confirms would be dropped.
  */
-async function guardEffects<T>(run: Run, body: () => Promise<T>): Promise<T> {
-  const calls: Call[] = [];
+async function guardEffects<T>(run: Run, calls: Call[], body: () => Promise<T>): Promise<T> {
   try {
     return await startedCalls.run(calls, body);
   } catch (error) {

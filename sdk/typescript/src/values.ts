@@ -1,6 +1,6 @@
 // Finds what a trip through JSON would do to a value, or to a record that another worker has written.
 import { inspect, isDeepStrictEqual } from "node:util";
-import { decode, encode } from "./json.js";
+import { decode, encode, encodeReturned } from "./json.js";
 import type { Schema } from "./schema.js";
 
 export function isObject(value: unknown): value is Record<string, unknown> {
@@ -35,9 +35,9 @@ function isSame(given: unknown, back: unknown): boolean {
   return (sameKind || typeof given === "string") && encode(given, "the value") === encode(back, "the value");
 }
 
-/** Returns the JSON of a result, which has no schema to restore it, and so must be plain data. Only undefined may become null. */
+/** Returns the JSON of a result, which has no schema to restore it, and so must be plain data. */
 export function encodeResult(value: unknown, path: string): string {
-  const json = encode(value, path);
+  const json = encodeReturned(value, path);
   const changed = value === undefined ? undefined : difference(value, decode(json), path);
   if (changed) throw new TypeError(`${changed}: return plain objects, arrays, strings and numbers`);
   return json;
@@ -63,21 +63,6 @@ export function checkInput(schema: Schema<any, unknown>, input: unknown, path: s
     if (changed) throw new TypeError(`${changed}: pass plain data, or give it a schema that restores it, such as z.iso.datetime().pipe(z.coerce.date())`);
   };
   return parsed.some((result) => result instanceof Promise) ? Promise.all(parsed).then(compare) : compare(parsed as Parameters<typeof compare>[0]);
-}
-
-/** Adds to some JSON the members, at any depth, that only its parsed form has. */
-export function withDefaults(given: unknown, complete: unknown): unknown {
-  if (Array.isArray(given) && Array.isArray(complete)) return given.map((item, i) => withDefaults(item, complete[i]));
-  if (!isObject(given) || !isObject(complete)) return given;
-  return { ...complete, ...Object.fromEntries(Object.entries(given).map(([name, member]) => [name, withDefaults(member, complete[name])])) };
-}
-
-/** Adds to some JSON the defaults that its JSON Schema lists, which are those of the moment when that was made. */
-export function withDeclaredDefaults(given: unknown, schema: any): unknown {
-  if (Array.isArray(given)) return given.map((item) => withDeclaredDefaults(item, schema?.items));
-  if (!isObject(given)) return given === undefined ? schema?.default : given;
-  const members = Object.entries(schema?.properties ?? {}).map(([name, part]) => [name, withDeclaredDefaults(given[name], part)]);
-  return { ...given, ...Object.fromEntries(members.filter(([, member]) => member !== undefined)) };
 }
 
 /**

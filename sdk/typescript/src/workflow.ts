@@ -4,7 +4,7 @@ import { Context, jitter } from "./context.js";
 import { enter } from "./current.js";
 import { causeOf, CommittedError, describe, fromWire, SluiceError, UnknownOutcomeError } from "./errors.js";
 import * as pb from "./gen/sluice_pb.js";
-import { decode, encode } from "./json.js";
+import { decodeReturned, encode, encodeReturned } from "./json.js";
 import type { Link } from "./link.js";
 import { maxBatchBytes } from "./stream.js";
 import { type Commit, OpenAttempt, reasonOf } from "./attempt.js";
@@ -123,7 +123,7 @@ class Superseded extends Error {
 
 export function outcomeOf({ state, attempt: id, epoch, resultJson, error }: pb.Outcome): Outcome {
   const name = pb.Outcome_State[state] as Outcome["state"];
-  return { state: name, attempt: id, epoch, result: decode(resultJson || "null"), error: error && fromWire(error) };
+  return { state: name, attempt: id, epoch, result: decodeReturned(resultJson), error: error && fromWire(error) };
 }
 
 export async function runJob<T>(job: Job): Promise<Result<T>> {
@@ -226,7 +226,7 @@ async function runUntilDecided(t: OpenAttempt, context: Context): Promise<Pick<E
       try {
         value = await enter(t.run, t.job.fn);
         if (t.run.declined) throw t.run.declined.error;
-        resultJson = encode(value, "the workflow's result");
+        resultJson = encodeReturned(value, "the workflow's result");
       } catch (error) {
         if (!t.begun.isSet) {
           void t.run.sealToDecline();

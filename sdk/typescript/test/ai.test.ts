@@ -109,6 +109,48 @@ for (const [style, ask] of Object.entries(styles)) {
     });
   }
 
+  for (const [what, wrong] of Object.entries({ prompt: { prompt: [] }, setting: { maxOutputTokens: -1 } })) {
+    test(`${style}: an agent whose ${what} is rejected does not commit, even if its error is caught`, () => {
+      const order = new Order();
+      return order.undoes(/did not finish/, async () => {
+        await currentTx()!.call("charge", { order: order.id });
+        await ask(recorded(settings(scripted("Shipped."), wrong))).catch(() => "Never mind.");
+      });
+    });
+  }
+
+  test(`${style}: settings commit if they are never used, or are used again after a rejection`, async () => {
+    await app.run(async () => {
+      JSON.stringify(new ToolLoopAgent(recorded(settings(scripted()))));
+      const given = recorded(settings(scripted("Shipped.")));
+      await ask({ ...given, prompt: [] }).catch(() => {});
+      assert.equal(await ask(given), "Shipped.");
+    });
+  });
+
+  class Pay {
+    readonly inputSchema = z.object({});
+    constructor(readonly pay: () => unknown) {}
+    execute() {
+      return this.pay();
+    }
+  }
+  const unwrappable = {
+    "a frozen set": (pay: () => unknown) => Object.freeze({ pay: Object.freeze(own(pay)) }),
+    "a frozen instance": (pay: () => unknown) => ({ pay: Object.freeze(new Pay(pay)) }),
+    "a getter": (pay: () => unknown) => Object.defineProperty({}, "pay", { enumerable: true, get: () => own(pay) }),
+  };
+  for (const [what, toolsOf] of Object.entries(unwrappable)) {
+    test(`${style}: an agent that is not recorded changes nothing through a tool in ${what}, and may use one that does not try`, async () => {
+      const order = new Order();
+      const charge = () => currentTx()!.call("charge", { order: order.id });
+      const given = (pay: () => unknown) => ({ model: scripted([["pay", {}]], "Paid."), prompt: "Pay.", tools: toolsOf(pay), stopWhen: stepCountIs(9) });
+      await assert.rejects(app.run(() => ask({ ...given(charge), experimental_onToolCallStart: () => sleep(1) })), /recorded\(\)/);
+      await app.run(async () => (await ask(given(() => "free")), ask(recorded(given(charge)))));
+      await order.settlesAs("charge()");
+    });
+  }
+
   test(`${style}: a tool that fails after its charge does not commit`, () => {
     const order = new Order();
     const pay = own(() => currentTx()!.call("charge", { order: order.id }).then(outage));

@@ -4,7 +4,7 @@ import { randomUUID } from "node:crypto";
 import { test } from "node:test";
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { z } from "zod";
-import { App, type AppConfig, FailedError, type Handle, pause, Refused, SluiceError, type Status, step } from "../src/index.js";
+import { App, type AppConfig, FailedError, type Handle, pause, provisional, Refused, Retraction, SluiceError, type Status, step } from "../src/index.js";
 
 const maxWaitMs = 120_000;
 const unique = () => `w${randomUUID().replaceAll("-", "")}`;
@@ -180,4 +180,52 @@ test("steps side by side are reused up to the first that has changed", async (t)
   await app.answer(await paused(handle), true);
   assert.deepEqual(await handle.result(), [2, 2, { a: [1, 2] }, "b"]);
   assert.deepEqual(paid, ["draft", "a", "b", "c", "draft"]);
+});
+
+test("an error that is the cause of its own group is reported", async (t) => {
+  const app = makeApp();
+  t.after(() => app.stop());
+  const member = new RangeError("sold out");
+  member.cause = new AggregateError([member]);
+  await assert.rejects(app.run(() => Promise.reject(member)), member);
+  const passing = new SluiceError("UNAVAILABLE", "down", true);
+  (member.cause as AggregateError).errors.push(passing);
+  let runs = 0;
+  assert.equal((await app.run(() => (++runs === 1 ? Promise.reject(member) : runs))).value, 2);
+});
+
+test("a step that is reused streams its events again", async (t) => {
+  const [app, screen] = [makeApp(), [] as unknown[]];
+  t.after(() => app.stop());
+  let paid = 0;
+  const toScreen = (event: unknown) => void (event instanceof Retraction ? screen.splice(0) : screen.push(event));
+  const chat = app.workflow(unique(), z.void(), async () => {
+    const show = provisional(toScreen);
+    show("Well,");
+    const draft = await step("draft", null, () => (show("ship"), show({ text: "it" }), ++paid));
+    show(pause(draft));
+  });
+  const handle = await chat.start();
+  await app.answer(await paused(handle), "now");
+  await handle.result();
+  assert.deepEqual([screen, paid], [["Well,", "ship", { text: "it" }, "now"], 1]);
+});
+
+test("a repair streams a step's events again, and runs the step if it cannot find their stream", async (t) => {
+  const [app, key, paid] = [makeApp(), unique(), [] as string[]];
+  t.after(() => app.stop());
+  const client = await app.client();
+  const screens: string[][] = [[], [], []];
+  const [first, second] = screens.map((screen) => (event: unknown) => void (event instanceof Retraction ? screen.splice(0) : screen.push(event as string)));
+  const named = (event: unknown) => void (event instanceof Retraction ? screens[2].splice(0) : screens[2].push(event as string));
+  const { repairs } = await client.run({ id: unique() }, async (tx) => {
+    const say = (text: string, show: (text: string) => void) => step(text, null, () => (show(text), paid.push(text)));
+    await say("named", provisional(named));
+    provisional(tx.run === 1 ? first : second); // the two have no names, and are opened in either order
+    provisional(tx.run === 1 ? second : first);
+    await say("first", provisional(first));
+    if ((await tx.call("get", { key })) === 10) await client.run({ id: unique() }, (other) => other.call("put", { key, value: 20 }));
+    await tx.call("put", { key, value: 0 });
+  });
+  assert.deepEqual([repairs, screens, paid], [1, [["first"], [], ["named"]], ["named", "first", "first"]]);
 });

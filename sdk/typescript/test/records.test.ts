@@ -5,7 +5,7 @@ import { randomUUID } from "node:crypto";
 import { EventEmitter, once } from "node:events";
 import { after, test } from "node:test";
 import { z } from "zod";
-import { App, bind, step } from "../src/index.js";
+import { App, bind, step, type Tx } from "../src/index.js";
 
 const app = new App({ signal: AbortSignal.timeout(120_000) });
 const counts = app.records("counts", z.number());
@@ -18,13 +18,38 @@ const echo = app.read("echo", z.any(), (value) => value);
 const echoLater = app.read("echoLater", z.object({ at: z.any() }).refine(async () => true), ({ at }) => typeof at);
 const limitOf = app.read("limitOf", z.string(), (name) => new Map([["ada", 5]]).get(name));
 const dated = app.workflow("dated", z.void(), () => new Date());
+const silent = app.workflow("silent", z.void(), () => {});
 const references: string[] = [];
 const Seat = z.object({ seat: z.object({ reference: z.string().default(() => randomUUID()) }) });
 const undone = new EventEmitter();
 const hold = app.reversible("hold", Seat, ({ seat }) => void references.push(seat.reference), { undo: (_, { seat }) => undone.emit("undone", seat.reference), dedupe: "key", resources: [] });
 let today = "Monday";
 const Stay = z.object({ day: z.string().default(() => today), nights: z.number().default(1) });
-app.reversible("stay", Stay, () => {}, { undo: () => {}, dedupe: "key", resources: [] });
+const stay = app.reversible("stay", Stay, () => {}, { undo: (result, { day }) => undone.emit("stay", result, day), dedupe: "key", resources: [] });
+const day = z.string().default(() => today);
+const Leg = z.object({ day: day.transform((name) => `on ${name}`) });
+/** Schemas with a default that changes, each with an input that leaves it out. */
+const dependOnToday: Record<string, [z.ZodType, object]> = {
+  plain: [z.object({ day }), {}],
+  transformed: [Leg, {}],
+  renamed: [z.object({ day }).transform(({ day }) => ({ when: day })), {}],
+  asynchronous: [z.object({ day }).refine(async () => true), {}],
+  nested: [z.object({ legs: z.array(Leg.nullable()), byName: z.record(z.string(), Leg) }), { legs: [{}, null], byName: { a: {} } }],
+  union: [z.object({ leg: z.discriminatedUnion("by", [z.object({ by: z.literal("air"), gate: day }), Leg.extend({ by: z.literal("sea") })]) }), { leg: { by: "sea" } }],
+  list: [z.array(Leg), { input: [{}] }],
+  prefault: [z.object({ day: z.string().transform((name) => name.length).prefault(() => today) }), {}],
+};
+for (const [name, [schema]] of Object.entries(dependOnToday)) {
+  app.reversible(`${name}Day`, schema, (input) => input, { undo: (held, input) => undone.emit(name, held, input), dedupe: "key", resources: [] });
+}
+const Late = z.object({ day: z.string().transform((name) => name.length).default(() => today.length) });
+app.reversible("late", Late, () => {}, { undo: () => {}, dedupe: "key", resources: [] });
+const runs: string[] = [];
+const runTwice = (input: { day: string }) => {
+  today = "Tuesday";
+  if (runs.push(input.day) === 1) throw new Error("its answer was lost");
+};
+app.reversible("twice", z.object({ day }), runTwice, { undo: (_, { day }) => undone.emit("twice", day), dedupe: "key", resources: [] });
 const get = app.transactional("get", z.string(), (key) => counts.get(key));
 const increment = app.transactional("increment", z.string(), async (key) => counts.set(key, ((await counts.get(key)) ?? 0) + 1));
 const stored = async (key: string) => (await app.run(() => get(key))).value;
@@ -128,9 +153,17 @@ test("the input of an asynchronous schema is compared too", async () => {
   assert.equal((await app.run(() => echoLater({ at: 7 }))).value, "number");
 });
 
-test("a result's type says that undefined arrives as null", async () => {
-  const limit: number | null = (await app.run(() => limitOf("bob"))).value;
-  assert.equal(limit, null);
+test("a result of undefined arrives as undefined, and one of null as null", async () => {
+  const [id, limitOfBob] = [randomUUID(), () => limitOf("bob")];
+  const limit: number | undefined = (await app.run(limitOfBob, { id })).value;
+  assert.equal(limit, undefined);
+  const again = await app.run(limitOfBob, { id });
+  assert.deepEqual([again.repeat, again.value], [true, undefined]);
+  assert.equal((await app.run(() => echo(null))).value, null);
+  assert.equal(await (await silent.start()).result(), undefined);
+  const released = once(undone, "stay");
+  await assert.rejects(app.run(() => stay({}).then(() => Promise.reject(new RangeError()))), RangeError);
+  assert.equal((await released)[0], undefined);
 });
 
 test("the members that a schema does not know are kept, or the write is refused", async () => {
@@ -151,14 +184,54 @@ test("an undo gets the defaults of its call", async () => {
   const released = once(undone, "undone");
   await assert.rejects(app.run(() => hold({ seat: {} }).then(() => Promise.reject(new RangeError()))), RangeError);
   assert.deepEqual(await released, references);
-  await assert.rejects((await app.client()).run({ id: randomUUID() }, (tx) => tx.call("hold", { seat: {} })), /no fixed default/);
+  const releasedAgain = once(undone, "undone");
+  await abortTomorrow("hold", { seat: {} });
+  assert.deepEqual(await releasedAgain, references.slice(1));
 });
 
-test("a caller without the function cannot leave out a default that has changed", async () => {
+/** Makes a call as a caller without the function does, and aborts on the next day. */
+async function abortTomorrow(tool: string, args: object): Promise<void> {
+  today = "Monday";
+  const workflow = (tx: Tx) => tx.call(tool, args).then(() => ((today = "Tuesday"), Promise.reject(new RangeError())));
+  await assert.rejects((await app.client()).run({ id: randomUUID() }, workflow), RangeError);
+}
+
+for (const [name, [, args]] of Object.entries(dependOnToday)) {
+  test(`a default that has changed is not given to the undo of a caller without the function: ${name}`, async () => {
+    const released = once(undone, name);
+    await abortTomorrow(`${name}Day`, args);
+    const [held, input] = await released;
+    assert.deepEqual(input, held);
+  });
+}
+
+test("each run of a call gets the same defaults as its undo", async () => {
+  const released = once(undone, "twice");
+  await abortTomorrow("twice", {});
+  assert.deepEqual([...runs, ...(await released)], ["Monday", "Monday", "Monday"]);
+});
+
+test("a default that no input can stand for must be given", async () => {
   const client = await app.client();
-  today = "Tuesday";
-  await assert.rejects(client.run({ id: randomUUID() }, (tx) => tx.call("stay", {})), /no fixed default/);
-  await client.run({ id: randomUUID() }, (tx) => tx.call("stay", { day: today }));
+  await assert.rejects(client.run({ id: randomUUID() }, (tx) => tx.call("late", {})), /put the default before the transform/);
+  await client.run({ id: randomUUID() }, (tx) => tx.call("late", { day: today }));
+});
+
+test("a change that has lost a race commits only if it is awaited too", async () => {
+  const answered = (key: string) => get(key); // which runs after the run's earlier functions
+  for (const race of [(all: unknown[]) => Promise.race(all), (all: unknown[]) => Promise.any(all)]) {
+    const key = randomUUID();
+    await assert.rejects(app.run(async () => (await race([increment(key), "late"]), answered(key))), /increment lost a race/);
+    assert.equal(await stored(key), undefined);
+    await app.run(() => race([increment(key), new Promise(() => {})]));
+    await app.run(async () => (await race([get(key), "late"]), answered(key)));
+    await app.run(async () => {
+      const both = [increment(key), increment(key)];
+      await race(both);
+      await Promise.all(both);
+    });
+    assert.equal(await stored(key), 3);
+  }
 });
 
 test("a generator is not taken for a function", async () => {

@@ -15,6 +15,9 @@ import (
 
 const maxReason = 1000
 
+// undefinedResult is how TypeScript tells undefined from null: see Return.value_json.
+const undefinedResult = "null "
+
 // answerOf says what a worker's answer proves. Only REFUSED and RETRY mean that nothing happened.
 func answerOf(r *api.Return, tool *catalog.Tool) driver.Answer {
 	value, lost := valueOf(r)
@@ -47,6 +50,9 @@ func reasonOf(r *api.Return) string {
 func valueOf(r *api.Return) (value []byte, lost string) {
 	if r.ValueJson == "" {
 		return nil, cmp.Or(reasonOf(r), "its result is missing")
+	}
+	if r.ValueJson == undefinedResult {
+		return []byte(undefinedResult), reasonOf(r)
 	}
 	value, err := jsontext.AppendFormat(nil, r.ValueJson)
 	switch {

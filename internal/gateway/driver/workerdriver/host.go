@@ -39,6 +39,8 @@ type Host struct {
 	running map[uint64]*running
 	lastID  uint64
 	silent  int // ticks
+
+	completes bool // its worker answers Invocation.complete
 }
 
 // slots counts one worker's invocations of one function. Jobs and calls are counted apart, so that
@@ -136,6 +138,23 @@ func (h *Host) Offer(declared []catalog.Declared, limit uint32) {
 	h.workers.index()
 }
 
+// Completes says whether the worker can fill in a call's defaults. One that cannot would run the function instead.
+func (h *Host) Completes(can bool) {
+	h.workers.mu.Lock()
+	defer h.workers.mu.Unlock()
+	h.completes = can
+}
+
+// skipsCompletion gives back the slot of a completion that its worker cannot answer.
+func (h *Host) skipsCompletion(r *request) bool {
+	h.workers.mu.Lock()
+	defer h.workers.mu.Unlock()
+	if !h.completes {
+		h.release(r.invocation.Id)
+	}
+	return !h.completes
+}
+
 func (h *Host) isOutdated(tools *catalog.Catalog) bool {
 	for f := range h.slots {
 		if service := tools.Services[f.service]; service == nil || service.Contract != f.contract {
@@ -214,6 +233,9 @@ func (w *Workers) run(ctx context.Context, r *request) (*api.Return, error) {
 		return nil, err
 	}
 	host := started.slots.host
+	if r.invocation.Complete && host.skipsCompletion(r) {
+		return &api.Return{Invocation: r.invocation.Id, Kind: api.Return_DONE, ValueJson: "null"}, nil
+	}
 	if !host.stream.Invoke(r.invocation) {
 		w.mu.Lock()
 		defer w.mu.Unlock()

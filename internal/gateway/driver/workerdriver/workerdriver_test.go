@@ -221,3 +221,22 @@ func TestReadsAvoidAWorkerInWhichOneHasHungUntilItAnswers(t *testing.T) {
 		}
 	})
 }
+
+func TestAWorkerThatCannotFillInDefaultsIsNotAsked(t *testing.T) {
+	play(t, func(t *testing.T, r *rig) {
+		completion := &driver.Call{Tool: &catalog.Tool{Service: r.tool.Service, Tier: catalog.Read, Completes: true}}
+		ask := func() driver.Answer { return r.Workers.Send(t.Context(), time.Now().Add(time.Minute), completion) }
+		if answer := ask(); answer.Kind != driver.Done || string(answer.Value) != "null" || len(r.invoked) > 0 {
+			t.Fatalf("got %+v, and the worker would have run its function %d times", answer, len(r.invoked))
+		}
+		r.host.Completes(true)
+		go func() {
+			if asked := <-r.invoked; asked.Complete { // in the only slot, which the first has given back
+				r.host.Return(&api.Return{Invocation: asked.Id, Kind: api.Return_DONE, ValueJson: `{"day": 1}`})
+			}
+		}()
+		if answer := ask(); string(answer.Value) != `{"day":1}` {
+			t.Errorf("got %+v", answer)
+		}
+	})
+}

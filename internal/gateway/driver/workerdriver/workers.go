@@ -228,6 +228,7 @@ func (w *Workers) stopAvoiding(r *request) {
 func (w *Workers) invocationOf(call *driver.Call, deadline time.Time) *api.Invocation {
 	invocation := &api.Invocation{
 		Name: call.Tool.Name, ArgumentsJson: string(call.Arguments), Key: call.Key, Undo: call.Undo, ResultJson: string(call.Result),
+		Complete: call.Tool.Completes,
 	}
 	if call.Job != nil {
 		invocation.Workflow, invocation.Ticket = call.Job.Effects[0].Workflow, w.ticket(call, deadline)

@@ -210,14 +210,27 @@ class HostedTool:
 
     def serve(self, invocation: pb.Invocation) -> str:
         """Needs no event loop for the function itself, since the function's caller may be blocking that."""
+        if invocation.complete:
+            return self._complete(invocation)
         if invocation.undo and inspect.iscoroutinefunction(self._undo):
             return self._app._on_loop(self.serve_async(invocation))
         return self._result_of(invocation, self._prepare(invocation)())
 
     async def serve_async(self, invocation: pb.Invocation) -> str:
+        if invocation.complete:
+            return self._complete(invocation)
         run = self._prepare(invocation)
         value = await (run() if inspect.iscoroutinefunction(run) else on_own_thread(run))
         return self._result_of(invocation, value)
+
+    def _complete(self, invocation: pb.Invocation) -> str:
+        """Fills in the defaults for a caller that does not have the function, such as a model."""
+        given = decode(invocation.arguments_json)
+        try:
+            filled = self._signature.with_defaults(given)
+        except Exception:  # the call itself will say what is wrong
+            return "null"
+        return "null" if filled == given else encode(filled)
 
     def _prepare(self, invocation: pb.Invocation) -> Callable[[], Any]:
         """Refuses what the function cannot be given, since nothing has happened yet."""
@@ -235,7 +248,7 @@ class HostedTool:
             raise Refused(f"the values do not fit the type hints of {self.name}: {error}") from error
 
     def _require_same_for_undo(self, invocation: pb.Invocation, bound: inspect.BoundArguments) -> None:
-        """A caller that does not have the function, such as a model, has not filled in its defaults."""
+        """Finds a default that was not filled in, because JSON cannot hold it or the cluster is being upgraded."""
         if self._undo:
             again = self._signature.load(invocation.arguments_json)
             has_new_default = has_made_default(bound.arguments, decode(invocation.arguments_json))

@@ -82,6 +82,12 @@ class Host:
         self._threads = ThreadPoolExecutor(sys.maxsize, "sluice-function")
         with link.lock:
             link.attempts.add(self)
+            link.is_registering = self._is_registering
+
+    def _is_registering(self) -> bool:
+        stream = self._link.stream
+        answered = self._answered and stream is not None and stream is self._stream and not stream.failed.is_set()
+        return bool(self._declarations) and not answered
 
     def register(self, declarations: list[pb.Declaration], handlers: dict[str, Handler], timeout: float) -> None:
         """Replaces what the worker offers, and blocks until the cluster has agreed."""
@@ -147,7 +153,7 @@ class Host:
     def _register(self, stream: Stream) -> None:
         self._stream, self._answered, stream.on_invocation = stream, False, partial(self._invoke, stream)
         self._registration += 1
-        register = pb.Register(declarations=self._declarations, slots=self._slots, first=self._first)
+        register = pb.Register(declarations=self._declarations, slots=self._slots, first=self._first, completes=True)
         stream.send(pb.Request(register=register), partial(self._registered, stream, self._registration))
 
     def _registered(self, stream: Stream, registration: int, response: pb.Response) -> None:
@@ -164,7 +170,8 @@ class Host:
                 log.error("this worker no longer offers its functions: %s", self.refusal)
         self._link.outdated = self.refusal is not None and not self._first
         self._answered = True
-        self._changed.notify_all()
+        for follower in list(self._link.attempts):  # a server may have workflows that wait for this
+            follower.advance()
 
     def _invoke(self, stream: Stream, invocation: pb.Invocation) -> None:
         self._running[stream] += 1

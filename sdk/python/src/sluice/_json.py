@@ -83,7 +83,7 @@ def _check_dump(value: Any, dumped: Any, path: str) -> None:
 
 def decode(text: str, *, unique_names: bool = False) -> Any:
     """Parses JSON. A number that a float would round becomes a `Decimal`, so writing it back does not change it."""
-    return (_strict_decoder if unique_names else _decoder).decode(text) if text else None
+    return _parse(_strict_decoder if unique_names else _decoder, text) if text else None
 
 
 def same_value(a: str, b: str) -> bool:
@@ -107,6 +107,21 @@ def _unique_members(members: list[tuple[str, Any]]) -> dict[str, Any]:
 def _fraction(text: str) -> float | Decimal:
     rounded, exact = float(text), Decimal(text)
     return rounded if Decimal(repr(rounded)) == exact else exact
+
+
+def _parse(decoder: json.JSONDecoder, text: str) -> Any:
+    try:
+        return decoder.decode(text)
+    except ValueError:  # `int` refuses over 4,300 digits, which would hide the commit of another language's result
+        hook = decoder.object_pairs_hook
+        return json.loads(text, parse_float=_fraction, parse_int=_whole_number, object_pairs_hook=hook)
+
+
+def _whole_number(text: str) -> int | Decimal:
+    try:
+        return int(text)
+    except ValueError:
+        return Decimal(text)
 
 
 _decoder = json.JSONDecoder(parse_float=_fraction)

@@ -12,7 +12,7 @@ import random
 import sys
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Protocol
 
 from . import sluice_pb2 as pb
@@ -60,6 +60,7 @@ class Link:
         self.attempts: set[Follower] = set()
         self.closed: SluiceError | None = None
         self.outdated = False  # the cluster no longer accepts this worker's functions
+        self.is_registering: Callable[[], bool] = lambda: False  # it has yet to say so on the present stream
         self.refusal: SluiceError | None = None  # set while every gateway refuses the token
         self.serving = False  # a lease has one Take at a time
         self.last_error = "no gateway has answered yet"

@@ -9,6 +9,7 @@ from typing import Any, ParamSpec
 
 from ._current import current_tx
 from ._errors import Code, SluiceError
+from ._step_record import note_shown
 from ._style import Blocking, Style
 from ._tx import BaseTx
 
@@ -42,7 +43,7 @@ def provisional(send: Callable[[Any], object]) -> Callable[[Any], None]:
 
 class _Stream:
     def __init__(self, tx: BaseTx, send: Callable[[Any], object]):
-        self._send = send
+        self._send, self._run = send, tx._run
         self._lock = threading.RLock()  # so that no thread's event follows the retraction
         self._shown = self._withdrawn = False
         tx._run.on_withdrawal.append(self._withdraw)
@@ -53,6 +54,7 @@ class _Stream:
         with self._lock:
             if not self._withdrawn:
                 self._shown = True
+                note_shown(self._run, self._send, event)
                 self._send(event)
 
     def _withdraw(self) -> None:

@@ -53,6 +53,7 @@ class Server:
         self._changed = threading.Condition(link.lock)
         self._offers: dict[str, Offer] = {}
         self._held: dict[int, Assignment] = {}  # by grant, until it is being released
+        self._unstarted: list[Assignment] = []  # those of them that wait for the functions to be accepted
         self._releasing = 0
         self._heard = 0  # the highest grant
         self._taking: tuple[Stream, int] | None = None  # where the present Take is, and under which lease
@@ -109,6 +110,9 @@ class Server:
     def advance(self) -> None:
         """Keeps one Take waiting, on the present stream and under the present lease."""
         self._changed.notify_all()
+        # A worker may wake after a function's contract has changed, and its calls would then fail for good.
+        while self._unstarted and (self._stopping or self._link.outdated or not self._link.is_registering()):
+            self._start(self._unstarted.pop(0))
         stream, lease = self._link.stream, self._link.lease
         wants_none = self._stopping or self._link.outdated
         if stream is None or not lease or self._taking == (stream, lease) or (wants_none and self._announced):
@@ -136,11 +140,11 @@ class Server:
         self._announced = True
         for given in response.assignments.assignments:
             self._heard = given.grant
-            self._start(Assignment(given))
+            self._held[given.grant] = assignment = Assignment(given)
+            self._unstarted.append(assignment)
         self.advance()
 
     def _start(self, assignment: Assignment) -> None:
-        self._held[assignment.given.grant] = assignment
         offer = self._offers.get(assignment.given.name)  # it may have been granted to this lease's earlier server
         try:
             if offer is None or self._stopping:
@@ -187,7 +191,11 @@ class Server:
         self._changed.notify_all()
         if self._held.pop(assignment.given.grant, None) is None or failure is None:
             return
-        release = _release_for(assignment, ClosedError(_OUTDATED) if self._link.outdated else failure)
+        if self._link.outdated:
+            failure = ClosedError(_OUTDATED)
+        release = _release_for(assignment, failure)
+        if release.kind == pb.Release.FAIL and self._link.is_registering():
+            release.kind = pb.Release.RETRY  # the cluster may be about to refuse them
         if release.kind == pb.Release.FAIL:
             log.error("workflow %r has failed", release.workflow, exc_info=failure)
         for step, _ in assignment.unsaved.values():

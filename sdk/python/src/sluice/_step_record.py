@@ -3,6 +3,7 @@
 import copy
 import secrets
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from contextvars import ContextVar
 from typing import Any
@@ -14,6 +15,7 @@ from ._event import Event
 from ._given import Mark, tool_call_id
 from ._history import NotedStep, shown
 from ._json import encode
+from ._link import log
 from ._run import Run
 from ._style import Style
 
@@ -23,6 +25,29 @@ GROUP_PATIENCE_SECONDS = 0.5
 # Inside a transactional function, this returns something that changes whenever the function uses its records.
 record_activity: ContextVar[Callable[[], object]] = ContextVar("sluice.record_activity", default=lambda: None)
 _enclosing: ContextVar["StepRecord | None"] = ContextVar("sluice.enclosing_step", default=None)
+_warned: set[str] = set()  # the names of steps whose events could not be recorded
+
+
+def note_shown(run: Run, send: object, event: Any) -> None:
+    """Keeps an event with the step that streams it. A retraction withdraws it, so reusing the step sends it again."""
+    step = _enclosing.get()
+    if step and step._run is run:
+        step._unrepeatable |= step._streams.get(_name_of(send)) != send
+        try:
+            step._events.append([_name_of(send), copy.deepcopy(event)])
+        except Exception:
+            step._unrepeatable = True
+
+
+def _name_of(send: object) -> str:
+    return str(getattr(send, "__qualname__", type(send).__qualname__))
+
+
+def _named_streams(run: Run) -> dict[str, Any]:
+    """Leaves out the streams that share a name. Concurrent branches may open those in another order in the next run."""
+    streams = list(run.streams)
+    counts = Counter(map(_name_of, streams))
+    return {_name_of(send): send for send in streams if counts[_name_of(send)] == 1}
 
 
 class Group:
@@ -64,7 +89,9 @@ class StepRecord:
     ):
         self._state, self._run, self._codec, self.pure = state, run, codec, pure
         self._identity = name, (input if pure else f"{input} {tool_call_id.get()}")
-        self._has_inner_step = False
+        self._has_inner_step = self._unrepeatable = False
+        self._streams = _named_streams(run)
+        self._events: list[Any] = []  # that it has streamed, each with the name of its stream
         if outer := _enclosing.get():
             outer._has_inner_step = True  # skipping it would give the inner step's result to the next one like it
         with state.link.lock:
@@ -75,6 +102,7 @@ class StepRecord:
             self._reusable = pure or self._is_unambiguous()
             self.found = self._recall(self._key()) if self._reusable else None
             self.follower = self._recall_follower() if self._reusable and not pure and not self.found else None
+            self._recalled_events = self._recall_events()
             if self.found or self.follower:
                 run.reused_steps.add(self._identity)
             self._join_group()
@@ -127,6 +155,42 @@ class StepRecord:
         results, _, token = found[1][1:-1].partition(",")
         return int(results.strip('"')), (found[0], token)
 
+    def _events_key(self, token: str) -> StepKey:
+        return f"{self._identity[0]}'s stream", f"{self._key_input} shown {token}", self._occurrence
+
+    def _recall_events(self) -> list[Any]:
+        """Returns what the recorded result's step streamed, unless this run lacks its stream."""
+        result = self.found or (self.follower and self.follower[1])
+        recorded = self._recall(self._events_key(result[1]), PLAIN) if result else None
+        events: list[Any] = recorded[0] if recorded else []
+        if all(stream in self._streams for stream, _ in events):
+            return events
+        if self._state.assignment is None:
+            self.found = self.follower = None
+        return []
+
+    def _remember_events(self, token: str) -> bool:
+        """Comes before the result, and reports whether that may be recorded.
+
+        In a submitted workflow it may even without its events. Otherwise a draft would be made anew after the answer
+        to a question about it, and the person be asked for ever.
+        """
+        name = self._identity[0]
+        if self._unrepeatable:
+            if name not in _warned:
+                _warned.add(name)
+                advice = "call provisional before the step, and give each stream's function a name of its own"
+                log.warning("a later run cannot send the events of step %s again: %s", name, advice)
+            return self._state.assignment is not None
+        if self._events:
+            text: str | Exception
+            try:
+                text = PLAIN.dump(self._events)
+            except (TypeError, ValueError) as error:
+                text = error
+            self._remember(self._events_key(token), list(self._events), text, "")
+        return True
+
     def _is_unambiguous(self) -> bool:
         """Steps with one name and input are told apart by their order, which is no use between concurrent branches.
 
@@ -164,6 +228,8 @@ class StepRecord:
     def reuse(self) -> Any:
         assert self.found
         value, token = self.found
+        for stream, event in self._recalled_events:
+            self._run.streams[self._streams[stream]](copy.deepcopy(event))
         with self._state.link.lock:
             self._give(token, lasts=True)
         self._note(value, None)
@@ -184,6 +250,7 @@ class StepRecord:
             while retried and occurrence > 1 and not self._recall(self._key(occurrence - 1)):
                 occurrence -= 1
             keep = keep and (self.pure or self._run.given.count == self._group.given + self._group.ended)
+            keep = keep and self._remember_events(token)
             if keep and not self.pure and len(self._group.steps) > max(self._group.size, 1):
                 self._group.size = len(self._group.steps)
                 self._remember(self._size_key, self._group.size, str(self._group.size), "")

@@ -173,14 +173,16 @@ class Lease(_message.Message):
     def __init__(self, id: _Optional[int] = ..., clock_us: _Optional[int] = ..., worker: _Optional[str] = ..., backlogged: bool = ..., busy: bool = ..., cluster: _Optional[str] = ...) -> None: ...
 
 class Register(_message.Message):
-    __slots__ = ("declarations", "slots", "first")
+    __slots__ = ("declarations", "slots", "first", "completes")
     DECLARATIONS_FIELD_NUMBER: _ClassVar[int]
     SLOTS_FIELD_NUMBER: _ClassVar[int]
     FIRST_FIELD_NUMBER: _ClassVar[int]
+    COMPLETES_FIELD_NUMBER: _ClassVar[int]
     declarations: _containers.RepeatedCompositeFieldContainer[Declaration]
     slots: int
     first: bool
-    def __init__(self, declarations: _Optional[_Iterable[_Union[Declaration, _Mapping]]] = ..., slots: _Optional[int] = ..., first: bool = ...) -> None: ...
+    completes: bool
+    def __init__(self, declarations: _Optional[_Iterable[_Union[Declaration, _Mapping]]] = ..., slots: _Optional[int] = ..., first: bool = ..., completes: bool = ...) -> None: ...
 
 class Declaration(_message.Message):
     __slots__ = ("tool", "collection")
@@ -237,7 +239,7 @@ class ToolDeclaration(_message.Message):
     def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., keyed: bool = ..., remembers_refusals: bool = ..., resources: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., key_lifetime_ms: _Optional[int] = ..., unkeyed: bool = ..., no_resources: bool = ..., never_refuses: bool = ..., may_refuse: bool = ...) -> None: ...
 
 class Invocation(_message.Message):
-    __slots__ = ("id", "name", "arguments_json", "key", "undo", "result_json", "workflow", "ticket")
+    __slots__ = ("id", "name", "arguments_json", "key", "undo", "result_json", "workflow", "ticket", "complete")
     ID_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     ARGUMENTS_JSON_FIELD_NUMBER: _ClassVar[int]
@@ -246,6 +248,7 @@ class Invocation(_message.Message):
     RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     TICKET_FIELD_NUMBER: _ClassVar[int]
+    COMPLETE_FIELD_NUMBER: _ClassVar[int]
     id: int
     name: str
     arguments_json: str
@@ -254,7 +257,8 @@ class Invocation(_message.Message):
     result_json: str
     workflow: str
     ticket: bytes
-    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., arguments_json: _Optional[str] = ..., key: _Optional[str] = ..., undo: bool = ..., result_json: _Optional[str] = ..., workflow: _Optional[str] = ..., ticket: _Optional[bytes] = ...) -> None: ...
+    complete: bool
+    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., arguments_json: _Optional[str] = ..., key: _Optional[str] = ..., undo: bool = ..., result_json: _Optional[str] = ..., workflow: _Optional[str] = ..., ticket: _Optional[bytes] = ..., complete: bool = ...) -> None: ...
 
 class Return(_message.Message):
     __slots__ = ("invocation", "ticket", "kind", "value_json", "message", "retry_after_ms")

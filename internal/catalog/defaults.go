@@ -1,0 +1,92 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/tidwall/gjson"
+
+	"sluice/api"
+)
+
+// optionalArguments is what a call of a hosted function may leave out, so that its worker's defaults apply.
+type optionalArguments struct {
+	names  map[string]bool
+	nested bool // some argument may have an optional member
+}
+
+// optionalArgumentsOf reads a schema that normalSchema has returned.
+func optionalArgumentsOf(normal any) (optional optionalArguments) {
+	schema, ok := normal.(map[string]any)
+	if !ok {
+		return optionalArguments{nested: true}
+	}
+	optional.names = optionalMembers(schema)
+	for _, inner := range schema {
+		optional.nested = optional.nested || hasOptionalMember(inner)
+	}
+	return optional
+}
+
+func optionalMembers(schema map[string]any) map[string]bool {
+	properties, _ := schema["properties"].(map[string]any)
+	required, _ := schema["required"].([]any)
+	optional := map[string]bool{}
+	for name := range properties {
+		optional[name] = true
+	}
+	for _, name := range required {
+		if name, ok := name.(string); ok {
+			delete(optional, name)
+		}
+	}
+	return optional
+}
+
+// hasOptionalMember takes a type that contains itself for one that has.
+func hasOptionalMember(part any) bool {
+	switch part := part.(type) {
+	case []any:
+		return slices.ContainsFunc(part, hasOptionalMember)
+	case map[string]any:
+		for _, inner := range part {
+			if hasOptionalMember(inner) {
+				return true
+			}
+		}
+		return part["$ref"] != nil || len(optionalMembers(part)) > 0
+	}
+	return false
+}
+
+// Completion returns the read by which a worker fills in the defaults of a reversible function's call (F5).
+// It is nil for any other call, and for one that is known to leave nothing out.
+func (c *Call) Completion() *Call {
+	if c.Tool.Service.Driver != DriverWorker || c.Tool.Tier != Reversible {
+		return nil
+	}
+	optional, given := c.Tool.Service.optional, 0
+	if len(optional.names) > 0 {
+		for name := range gjson.ParseBytes(c.Arguments).ForEach {
+			if optional.names[name.Str] {
+				given++
+			}
+		}
+	}
+	if given == len(optional.names) && !optional.nested {
+		return nil
+	}
+	tool := &Tool{Name: c.Tool.Name, Service: c.Tool.Service, Tier: Read, Request: c.Tool.Request, Completes: true}
+	return &Call{Tool: tool, Arguments: c.Arguments}
+}
+
+// Completed returns the arguments to log, given the value of the call's Completion. Any value but an object adds nothing.
+func (c *Call) Completed(value []byte) ([]byte, *api.Error) {
+	switch {
+	case len(value) == 0 || value[0] != '{':
+		return c.Arguments, nil
+	case len(value) > c.Tool.maxArguments:
+		return nil, api.Errorf(api.Error_TOO_LARGE, "tool %s: with their defaults the arguments are %d bytes, and runtime.max_arguments is %d",
+			c.Tool.Name, len(value), c.Tool.maxArguments)
+	}
+	return value, nil
+}
