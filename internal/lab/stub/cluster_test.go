@@ -50,6 +50,9 @@ func startCluster(t *testing.T, services, changes string) *cluster {
 	}
 	var config, changed map[string]any
 	c.must(toml.Unmarshal(Config(load, c.urls, "lazy"), &config))
+	for _, name := range workload.ServiceNames { // so that a busy machine does not lose an answer that a stub gives
+		section(config, "services", name)["timeout"] = "1m"
+	}
 	_, port, _ := strings.Cut(strings.TrimPrefix(c.urls[workload.Carrier], "http://"), ":")
 	c.must(toml.Unmarshal([]byte(strings.ReplaceAll(changes, "CARRIER_PORT", port)), &changed))
 	merge(config, changed)
@@ -66,6 +69,11 @@ func startCluster(t *testing.T, services, changes string) *cluster {
 }
 
 const anyAnswerIsDone = "services.carrier.done = '2xx'\n"
+
+// briefTimeout is for a test that waits for a service's time-out to pass.
+func briefTimeout(service string) string {
+	return fmt.Sprintf("services.%s.timeout = '%v'\n", service, Timeout(time.Millisecond))
+}
 
 // merge takes the value "REMOVE" to remove a key.
 func merge(into, from map[string]any) {

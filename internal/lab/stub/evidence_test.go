@@ -40,7 +40,7 @@ func TestAnOddAnswerNeitherRepeatsNorDropsACallThatCanBeLookedUp(t *testing.T) {
 		"a 200 that says no": {{Path: "/bookings", Times: 1, Status: 200, Body: `{"ok":false}`}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, byLookup, quickLookup)
+			c := startCluster(t, byLookup, briefTimeout(workload.Carrier)+quickLookup)
 			c.misbehave(workload.Carrier, habits...)
 			c.must(c.run(func(a *agent) { a.mail("a", a.book("a").Ref("reference")) }))
 			c.Drain(t)
@@ -56,7 +56,7 @@ func TestALookupMayAnswerWithAList(t *testing.T) {
 	t.Parallel()
 	for mailed, list := range map[string]string{"BK-1": `[]`, "listed": `[{"reference":"listed"}]`} {
 		t.Run(list, func(t *testing.T) {
-			c := startCluster(t, byLookup, quickLookup+`[services.carrier.lookup]
+			c := startCluster(t, byLookup, briefTimeout(workload.Carrier)+quickLookup+`[services.carrier.lookup]
 				found = [{ body."data.#" = 1 }]
 				not_seen = [{ body."data.#" = 0 }]
 				result_path = "data.0"`)

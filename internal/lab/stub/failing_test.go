@@ -25,7 +25,7 @@ func TestEffectsThatAlwaysFailDoNotFillAServicesSlots(t *testing.T) {
 	t.Parallel()
 	for _, status := range []int{409, 500, 0} {
 		t.Run(fmt.Sprint(status), func(t *testing.T) {
-			c := startCluster(t, "", "services.email.concurrency = 4")
+			c := startCluster(t, "", briefTimeout(workload.Email)+"services.email.concurrency = 4")
 			c.misbehave(workload.Email, Habit{Contains: "bad", Status: status})
 			c.mailTo("bad", 8)
 			c.mailTo("sound", 1)
@@ -66,8 +66,11 @@ func TestAnOutageParksNothing(t *testing.T) {
 	for dedupe, statuses := range map[string][]int{"key": {0, 500, 503}, "lookup": {0, 503}, "none": {401}} {
 		for _, status := range statuses {
 			t.Run(fmt.Sprint(dedupe, " ", status), func(t *testing.T) {
-				c := startCluster(t, fmt.Sprintf("email.dedupe = %q", dedupe),
-					"services.email = { retry_for = '1s', concurrency = 4, clock_error = '0s' }\n")
+				changes := "services.email.retry_for = '1s'\nservices.email.concurrency = 4\nservices.email.clock_error = '0s'\n"
+				if dedupe != "none" { // where a call that has timed out is rightly parked
+					changes += briefTimeout(workload.Email)
+				}
+				c := startCluster(t, fmt.Sprintf("email.dedupe = %q", dedupe), changes)
 				c.mailTo("before", 1)
 				c.Drain(t)
 				c.misbehave(workload.Email, Habit{Status: status})
@@ -102,7 +105,7 @@ func TestARefundDoesNotWaitForAHoldThatIsStuck(t *testing.T) {
 		c.awaitCount(history.Reversal, 1)
 	})
 	t.Run("it is never answered", func(t *testing.T) {
-		c := startCluster(t, "", "runtime.timeout = '2s'\nservices.carrier.retry_timeout = '0s'")
+		c := startCluster(t, "", briefTimeout(workload.Carrier)+"runtime.timeout = '2s'\nservices.carrier.retry_timeout = '0s'")
 		c.misbehave(workload.Carrier, Habit{Path: "/holds", TakesEffect: true, Status: 500})
 		c.wantError(c.run(func(a *agent) { a.charge(); a.hold("a") }), "deadline")
 		c.awaitCount(history.Reversal, 1)

@@ -2,9 +2,11 @@ package stub
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"sluice/api"
 	"sluice/client"
 	"sluice/internal/lab/history"
 	"sluice/internal/lab/workload"
@@ -66,7 +68,7 @@ func TestAQuotedNumberBecomesTextWhereTheSchemaWantsAString(t *testing.T) {
 
 // Seventy results of 1 MB are more than a gateway's connection to the leader carries in one message.
 func TestLargeQuotedResultsDoNotStopAGateway(t *testing.T) {
-	c := startCluster(t, "", "services.carrier = { max_answer = 1048576, timeout = '1m' }")
+	c := startCluster(t, "", "services.carrier.max_answer = 1048576")
 	result := fmt.Sprintf(`{"reference":"r","label":%q}`, strings.Repeat("x", 1_000_000))
 	c.misbehave(workload.Carrier, Habit{Path: "/bookings", Status: 200, Body: result})
 	quoting := func(path string) func(*agent) {
@@ -78,9 +80,22 @@ func TestLargeQuotedResultsDoNotStopAGateway(t *testing.T) {
 			a.mail(path, body)
 		}
 	}
+	// Under the race detector each answer takes a fifth of a second of CPU, so the wait is for each and not for all.
+	awaitBookings := func() {
+		for left := uint64(70); left > 0; left-- {
+			c.await(fmt.Sprint("fewer than ", left, " bookings are owed"), func() bool {
+				status, err := c.admin.GetStatus(t.Context(), &api.GetStatusRequest{})
+				return err == nil && !slices.ContainsFunc(status.Services, func(s *api.ServiceStatus) bool {
+					return s.Name == workload.Carrier && s.Owed >= left
+				})
+			})
+		}
+	}
 	c.must(c.run(quoting("label")))
+	awaitBookings()
 	c.awaitParked("email", "longer than runtime.max_arguments")
 	c.must(c.run(quoting("reference")))
+	awaitBookings()
 	c.await("the small parts are mailed", func() bool { return len(c.seen(history.Message)) == 1 })
 	if got := c.seen(history.Message)[0].Text; got != strings.Repeat("r", 70) {
 		t.Errorf("mailed %q", got)
