@@ -55,9 +55,10 @@ func TestDeclaredFunctionsAreBoundedAndCanBeForgottenTogether(t *testing.T) {
 	if err := register("wide", 1, 257); !strings.Contains(err.GetMessage(), "257 resources") {
 		t.Errorf("too many resources: %v", err)
 	}
-	if err := cmp.Or(register("junk", 3, 256), register("kept", 1, 1)); err != nil {
+	if err := cmp.Or(register("junk", 3, 256), register("", 0, 0)); err != nil { // the second withdraws the offers of the first
 		t.Fatal(err)
 	}
+	c.mustHost(client.Tool{Name: "kept0"}, func() {}, c.gateways[0]) // by a worker whose heartbeats keep its offer alive
 	admin := api.NewAdminClient(c.connect(c.gateways[0]))
 	if _, err := admin.Forget(t.Context(), &api.ForgetRequest{Tool: "*"}); err == nil {
 		t.Error("a function that is offered has been forgotten")
