@@ -20,6 +20,7 @@ const maxNameBytes = 256
 
 // Attempt is one attempt of a workflow on one gateway. It is safe for concurrent use.
 type Attempt struct {
+	origin  uint64 // as in wire.PendingCall
 	gateway *Gateway
 	id      *wire.Attempt
 	permits func(tool string) bool // no call of another is made or sealed, whatever a transcript says
@@ -145,6 +146,7 @@ func (g *Gateway) newAttempt(r *api.BeginRequest) (t *Attempt, scope []string, e
 		Workflow: r.Workflow, Attempt: r.Attempt, Incarnation: r.Incarnation, Lease: r.Lease, Grant: r.Grant,
 		DeadlineUs: g.clockUs.Load() + timeout.Microseconds(), Digest: g.inputDigest(r.Workflow, r.Name, r.InputJson),
 	}}
+	t.origin = g.ID + g.begun.Add(1)
 	t.basesSince, t.id.Detailed = g.Catalog().Version, g.Catalog().History.HasDetails(r.Workflow, g.DetailsByDefault)
 	t.startCounting()
 	for _, receipt := range r.Receipts {

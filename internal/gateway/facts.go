@@ -238,6 +238,9 @@ func (t *Attempt) logCallAs(ctx context.Context, c *Call, name callName) error {
 	p := newPendingCall(c, name)
 	inPlace := name != t.name(c)
 	p.Exclusive = exclusive || inPlace && c.sharesResources() // or its refusal would be doubted
+	if t.gateway.atLevel(3) {
+		p.Origin = t.origin
+	}
 	logCall := &wire.Command{Body: &wire.Command_LogCall{LogCall: &wire.LogCall{PendingCall: p, Informed: t.informed(p)}}}
 	reply, err := t.log(t.gateway.life, logCall)
 	if err != nil {
@@ -265,6 +268,9 @@ func (t *Attempt) logCallAs(ctx context.Context, c *Call, name callName) error {
 		if made.Result, err = t.deliver(c, reply.Jobs[0]); err != nil {
 			return cmp.Or(t.giveUp(ctx, err), errDecided)
 		}
+	}
+	if t.mayHaveSeen(made, reply.PendingCalls[0].Origin) {
+		return cmp.Or(t.giveUp(ctx, wire.BegunTwice(t.id)), errDecided)
 	}
 	t.pendingCalls.remove(func(old *wire.PendingCall) bool { return bytes.Equal(old.Name, p.Name) })
 	if p.Account && doubtful(c, made) && forWantOfFunds(c.Op, made.Result) {

@@ -67,6 +67,7 @@ type Gateway struct {
 	// answer under it, whatever becomes of the worker that made the call.
 	life          context.Context
 	clockUs       atomic.Int64
+	begun         atomic.Uint64 // counts the Begins
 	leaving       atomic.Bool
 	nonIdempotent atomic.Int32
 	// answered counts the non-idempotent calls that services have answered, and logged those whose reports the log is

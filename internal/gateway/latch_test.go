@@ -90,3 +90,35 @@ func TestALateReplacementDoesNotUndoALaterCallThatItsRunHasAskedFor(t *testing.T
 		r.want("the commit", a.commit(), "COMMITTED")
 	})
 }
+
+// The attempt aborts while one call is at the service, and another waits for the latch to undo an old one.
+func TestAnAbortUndoesNothingBeneathACallThatIsUnderWay(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		a := r.begin("a")
+		a.call("open_order", "ann", 0)
+		a.rerun()
+		release := r.holdBack("add_line x 1")
+		line, order := a.startCall("add_line", "x", 1), a.startCall("open_order", "bob", 0)
+		a.abort()
+		r.want("undos beside the line", r.count("undo open_order ann 0"), 0)
+		release()
+		line.result()
+		order.result()
+		r.want("the requests", r.requests, []string{"open_order ann 0", "add_line x 1", "undo add_line x 1", "undo open_order ann 0"})
+	})
+}
+
+// A rival waits for the attempt's old order, and has the line that a call under the shared latch waits for.
+func TestADeadlockThatPassesThroughTheLatchEnds(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		a, rival := r.begin("a"), r.begin("rival")
+		a.call("open_order", "ann", 0)
+		rival.call("add_line", "x", 9)
+		a.rerun()
+		line, order := a.startCall("add_line", "x", 1), a.startCall("open_order", "bob", 0)
+		r.want("the rival's order", rival.call("open_order", "ann", 0), "ABORTED DEADLOCK")
+		line.result()
+		order.result()
+		r.want("the commit", a.commit(), "COMMITTED")
+	})
+}

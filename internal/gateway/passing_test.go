@@ -117,3 +117,44 @@ func TestNothingNewIsSentToTheLogBelowLevelThree(t *testing.T) {
 		r.want("the outcome says that it raised", b.outcome.Error.Raised != nil, false)
 	})
 }
+
+func TestARunCannotDeclineOnAToolThatHasBeenAddedSince(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		a := r.begin("a")
+		r.want("the note", a.call("add_note", "x", 1), "FAILED UNKNOWN_TOOL")
+		r.addTool(addNote)
+		decline := a.startEnd(&api.CommitRequest{Decline: "there is no such tool"})
+		time.Sleep(2 * time.Second)
+		r.want("the end", decline.result(), "REPAIR")
+	})
+}
+
+// The write is answered at once, and the read must wait for the new tool's call, whose resource nobody knows yet.
+func TestAReadWaitsForAnEarlierCallOfAToolThatItsGatewayDoesNotKnowYet(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		r.addTool(`reset = { records = "item", key = "{key}", op = "put", value = "n" }`)
+		a := r.begin("a")
+		reset, put, get := a.startCall("reset", "x", 7), a.startCall("put", "y", 1), a.startCall("get", "x", 0)
+		time.Sleep(2 * time.Second)
+		reset.result()
+		put.result()
+		r.want("the read", get.result(), "7")
+		r.want("the commit", a.commit(), "COMMITTED")
+	})
+}
+
+func TestARunThatWaitsForAYesIsRepairedOnceItsMissingToolIsAdded(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		a := r.begin("a")
+		r.want("the note", a.call("add_note", "x", 1), "FAILED UNKNOWN_TOOL")
+		a.call("ship", "x", 1)
+		commit := a.startCommit()
+		r.addTool(addNote)
+		time.Sleep(2 * time.Second)
+		if commit.waits() {
+			r.approve()
+			time.Sleep(2 * time.Second)
+		}
+		r.want("the commit", commit.result(), "REPAIR")
+	})
+}

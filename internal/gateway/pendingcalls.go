@@ -135,6 +135,23 @@ func (t *Attempt) listDropped(seal *wire.Seal) {
 	}
 }
 
+// mayHaveSeen takes a call that has just been logged, and the origin that the log has for it. It reports whether another
+// Begin of the attempt made that call first, unknown to this one, so that earlier answers may have shown its effect (I7):
+//
+//	gateway 1 is slow to log a hold, and the caller begins again on gateway 2     the hold is logged, and takes the seat
+//	the new run reads that the seat is taken, and then asks for the same hold     the log answers, and the seal lists the hold
+func (t *Attempt) mayHaveSeen(made *wire.PendingCall, origin uint64) bool {
+	if origin == 0 || origin == t.origin || t.pendingCalls.byName[callName(made.Name)] != nil || made.Result.GetKind() == wire.Result_REFUSED {
+		return false
+	}
+	for _, read := range t.opaqueReads {
+		if overlap(read.Resources, made.Resources) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(t.pendingCalls.list, func(p *wire.PendingCall) bool { return overlap(p.Resources, made.Resources) })
+}
+
 // inTheWay picks the pending calls, left from an earlier run, that must be undone before a seal is sent.
 // The commit undoes the others.
 //

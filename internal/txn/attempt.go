@@ -147,7 +147,7 @@ func (m *Machine) tooLate(t *attempts.Attempt) *api.Error {
 	if m.approvals.Request(t) != nil {
 		return api.Errorf(api.Error_DEADLINE, "workflow %q was not approved in time", t.Id.Workflow)
 	}
-	return api.Errorf(api.Error_DEADLINE, "workflow %q passed its deadline", t.Id.Workflow)
+	return api.Errorf(api.Error_DEADLINE, "workflow %q passed its deadline%s", t.Id.Workflow, m.describeWaitForUndo(t))
 }
 
 // follow moves an attempt to a later incarnation, and reports whether the given one is the latest.

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"slices"
 
 	"sluice/api"
@@ -85,6 +86,7 @@ func (m owner) Parked(e *wire.Effect) {
 		return
 	}
 	defer m.accounts.MarkParked(e) // after the abort, whose undos follow it
+	defer m.markParkedUndos(e)
 	m.accounts.NoteFalseBounds(e)
 	// Nobody may commit on top of a write that its service has refused, or may have.
 	if e.Parked.Kind == wire.Result_EXTERNAL_WRITE || len(e.Writes) > 0 && e.Links.Refusable {
@@ -119,7 +121,7 @@ func (m *Machine) resolve(r *api.ResolveRequest) *wire.Reply {
 	if r.Action == api.ResolveRequest_RESEND {
 		return m.resend(r)
 	}
-	e := m.outbox.Parked(r.Effect)
+	e := cmp.Or(m.outbox.Parked(r.Effect), m.outbox.Overdue(r.Effect))
 	switch {
 	case e == nil:
 		return cluster.Failure(api.Error_NOT_FOUND, "effect %d is not parked", r.Effect)
@@ -133,6 +135,10 @@ func (m *Machine) resolve(r *api.ResolveRequest) *wire.Reply {
 	switch retry := r.Action == api.ResolveRequest_RETRY; {
 	case !retry && r.Action != api.ResolveRequest_DONE && r.Action != api.ResolveRequest_GIVE_UP:
 		return cluster.Failure(api.Error_INVALID, "action must be RETRY, DONE or GIVE_UP")
+	case e.Parked == nil && r.Action != api.ResolveRequest_DONE:
+		m.outbox.StopResending(r.Effect)
+		return cluster.Failure(api.Error_NOT_FOUND, "effect %d was still being resent, and may have taken effect since you looked. "+
+			"Its resends have now stopped: look at it anew once its service's timeout has passed, and resolve round %d", r.Effect, r.Round+1)
 	case retry && len(e.Ops) > 0:
 		return cluster.Failure(api.Error_INVALID, "effect %d cannot be sent: make its write yourself and say DONE, or GIVE_UP", r.Effect)
 	case e.Links.Proxy:

@@ -83,10 +83,7 @@ func (m *Machine) unknownCall(t *attempts.Attempt, seal *wire.Seal) *api.Error {
 	for _, c := range t.PendingCalls {
 		known := slices.Contains(seal.PendingCalls, c.Effect) || slices.Contains(seal.Dropped, c.Effect)
 		if !known && !slices.Contains(seal.Refusals, c.Effect) && c.Result.GetKind() != wire.Result_REFUSED {
-			reason := api.Errorf(api.Error_INVALID, "attempt %d of workflow %q was begun twice, and made a call that this run "+
-				"does not know of. Begin another attempt", t.Id.Attempt, t.Id.Workflow)
-			reason.Retryable = true
-			return reason
+			return wire.BegunTwice(t.Id)
 		}
 	}
 	return nil

@@ -4,38 +4,38 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"sluice/internal/lab/knownbug"
 )
 
-// The charge of card/1 shares no resource with the call that has no answer, so its refund need not wait for that.
+// Undos of one service keep their order, so the refund of card/1 cannot go before the last charge is settled. It must not wait unseen.
 func TestARefundWaitsForNoUnansweredCallOnOtherResources(t *testing.T) {
-	if knownbug.Open(t, "refund-waits-for-neighbour") {
-		return
-	}
 	w := newWorld(t)
-	for _, line := range []string{
-		"a: call charge card/1", "deliver e1", "a: call open card/2", "deliver e2", "a: call charge card/2", "a: abort",
-		"postpone e3 pause=4s is=stalled",
-	} {
-		w.step(line)
-	}
-	if out := w.out.String(); !strings.Contains(out, "undo charge card/1") {
-		t.Errorf("the refund has not been sent:\n%s", out)
-	}
+	w.playSeam("a: call charge card/1", "deliver e1", "a: call open card/2", "deliver e2", "a: call charge card/2", "a: abort")
+	w.wantRefundAfterAnOperator("e3", "undo charge card/1")
 }
 
 func TestARefundWaitsForNoUnansweredCallOfALongAttempt(t *testing.T) {
 	const calls = 257
 	w := newWorld(t)
 	for i := 1; i < calls; i++ {
-		w.step(fmt.Sprintf("a: call charge card/%d", i))
-		w.step(fmt.Sprintf("deliver e%d", i))
+		w.playSeam(fmt.Sprintf("a: call charge card/%d", i), fmt.Sprintf("deliver e%d", i))
 	}
-	w.step("a: call charge card/last")
-	w.step("a: abort")
-	w.step(fmt.Sprintf("postpone e%d pause=4s is=stalled", calls))
-	if !strings.Contains(w.out.String(), fmt.Sprintf("undo charge card/%d", calls-1)) {
-		t.Error("no refund has been sent")
+	w.playSeam("a: call charge card/last", "a: abort")
+	w.wantRefundAfterAnOperator(fmt.Sprint("e", calls), "undo charge card/1,")
+}
+
+// The unanswered call was withdrawn by a repair, so its attempt owes that undo already when it aborts.
+func TestARefundBehindAnUndoThatIsOwedDoesNotWaitUnseen(t *testing.T) {
+	w := newWorld(t)
+	w.playSeam("a: call charge card/1", "deliver e1", "a: call charge card/2", "a: undo e2", "a: abort")
+	w.wantRefundAfterAnOperator("e2", "undo charge card/1")
+}
+
+func (w *world) wantRefundAfterAnOperator(call, refund string) {
+	w.t.Helper()
+	if got := w.playSeam("postpone "+call+" pause=4s is=overdue", "parked"); !strings.Contains(got, call+" of a is parked, IN_DOUBT") {
+		w.t.Fatalf("the call is not listed:\n%s", got)
+	}
+	if got := w.playSeam("resolve "+call+" GIVE_UP", "resolve "+call+" GIVE_UP", "drain"); !strings.Contains(got, refund) {
+		w.t.Errorf("the refund has not been sent:\n%s", got)
 	}
 }

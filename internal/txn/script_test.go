@@ -162,6 +162,7 @@ func (w *world) stepRelay(verb string, a arguments) bool {
 		postponement := &wire.Postponement{
 			PauseUs: w.duration(a.named["pause"]).Microseconds(), Stalled: a.named["is"] == "stalled", Failing: &wire.Failing{Count: 3},
 			NoEffect: a.named["is"] == "harmless" || a.named["is"] == "unsent", NeverSent: a.named["is"] == "unsent",
+			Overdue: a.named["is"] == "overdue",
 		}
 		report := &wire.Report{Effect: e.id, Grant: e.job.Grant, Generation: e.job.Effects[0].Generation, Postponement: postponement}
 		home := e.job.Home

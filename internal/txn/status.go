@@ -55,7 +55,7 @@ func (m *Machine) summary() *api.Status {
 	s := &api.Status{
 		Epoch: m.log.Position, ClockUs: m.log.ClockUs, Commands: m.log.Commands, Level: m.log.Level(),
 		Committed: m.log.Committed, Aborted: m.log.Aborted, Repairs: m.log.Repairs,
-		Open: uint64(m.attempts.Len()), Parked: uint64(m.outbox.CountParked()),
+		Open: uint64(m.attempts.Len()), Parked: uint64(m.outbox.CountListed()),
 		Workers: uint32(m.leases.Len()), Gateways: uint32(m.outbox.Relays()), Approvals: uint64(m.approvals.Len()),
 	}
 	s.Submissions, s.ParkedSubmissions = uint64(m.submissions.Len()), uint64(m.submissions.CountParked())
@@ -100,7 +100,7 @@ const maxFollowed = 2000
 
 func (m *Machine) listParked(r *api.ListParkedRequest) []*wire.Effect {
 	if r.HoldsUpResource == "" && r.HoldsUpWorkflow == "" {
-		return m.outbox.ListParked(r.After, cluster.PageSize(r.Limit))
+		return m.outbox.Listed(r.After, cluster.PageSize(r.Limit))
 	}
 	onResource := func(name string) bool { return r.HoldsUpResource != "" && frontier.Overlap(name, r.HoldsUpResource) }
 	found := m.outbox.ParkedAheadOf(r.After, maxFollowed, func(e *wire.Effect) bool {

@@ -8,7 +8,6 @@ import (
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/claims"
 	"sluice/internal/txn/dispatch"
-	"sluice/internal/txn/frontier"
 	"sluice/internal/txn/resources"
 )
 
@@ -25,47 +24,22 @@ func (m *Machine) undoAll(t *attempts.Attempt) { m.undo(t, func(*attempts.Call) 
 
 // undo compensates the chosen pending calls, the newest first.
 func (m *Machine) undo(t *attempts.Attempt, chosen func(*attempts.Call) bool) {
-	apart := m.unansweredAndApart(t)
+	var unanswered []uint64
 	for _, c := range slices.Backward(slices.Clone(t.PendingCalls)) {
 		if !chosen(c) {
 			continue
 		}
 		if c.Result == nil || c.Result.Kind == wire.Result_DONE {
-			t.LastUndo = m.compensate(t, c, t.LastUndo, apart[c])
+			t.LastUndo = m.compensate(t, c, t.LastUndo)
+		}
+		if c.Result == nil {
+			unanswered = append(unanswered, c.Effect)
 		}
 		m.dropCall(c)
 	}
-}
-
-// maxPairsToCompare bounds the work of unansweredAndApart.
-const maxPairsToCompare = 256 * 256
-
-// unansweredAndApart returns the calls that have no answer, and touch nothing that another call or an undo of their attempt does.
-// Their undos need no ordering key. Otherwise a charge of card/2 that keeps failing would hold up the refund of card/1.
-func (m *Machine) unansweredAndApart(t *attempts.Attempt) (apart map[*attempts.Call]bool) {
-	if m.log.Level() < 3 || t.Undoing > 0 {
-		return nil
+	for _, effect := range unanswered {
+		m.outbox.ListIfOverdue(effect)
 	}
-	pairs := 0
-	for _, c := range t.PendingCalls {
-		if c.Result != nil {
-			continue
-		}
-		if pairs += len(t.PendingCalls); pairs > maxPairsToCompare {
-			break
-		}
-		touches := func(name string) bool {
-			return slices.ContainsFunc(c.Resources, func(own string) bool { return frontier.Overlap(own, name) })
-		}
-		overlaps := func(other *attempts.Call) bool { return other != c && slices.ContainsFunc(other.Resources, touches) }
-		if !slices.ContainsFunc(t.PendingCalls, overlaps) {
-			if apart == nil {
-				apart = map[*attempts.Call]bool{}
-			}
-			apart[c] = true
-		}
-	}
-	return apart
 }
 
 // compensate puts a call's undo in the outbox. If the call is unanswered, the undo follows it there, so the call is
@@ -73,7 +47,7 @@ func (m *Machine) unansweredAndApart(t *attempts.Attempt) (apart map[*attempts.C
 //
 //	a debit times out, and its attempt aborts     the refund finds nothing to refund
 //	the debit lands                               the customer has paid for an aborted workflow
-func (m *Machine) compensate(t *attempts.Attempt, c *attempts.Call, after uint64, apart bool) (effect uint64) {
+func (m *Machine) compensate(t *attempts.Attempt, c *attempts.Call, after uint64) (effect uint64) {
 	m.handToOutbox(c)
 	e := m.newEffect(dispatch.BuiltIn, t.Id.Workflow, c.Service)
 	e.Undo, e.Payload, e.ConfigurationVersion = true, c.Payload, c.ConfigurationVersion
@@ -87,9 +61,7 @@ func (m *Machine) compensate(t *attempts.Attempt, c *attempts.Call, after uint64
 	}
 	t.Undoing++
 	m.countUndo(e)
-	if !apart {
-		e.Links.OrderingKeys = m.undoOrderingKeys(t, c)
-	}
+	e.Links.OrderingKeys = undoOrderingKeys(t, c)
 	m.outbox.Prefer(e, after)
 	if c.Result == nil {
 		m.dispatch.Add(e, c.Effect) // outbox.Add keeps the undo from every relay until the call has finished
@@ -103,18 +75,9 @@ func (m *Machine) compensate(t *attempts.Attempt, c *attempts.Call, after uint64
 
 // undoOrderingKeys keep an undo behind its attempt's earlier ones on the same service, or under the same first segment
 // of a resource.
-//
-// A call that has no answer is not known to have taken effect, and may never be. From protocol level 3 it holds up the
-// older undos of its service only as it does those of others: until it stalls. Otherwise:
-//
-//	a charge succeeds, and a hold at the same service gets a 500 under its key, every time     the attempt aborts
-//	the hold's undo waits for the hold's answer, and the refund for that undo                  for the key's lifetime
-func (m *Machine) undoOrderingKeys(t *attempts.Attempt, p *attempts.Call) []string {
+func undoOrderingKeys(t *attempts.Attempt, p *attempts.Call) []string {
 	prefix := undoKeyPrefix + strconv.FormatUint(t.Born, 10)
-	var keys []string
-	if p.Result != nil || m.log.Level() < 3 {
-		keys = append(keys, prefix+" "+p.Service)
-	}
+	keys := []string{prefix + " " + p.Service}
 	for _, name := range p.Resources {
 		if key := prefix + "/" + resources.Root(name); !slices.Contains(keys, key) {
 			keys = append(keys, key)

@@ -1,8 +1,10 @@
 package txn
 
 import (
+	"fmt"
 	"slices"
 
+	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/claims"
@@ -18,6 +20,64 @@ func (m *Machine) earlierUndos(t *attempts.Attempt, service string) *claims.Bloc
 		return nil
 	}
 	return &claims.Blocker{Resource: "its compensations", Holder: t}
+}
+
+// parkedUndo says why a new reversible call would wait until an operator acts, or returns nil. command may be of any kind.
+func (m *Machine) parkedUndo(t *attempts.Attempt, command *wire.Command) *api.Error {
+	call := command.GetLogCall().GetPendingCall()
+	if call == nil || m.undoCounts.Len() == 0 {
+		return nil
+	}
+	for _, effect := range m.undoCounts.Get(undoCountKey(t.Id.Workflow, call.Service)).GetParked() {
+		if e := m.outbox.Parked(effect); e != nil {
+			reason := api.Errorf(api.Error_SERVICE_FAILED, "workflow %q cannot call %s again before an earlier call of that id is undone. "+
+				"That waits for parked effect %d: settle it with `sluice resolve`, and run the workflow again. It is parked because: %s",
+				t.Id.Workflow, call.Service, e.Id, e.Parked.Reason)
+			reason.Retryable = m.log.OutwaitsOperator(t.Id)
+			return reason
+		}
+	}
+	return nil
+}
+
+// markParkedUndos notes a parked call or undo at each service where its workflow has an undo that cannot go without it.
+func (m *Machine) markParkedUndos(parked *wire.Effect) {
+	if parked.Links.Attempt == 0 || m.undoCounts.Len() == 0 {
+		return
+	}
+	over := func(id uint64) bool { return id == parked.Id || m.outbox.Parked(id) == nil }
+	seen := map[uint64]bool{}
+	for ids := []uint64{parked.Id}; len(ids) > 0; ids = ids[1:] {
+		e := m.outbox.Edit(ids[0])
+		if e == nil || seen[e.Id] || e.Links.Attempt != parked.Links.Attempt {
+			continue
+		}
+		seen[e.Id], ids = true, append(ids, e.Links.Followers...)
+		if row := m.undoCounts.Edit(undoCountKey(e.Workflow, e.Service)); row != nil && e.Undo {
+			row.Parked = append(slices.DeleteFunc(row.Parked, over), parked.Id)
+		}
+	}
+	m.wakeBranches(parked.Workflow)
+}
+
+func (m *Machine) wakeBranches(workflow string) {
+	for _, t := range m.attempts.Branches(workflow) {
+		if len(t.Waits) > 0 {
+			m.claims.Wake(t)
+		}
+	}
+}
+
+// describeWaitForUndo ends the error of an attempt whose time ran out in earlierUndos. For any other it is empty.
+func (m *Machine) describeWaitForUndo(t *attempts.Attempt) string {
+	for _, w := range t.Waits {
+		call := w.Command.GetLogCall().GetPendingCall()
+		if call != nil && m.earlierUndos(t, call.Service) != nil {
+			return fmt.Sprintf(" while it waited for the undo of an earlier call of that id to %s. "+
+				"Run it again once that is delivered; `sluice history show %s` lists any parked effect in the way", call.Service, t.Id.Workflow)
+		}
+	}
+	return ""
 }
 
 func undoCountKey(workflow, service string) string { return service + "\x00" + workflow }
@@ -50,11 +110,7 @@ func (m *Machine) uncountUndo(e *wire.Effect) {
 		row.Count--
 	} else if row != nil {
 		m.undoCounts.Delete(key)
-		for _, t := range m.attempts.Branches(e.Workflow) {
-			if len(t.Waits) > 0 {
-				m.claims.Wake(t)
-			}
-		}
+		m.wakeBranches(e.Workflow)
 	}
 }
 
@@ -69,5 +125,8 @@ func (m *Machine) countEarlierUndos() {
 	slices.Sort(ids)
 	for _, id := range ids {
 		m.countUndo(m.outbox.Edit(id))
+	}
+	for _, e := range m.outbox.ListParked(0, m.outbox.CountParked()) {
+		m.markParkedUndos(e)
 	}
 }

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"slices"
 
 	"sluice/api"
@@ -141,7 +142,7 @@ func (m *Machine) advance(t *attempts.Attempt, w *wire.Wait, waited, mayRepair b
 }
 
 func (m *Machine) block(t *attempts.Attempt, w *wire.Wait, o *claims.Blocker) {
-	if reason := m.accounts.NeedsOperator(t.Id, o); reason != nil && m.abort(t, reason) != nil {
+	if reason := cmp.Or(m.accounts.NeedsOperator(t.Id, o), m.parkedUndo(t, w.Command)); reason != nil && m.abort(t, reason) != nil {
 		return
 	}
 	w = keep(t, w)

@@ -401,8 +401,8 @@ func (w *world) checkNothingIsLeft() {
 func (w *world) resolve(id uint64, action api.ResolveRequest_Action) {
 	e, _ := w.effect(id)
 	w.tainted, e.result = true, nil
-	request := &api.ResolveRequest{Effect: id, Round: w.machine.outbox.Parked(id).GetGeneration() + 1, Action: action, ResultJson: "an operator's word"}
-	request.Round += w.machine.outbox.Parked(id).GetLinks().GetResends()
+	listed := cmp.Or(w.machine.outbox.Parked(id), w.machine.outbox.Overdue(id), &wire.Effect{})
+	request := &api.ResolveRequest{Effect: id, Round: listed.Round(), Action: action, ResultJson: "an operator's word"}
 	w.log(1, &wire.Command{Body: &wire.Command_Resolve{Resolve: request}}, func(r *wire.Reply) {
 		if r.Error != nil {
 			w.printf("%s", r.Error.Code)

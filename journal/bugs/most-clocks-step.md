@@ -1,24 +1,35 @@
 # A step of most replicas' clocks is believed
 
+**Open,** for the part that no runtime can fix. The history's order, and early starts after a short step, are fixed.
+
 ## How it showed
 
-**Open.** With all three replicas' clocks two days ahead for a moment, the history listed a workflow of that moment before later ones. By the code, a delayed submission then starts early, and an effect in flight can be parked in doubt.
+With all three replicas' clocks two days ahead for a moment, the history listed a workflow of that moment before later ones. A delayed submission started early, and an effect in flight could be parked in doubt.
 In the same runs no effect was repeated, no workflow committed on an expired hold, and no submission was stuck.
 
 ## Cause
 
-The log takes the time of day on which a majority agrees, and the history is stored and paged by that time.
+The log takes the time of day on which a majority agrees. The history was stored and paged by that time, and submissions started by it at once.
 
 ## Fix
 
-There is none for the step itself. In one execution the clocks are wrong. In another the machines were frozen for two days, and the clocks are right. Every clock that a process can read says the same in both. In the second the submission is due, and the key and the hold have expired.
+Both rules are at level 3.
 
-The history could be ordered by the log's positions instead. That needs another layout of its pages, and another cursor across homes, and was not done. Never letting its time go back was rejected, since every decision would then have a wrong time for two days. Nothing is decided from that list.
+- **The history has eras.** Each step back of over a second starts one, and a smaller step is rounded away. Pages and cursors are ordered by era and then by time, so the list is in the order of the decisions,
+  in every home. Each decision keeps the time that it had, and `--since` and `--until` apply within each era.
+- **A step forward is doubted for ten minutes,** if it is of a minute or more and one leader has seen it. A submission whose time it skips waits that long, or for the rest of its delay.
+  If the clocks are put back meanwhile, it starts when it was always due.
+
+What stays: in one execution the clocks are wrong, and stay so. In another the machines were frozen for two days, and the clocks are right. Every clock that a process can read says the same in both.
+In the second the submission is overdue, and the key has expired. So the submission starts after those ten minutes, and an effect whose key may have expired is parked at once, which is safe in both.
+A step that comes with a change of leader looks like a cluster that was down, and is believed at once.
 
 ## Tests
 
-`TestTheHistoryKeepsItsOrderWhenMostClocksArePutBack` in `internal/txn`, which is expected to fail.
+`TestTheHistoryKeepsItsOrderWhenMostClocksArePutBack`, `TestASubmissionKeepsItsDelayWhenMostClocksAreAheadForAWhile` and `TestASubmissionStartsSoonAfterMostMachinesWereSuspended` in `internal/txn`.
+`TestDecisionsAreListedInTheirOrderAndByTheirTimesAcrossEras` in `internal/txn/outcome`, and `TestHomesAreMergedByEraAndACursorKeepsItsEra` in `internal/gateway/history`.
+`TestASubmissionKeepsItsDelayWhenMostClocksStayAhead` shows what stays, and is expected to fail.
 
 ## Cost
 
-None.
+After a suspension of the machines, a submission starts up to ten minutes late. A cursor has a third number, and a search by time makes up to two more seeks for each era.

@@ -1,25 +1,24 @@
-# refund-waits-for-neighbour: a refund waits behind an unanswered call on another resource
-
-**Open.** This is what remains of [refund-waits](refund-waits.md). It delays an undo, and loses none.
+# refund-waits-for-neighbour: a refund waited unseen behind an unanswered call on another resource
 
 ## How it showed
 
-An attempt charges `card/1`, opens `card/2`, and then charges `card/2`, which never answers. After the abort, the refund of `card/1` waits for that answer.
-It also waits if the unanswered call overlaps no other, but the attempt still owes an undo from a repair, or has so many unanswered calls that over 65,536 pairs would have to be compared.
+An attempt charged `card/1`, opened `card/2`, and then charged `card/2`, which never answered. After the abort, the refund of `card/1` waited for that answer, and nothing was parked.
+It did so too if the attempt still owed an undo from a repair.
 
 ## Cause
 
-Undos are ordered by keys: their service, and the first segment of each resource. The opening of `card/2` must be undone after the charge that overlaps it, and the refund shares both its keys with that undo.
+The first fix of [refund-waits](refund-waits.md) let undos pass only an unanswered call that overlapped no other.
 
 ## Fix
 
-There is none yet. Giving every unanswered call's undo no keys was tried. It lets the undos go on, but it undoes `order/1` before `order/1/line`, so `unanswered_call_holds_up_no_refund_of_its_tool` fails.
-A fix must let the refund pass the undo of a call that is known to have taken effect at the same service, which I12 forbids. For an undo that is already owed, the attempt keeps only a count, and not the resources.
+The refund must wait, since the opening of `card/2` took effect later at the same service, and must be undone first. What was wrong is that nobody was told.
+The present fix of refund-waits lists the call whatever it overlaps, and the refund goes once the call is answered or settled.
 
 ## Tests
 
-`TestARefundWaitsForNoUnansweredCallOnOtherResources` in `internal/txn`, which is marked as expected to fail.
+`TestARefundWaitsForNoUnansweredCallOnOtherResources`, `TestARefundWaitsForNoUnansweredCallOfALongAttempt` and `TestARefundBehindAnUndoThatIsOwedDoesNotWaitUnseen` in `internal/txn`.
+The first two wanted the refund to pass the call, which the promised order forbids. They now want the call to be listed, and the refund to follow an operator's word.
 
 ## Cost
 
-The refund waits until the service answers the call, or the call is parked and an operator settles it.
+As for refund-waits.

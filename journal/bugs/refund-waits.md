@@ -11,25 +11,31 @@ Undos go newest first, and the undo of a call with no answer waits for that answ
 
 ## Fix
 
-From protocol level 3, the undo of a call that has no answer is ordered strictly only with undos that share the first segment of a resource. The others stop waiting once
-the call has failed for a third of `retry_timeout`. The call itself is still resent until it is answered, and is undone if it took effect.
+From protocol level 3, a call that keeps failing and holds up an older undo is listed by `sluice parked`, in doubt, and is still resent (`internal/txn/outbox/overdue.go`).
+An answer takes it off the list, and the undos then go in their order. An operator who settles it lets them go too. The order of undos is exactly what it was at level 2.
 
-Parking the call was the other choice. But one bad key and an outage give the same 500s when nothing else is sent, so every outage would then need an operator.
+The relay decides when a call is overdue (`isOverdue`): after half of `retry_timeout`, unless it looks like an outage. A service that fails every request may only have several bad keys,
+so such calls are listed after three times `retry_timeout`.
+
+One bad key and an outage give the same 500s when nothing else is sent. That rules out the two simpler fixes:
+
+- **Letting the older undos pass** is wrong if the service was down, and the call had taken effect. It would be undone last. That fix was made first, and has been taken out, since undos are promised to go newest first.
+- **Parking the call, and no longer sending it,** is wrong in the same execution. An outage is promised to drain with no operator.
+
+A resend can take effect after an operator has found that the call had none. So `retry` and `give-up` first only stop the resends, and start a new round.
 
 ## Tests
 
-The script `unanswered_call_holds_up_no_refund`, and `TestRefundWaits` in `internal/lab/repro`.
+`TestRefundWaits` in `internal/lab/repro`. The scripts `overdue_call_is_listed_and_resent`, `overdue_call_is_stopped_before_it_is_given_up` and `overdue_call_is_not_listed_at_level_2`.
+`TestACallIsOverdueOnlyOnceAnOutageMayNotBeTheReason` in the relay.
+
+The scripts `unanswered_call_holds_up_no_refund` and `unanswered_call_holds_up_no_refund_of_its_tool` pinned the first fix's order, and are gone. The first script above wants the opposite.
 
 ## Cost
 
-If such a call does take effect in the end, it is undone after older calls on other resources, and not before them. Calls that are known to have taken effect are undone
-in the same order as before. A failing call is logged again every 10 s by default, and not every 30 s.
+Behind a key that always fails, a refund at the same service needs an operator, and one at another service still waits for `retry_timeout`.
+During an outage, `sluice parked` and its metric can show calls that need nobody. There is one new table.
 
 ## The attempt to break it
 
-The refund still waited without limit when both calls had resources under one first segment, as two charges of different cards do. Every tool must now name its resources, so that is the usual case.
-An unanswered call that overlaps no other call of its attempt now holds up no undo once it has stalled (`unanswered_call_holds_up_no_refund_of_its_tool`, from level 3). Undos of calls that overlap keep their strict order,
-and so do those of an attempt that owes an undo already, which is [refund-waits-for-neighbour](refund-waits-for-neighbour.md).
-An attempt of over 256 calls was left out too. The work is now bounded by the pairs that are compared (`TestARefundWaitsForNoUnansweredCallOfALongAttempt`). The first script was seen to fail with the fix taken out.
-
-The fix for calls that overlap no other was only read. It is behind level 3, and the undo still follows its own call. Nothing was found.
+The first fix was found to break the order of undos, within one service too. The present one was run against the original case, and in the simulator, whose operator resolves whatever is listed.

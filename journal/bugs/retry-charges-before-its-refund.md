@@ -21,14 +21,15 @@ The rule is in the log, so it holds for every SDK and for HTTP.
 ## Cost
 
 There is a new table, with a row for each id and service that is owed an undo. A retry's call waits for the refund, and so does that of another branch of the id.
-If the undo is parked, the call waits for an operator or until its attempt's time-out.
+If the undo is parked, the attempt [aborts, and is told so](retry-behind-a-parked-undo.md).
 
 ## The attempt to break it
 
 Run as scripts, each also with a restart after every entry: two branches that each want the service at which the other is owed an undo; an undo that needs the money which the waiting branch has spent;
 a waiter at the head of a service's queue, and of an account's; a parked refund, which is then given up; and a call that is refused after its attempt has ended.
-No deadlock was found, and nobody in a queue was held up. An undo that needs the waiter's money aborts the waiter. Behind a parked refund, the attempt ends with `DEADLINE`, which does not name that refund.
+No deadlock was found, and nobody in a queue was held up. An undo that needs the waiter's money aborts the waiter. Behind a parked refund, the attempt ended with a `DEADLINE` that did not name that refund, which has since been fixed.
 The scripts are `branches_wait_for_each_others_undos`, `wait_for_a_refund_holds_up_no_queue` and `wait_for_a_parked_refund_ends`. Homes and approvals were not tried.
 
 The fix made `TestAHoldWithoutItsIDFailsTheCall` fail. A hold whose answer has no id cannot be undone, so the SDK's retry waited behind that parked undo until its deadline, and the caller never saw the cause.
 That error is no longer retryable for a workflow that is run directly. Before, each of its five attempts left a hold behind.
+That check covered only a workflow's own hold, and not a renewal: see [renewal-without-an-id](renewal-without-an-id.md).

@@ -23,5 +23,6 @@ An invalid call takes a logged query, and is not answered while there is no lead
 
 ## The attempt to break it
 
-This was only read. `Query.version_only` is sent at level 2 too, which is safe: it changes a reply and no state, and the gateway takes either form of that reply.
+Three cases were run, and found nothing: a decline on a tool that has been added since, a read behind a call of a tool that its gateway does not know yet, and a tool that is added during a wait for approval.
+`Query.version_only` is sent at level 2 too, which is safe: it changes a reply and no state, and the gateway takes either form of that reply.
 `TestACallIsNotRunAgainOnceALateAnswerHasSettledIt` is stricter without its wait, since its call must now find a tool that was declared a moment ago.

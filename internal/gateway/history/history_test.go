@@ -204,3 +204,19 @@ func TestARunWhoseSecretsTakeTooLongToFindIsWithheld(t *testing.T) {
 		}
 	}
 }
+
+func TestHomesAreMergedByEraAndACursorKeepsItsEra(t *testing.T) {
+	listed, next := merge([]*wire.HistoryReply{
+		{Listed: []*wire.Listed{{WallMs: 9000}}, StoppedAt: &wire.HistoryCursor{Era: new(uint32(0)), WallMs: 9000}},
+		{Listed: []*wire.Listed{{Era: 1, WallMs: 1200}}, StoppedAt: &wire.HistoryCursor{Era: new(uint32(1)), WallMs: 1100}},
+	}, 10)
+	if len(listed) != 1 || listed[0].Era != 1 || next.GetEra() != 1 {
+		t.Errorf("got %v, and then %v", listed, next)
+	}
+	for cursor, era := range map[string]uint32{"1100.7.1": 1, "1100.7": 0} {
+		search, err := searchFor(&api.ListHistoryRequest{Cursor: cursor})
+		if err != nil || search.Before.Era == nil || *search.Before.Era != era || search.Before.Epoch != 7 {
+			t.Errorf("%s: got %v, %v", cursor, search, err)
+		}
+	}
+}

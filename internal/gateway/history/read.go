@@ -21,7 +21,7 @@ import (
 const (
 	defaultLimit, maxLimit = 100, 1000
 	askTimeout             = 5 * time.Second
-	cursorFormat           = "%d.%d"
+	cursorFormat           = "%d.%d.%d" // the time, the epoch and the era
 )
 
 // List asks the leader of each group for its newest decisions, and merges them. It fails only if none answers.
@@ -50,7 +50,7 @@ func (k *Keeper) List(ctx context.Context, r *api.ListHistoryRequest) (*api.List
 	}
 	listed, stoppedAt := merge(replies, int(r.Limit))
 	if stoppedAt != nil {
-		response.Cursor, response.SearchedToMs = fmt.Sprintf(cursorFormat, stoppedAt.WallMs, stoppedAt.Epoch), stoppedAt.WallMs
+		response.Cursor, response.SearchedToMs = fmt.Sprintf(cursorFormat, stoppedAt.WallMs, stoppedAt.Epoch, stoppedAt.GetEra()), stoppedAt.WallMs
 	}
 	response.Finished = describeAll(listed, k.config.Catalog())
 	return response, nil
@@ -63,7 +63,8 @@ func searchFor(r *api.ListHistoryRequest) (*wire.HistorySearch, error) {
 		return nil, api.Errorf(api.Error_INVALID, "state must be COMMITTED, ABORTED, DECLINED or FAILED")
 	}
 	if r.Cursor != "" {
-		if _, err := fmt.Sscanf(r.Cursor, cursorFormat, &before.WallMs, &before.Epoch); err != nil {
+		before.Era = new(uint32) // an older release's cursor has none
+		if n, _ := fmt.Sscanf(r.Cursor, cursorFormat, &before.WallMs, &before.Epoch, before.Era); n < 2 {
 			return nil, api.Errorf(api.Error_INVALID, "cursor must be that of an earlier response")
 		}
 	}
@@ -78,7 +79,7 @@ func searchFor(r *api.ListHistoryRequest) (*wire.HistorySearch, error) {
 func merge(replies []*wire.HistoryReply, limit int) (listed []*wire.Listed, stoppedAt *wire.HistoryCursor) {
 	for _, reply := range replies {
 		listed = append(listed, reply.GetListed()...)
-		if at := reply.GetStoppedAt(); at != nil && (stoppedAt == nil || (&wire.Listed{WallMs: at.WallMs, Epoch: at.Epoch}).Compare(stoppedAt) > 0) {
+		if at := reply.GetStoppedAt(); at != nil && (stoppedAt == nil || (&wire.Listed{Era: at.GetEra(), WallMs: at.WallMs, Epoch: at.Epoch}).Compare(stoppedAt) > 0) {
 			stoppedAt = at
 		}
 	}

@@ -60,6 +60,7 @@ type health struct {
 	answered   map[requestKind]time.Time // when each was last answered
 	asked      map[requestKind]time.Time // when the latest request that was answered had been sent
 	turnedAway map[requestKind]rejections
+	failed     rejections // of requests of any kind, however they failed
 }
 
 // rejections says which effect a service turned away last, and when it last turned away any other.
@@ -78,13 +79,24 @@ func newHealth() *health {
 func (h *health) noteRejection(kind requestKind, effect uint64, now time.Time) time.Time {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	r := h.turnedAway[kind]
+	h.turnedAway[kind] = h.turnedAway[kind].with(effect, now)
+	return h.turnedAway[kind].otherAt
+}
+
+// noteFailure returns when a request for another effect last failed. effect is 0 for a read.
+func (h *health) noteFailure(effect uint64, now time.Time) time.Time {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.failed = h.failed.with(effect, now)
+	return h.failed.otherAt
+}
+
+func (r rejections) with(effect uint64, now time.Time) rejections {
 	if r.effect != effect {
 		r.effect, r.otherAt = effect, r.at
 	}
 	r.at = now
-	h.turnedAway[kind] = r
-	return r.otherAt
+	return r
 }
 
 func (h *health) noteAnswer(kind requestKind, asked, now time.Time) {
@@ -109,6 +121,17 @@ func (h *health) answeredSince(kind requestKind, since time.Time) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.answered[kind].After(since)
+}
+
+func (h *health) answeredAnySince(since time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, at := range h.answered {
+		if at.After(since) {
+			return true
+		}
+	}
+	return false
 }
 
 // breaker returns the one that admits the retry loop's next request.
@@ -147,6 +170,12 @@ func (e *retryLoop) noteFailure(answer driver.Answer, now time.Time) {
 		f.BlamedMs += min(max(wallMs-f.LastWallMs, 0), quarter.Milliseconds())
 	}
 	f.Count, f.LastWallMs = f.Count+1, wallMs
+	var effect uint64
+	if e.job != nil {
+		effect = e.job.Effects[0].Id
+	}
+	othersFailedAt := e.health.noteFailure(effect, now)
+	e.overdue = e.reversible && e.isOverdue(answer, now, othersFailedAt)
 }
 
 // isSingledOut notes that the retry loop's request has been turned away, and reports whether the fault is its own.
@@ -179,16 +208,23 @@ func (e *retryLoop) afterFailure(pause time.Duration) error {
 // callerHasWaited reports whether a reversible call has failed for so long that its gateway should
 // hand it back and log it again. That tells the gateway if the attempt has ended meanwhile.
 func (e *retryLoop) callerHasWaited() bool {
-	return e.waiter == caller && e.now().Sub(e.began) > max(e.patience(), e.service.Timeout)
+	waited := e.now().Sub(e.began)
+	return e.waiter == caller && (waited > max(e.service.RetryTimeout, e.service.Timeout) || e.overdue && waited > e.service.RetryTimeout/2)
 }
 
-// patience is for how long the job may fail before the older undos of its attempt stop waiting for it.
-// It is shorter for a call than for an undo, since a call that fails is not known to have left anything to undo first.
-func (e *retryLoop) patience() time.Duration {
-	if e.reversible {
-		return e.service.RetryTimeout / 3
+// isOverdue takes a reversible call's latest failure, and reports whether an operator should see the call if a refund waits for it.
+// othersFailedAt is when another request to its service last failed. See outbox/overdue.go.
+func (e *retryLoop) isOverdue(answer driver.Answer, now, othersFailedAt time.Time) bool {
+	failedFor, patience := time.Duration(e.failing.LastWallMs-e.failing.FirstWallMs)*time.Millisecond, e.service.RetryTimeout
+	switch {
+	case failedFor <= patience/2:
+		return false
+	case e.wasUp:
+		return true
+	case answer.Kind == driver.Retry || answer.RetryAfter > 0: // the service cannot be reached, or says that it is unavailable
+		return false
 	}
-	return e.service.RetryTimeout
+	return othersFailedAt.Before(now.Add(-patience/2)) || failedFor > 3*patience // several bad keys look like an outage
 }
 
 // park returns the result of an effect that keeps failing.
@@ -205,7 +241,7 @@ func (e *retryLoop) handBack(pause time.Duration) {
 	first, f := e.job.Effects[0], &e.failing
 	postponement := &wire.Postponement{
 		PauseUs: pause.Microseconds(), NoEffect: !e.uncertain, NeverSent: f.Count > 0 && !f.Sent, Failing: f,
-		Stalled: f.LastWallMs-f.FirstWallMs > e.patience().Milliseconds(),
+		Stalled: f.LastWallMs-f.FirstWallMs > e.service.RetryTimeout.Milliseconds(), Overdue: e.overdue,
 	}
 	report := &wire.Report{Effect: first.Id, Grant: e.job.Grant, Generation: first.Generation, Postponement: postponement, Home: e.job.Home}
 	e.config.Log.Send(&wire.Command{Body: &wire.Command_Report{Report: report}})

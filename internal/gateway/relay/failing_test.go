@@ -143,3 +143,37 @@ func TestAWorkflowsFirstRequestDoesNotQueueForAProbeUnlessItCannotBeRepeated(t *
 		}
 	}
 }
+
+func TestACallIsOverdueOnlyOnceAnOutageMayNotBeTheReason(t *testing.T) {
+	for name, c := range map[string]struct {
+		answer, other driver.Kind // to the call, and to another request before each resend
+		alone         bool
+		after         float64 // in retry_timeouts, or 0 for never
+	}{
+		"one bad key":                   {answer: driver.NoAnswer, alone: true, after: 0.5},
+		"one bad key among sound calls": {answer: driver.Retry, other: driver.Done, after: 0.5},
+		"nothing is answered":           {answer: driver.NoAnswer, other: driver.NoAnswer, after: 3},
+		"nothing can be sent":           {answer: driver.Retry, alone: true},
+	} {
+		w := newWorld(t, "key", true)
+		relay := w.relay()
+		start := func(id uint64) *retryLoop {
+			e := &retryLoop{Relay: relay, reversible: true, job: &wire.Job{Effects: []*wire.Effect{{Id: id}}}}
+			e.aim(w.service)
+			return e
+		}
+		ask := func(e *retryLoop, kind driver.Kind) {
+			e.ask(t.Context(), w.now, func(time.Time) driver.Answer { return driver.Answer{Kind: kind} })
+		}
+		call := start(1)
+		for tenths := range 100 {
+			if !c.alone {
+				ask(start(2), c.other)
+			}
+			if ask(call, c.answer); call.overdue != (c.after > 0 && float64(tenths) > 10*c.after) {
+				t.Fatalf("%s: after %d tenths of retry_timeout, overdue is %t", name, tenths, call.overdue)
+			}
+			w.pass(w.service.RetryTimeout / 10)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package relay
 import (
 	"time"
 
+	"sluice/internal/catalog"
 	"sluice/internal/transport/wire"
 )
 
@@ -36,5 +37,20 @@ func parkWithoutHold(mayHaveLanded bool) *wire.Result {
 		result = ended(wire.Result_IN_DOUBT, "it was not answered, and %v", holdExpired{})
 	}
 	result.HoldExpired = true
+	return result
+}
+
+// checkRenewal takes the answer to a hold that has been made again. One that no purchase could use counts as no hold,
+// and is left to expire. Otherwise a 202 with no id would have the good hold undone, and the purchase parked.
+func (c *Relay) checkRenewal(hold *catalog.Tool, result *wire.Result) *wire.Result {
+	usable, needed := false, false
+	for _, purchase := range c.config.Catalog.Tools {
+		if purchase.Hold == hold {
+			usable, needed = usable || purchase.CheckResults(false, result.Value, nil) == nil, true
+		}
+	}
+	if needed && !usable {
+		return ended(wire.Result_IN_DOUBT, "its hold was made again, but the answer lacks a value that the purchase needs")
+	}
 	return result
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sluice/internal/catalog"
+	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 )
 
@@ -56,6 +57,26 @@ func TestAHoldThatNobodyWaitsForIsAskedForAgainOnlyIfItsUndoCanNameIt(t *testing
 		w.job.Effects[0].RenewedHold = []byte(`{"id":"first"}`)
 		if result, err := w.deliver(); err != nil || len(w.calls) != requests {
 			t.Errorf("%s: got %v, %v after %d requests", body, result, err, len(w.calls))
+		}
+	}
+}
+
+// Were it taken for a new hold, the good one would be undone, and the purchase could not be sent.
+func TestARenewalWhoseAnswerLacksItsIDGivesThePurchaseNoHold(t *testing.T) {
+	const tools = `tier = 'reversible'
+lifetime = '1m'
+undo = { path = '/release/{@result.id}' }
+[tools.buy]
+service = 's'
+hold = 'act'
+request = { path = '/buy/{@hold.id}' }
+[tools.ask]`
+	for value, want := range map[string]wire.Result_Kind{`{"id":"second"}`: wire.Result_DONE, `{}`: wire.Result_IN_DOUBT} {
+		w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", tools, 1)))
+		w.job.Effects[0].Id |= wire.RenewalBit
+		w.answers[Key("c", w.job.Effects[0])] = driver.Answer{Kind: driver.Done, Value: []byte(value)}
+		if result, err := w.deliver(); err != nil || result.Kind != want {
+			t.Errorf("%s: got %v, %v", value, result, err)
 		}
 	}
 }

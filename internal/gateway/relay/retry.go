@@ -51,6 +51,8 @@ type retryLoop struct {
 	justFailed bool          // the next request is a retry, and must pause first
 	uncertain  bool          // some request of the job may have taken effect
 	reversible bool          // it is a reversible call, and not the undo of one
+	wasUp      bool          // its service had lately answered another request, when this call was last resent
+	overdue    bool          // as of its last failure: see isOverdue
 	repeatable bool          // its service deduplicates it
 	raises     int           // how often a hosted function has raised an error
 	reason     string        // of the last failure
@@ -130,6 +132,7 @@ func (e *retryLoop) jitter(pause time.Duration) time.Duration {
 // ask makes one request, and notes how it went.
 func (e *retryLoop) ask(ctx context.Context, deadline time.Time, request func(deadline time.Time) driver.Answer) driver.Answer {
 	start := e.now()
+	e.wasUp = e.reversible && e.failing.Count > 0 && e.health.answeredAnySince(start.Add(-e.service.RetryTimeout/4))
 	answer := request(deadline)
 	end := e.now()
 	if answered(answer) {

@@ -57,6 +57,9 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 	if errors.Is(err, holdExpired{}) {
 		result, err = parkWithoutHold(false), nil
 	}
+	if effect.Id&wire.RenewalBit != 0 && !effect.Undo && err == nil && result.Kind == wire.Result_DONE {
+		result = e.checkRenewal(call.Tool, result)
+	}
 	if effect.FirstWallMs == wire.BeforeAnyKey && result.GetKind() == wire.Result_IN_DOUBT {
 		result.Reason = "the cluster was restored, and its workflow may have committed, or this been sent, in the history that was lost"
 	}

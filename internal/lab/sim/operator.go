@@ -33,7 +33,7 @@ func (w *world) operate() {
 // the effect's key first, or a copy that is still in flight could make a lie of it.
 func (w *world) investigate(e *wire.Effect) *api.ResolveRequest {
 	s, key := w.services[e.Service], relay.Key("sim", e)
-	r := &api.ResolveRequest{Effect: e.Id, Action: api.ResolveRequest_RETRY, Round: e.Generation + 1}
+	r := &api.ResolveRequest{Effect: e.Id, Action: api.ResolveRequest_RETRY, Round: e.Round()}
 	s.void[key] = true
 	first, known := s.answers[key]
 	switch {
@@ -42,6 +42,8 @@ func (w *world) investigate(e *wire.Effect) *api.ResolveRequest {
 		if e.Parked.Kind == wire.Result_REFUSED {
 			w.fail("effect %d is parked as refused, but it took effect", e.Id)
 		}
+	case e.Parked.HoldExpired:
+		w.options.parkedWithout(e)
 	case e.Links.Attempt != 0 && !e.Undo && e.Id%2 == 0: // a reversible call, whose attempt has aborted
 		r.Action = api.ResolveRequest_GIVE_UP
 	}

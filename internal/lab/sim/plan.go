@@ -36,6 +36,7 @@ type plan struct {
 	SellOut  bool // see sellout.go. Tools then has the one that takes, and the one that gives back
 	Ledger   ledgerPlan
 	Searches bool // see search.go
+	Holds    holdsPlan
 
 	Submitted submittedPlan
 	Parallel  parallelPlan

@@ -294,6 +294,7 @@ func (p *promises) leaseLost(k *worker) {
 func (p *promises) performed(c *call, sent *driver.Call) {
 	p.checkTerms(c, sent)
 	switch key := undoableOf(c); {
+	case isOption(sent.Tool): // which options counts
 	case sent.Undo:
 		p.world.count("service: compensated a call")
 		if p.standing[key]--; p.standing[key] < p.kept[key] {
@@ -305,7 +306,9 @@ func (p *promises) performed(c *call, sent *driver.Call) {
 		p.decidedEarly(c)
 	case sent.Tool.Held():
 		p.released(c)
-		if sent.Tool.Hold != nil && string(sent.Hold) != reference(c) {
+		if needsOption(sent.Tool) {
+			p.world.options.bought(c, sent)
+		} else if sent.Tool.Hold != nil && string(sent.Hold) != reference(c) {
 			p.world.fail("%s %+v comes with the hold %s", c.tool.name, *c, sent.Hold)
 		}
 	}

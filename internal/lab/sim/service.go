@@ -153,6 +153,7 @@ func (s *service) store(writes []driver.Write) driver.Answer {
 func (c caller) Send(ctx context.Context, deadline time.Time, sent *driver.Call) driver.Answer {
 	w, sentAt := c.world, c.world.now
 	w.promises.releasing(sent)
+	w.options.sending(sent)
 	answer := c.request(ctx, deadline, c.Dedupe == catalog.DedupeKey && c.RemembersRefusals, func() driver.Answer {
 		first, known := c.recall(sent.Key, sentAt)
 		switch {
@@ -210,9 +211,12 @@ func (s *service) perform(sent *driver.Call) driver.Answer {
 		w.count("ledger: refused an undo that would overdraw")
 		return driver.Answer{Kind: driver.Refused, Reason: outOfBounds, Balance: new(w.actual.funds[c.leaf()]), Version: s.versions[c.leaf()]}
 	}
-	if sent.Undo {
+	switch {
+	case isOption(sent.Tool):
+		value, ok = w.options.perform(c, sent)
+	case sent.Undo:
 		c.tool.undo(&w.actual, c, sent.Result)
-	} else {
+	default:
 		value, ok = c.tool.do(&w.actual, c)
 	}
 	w.trace(s.host, "%s %s %s undo=%t: %t %s", sent.Key, c.tool.name, sent.Arguments, sent.Undo, ok, value)

@@ -132,7 +132,7 @@ type tool struct {
 }
 
 func toolNamed(name string) *tool {
-	all := slices.Concat(tools, noteTools)
+	all := slices.Concat(tools, holdTools, noteTools)
 	return all[slices.IndexFunc(all, func(t *tool) bool { return t.name == name })]
 }
 

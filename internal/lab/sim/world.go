@@ -56,6 +56,7 @@ type world struct {
 	services map[string]*service
 	actual   state
 	db       database
+	options  options
 	inFlight int // requests that have not landed
 
 	workflows  []*workflow
@@ -125,6 +126,7 @@ func (w *world) build() {
 	w.plan.drawLater(w.result.Seed)
 	w.plan.drawParallel(w.result.Seed)
 	w.plan.drawSearches(w.result.Seed)
+	w.plan.drawHolds(w.result.Seed)
 	w.plan.drawHosted(w.result.Seed)
 	if w.scenario != nil {
 		w.scenario(w.plan)
@@ -159,6 +161,7 @@ func (w *world) build() {
 // buildServices makes goods and funds scarce, so that refusals are common.
 func (w *world) buildServices() {
 	w.services = map[string]*service{}
+	w.options = options{world: w, unsure: map[seat]bool{}, waived: map[seat]bool{}}
 	for _, name := range serviceNames {
 		w.services[name] = &service{
 			host: &host{name: name, skew: w.drawSkew()}, servicePlan: w.plan.Services[name], world: w,
@@ -197,6 +200,7 @@ func (w *world) progress() {
 		}
 	case !slices.ContainsFunc(w.sites, w.lags):
 		w.promises.settled()
+		w.options.settled()
 		w.over = true
 	}
 }
@@ -212,6 +216,9 @@ func (w *world) startStorm() {
 	w.after(nil, w.upTo(w.plan.FaultGap), w.wreak)
 	if w.plan.Ledger.Outsider && slices.ContainsFunc(w.plan.Tools, func(name string) bool { return toolNamed(name).root == "funds" }) {
 		w.moveMoney()
+	}
+	if w.plan.Holds.Lifetime > 0 {
+		w.outlastOptions()
 	}
 	if w.plan.ReconfigureEvery > 0 {
 		w.reconfigure()

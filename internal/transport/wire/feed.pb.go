@@ -436,6 +436,8 @@ type DispatchRow struct {
 	PausedUntilUs int64                  `protobuf:"varint,6,opt,name=paused_until_us,json=pausedUntilUs,proto3" json:"paused_until_us,omitempty"`
 	Withheld      []string               `protobuf:"bytes,7,rep,name=withheld,proto3" json:"withheld,omitempty"` // the services whose effects a home may be withholding since a RESTORED
 	Sweeps        uint64                 `protobuf:"varint,15,opt,name=sweeps,proto3" json:"sweeps,omitempty"`
+	ListedWallMs  int64                  `protobuf:"varint,860,opt,name=listed_wall_ms,json=listedWallMs,proto3" json:"listed_wall_ms,omitempty"` // the time of the latest decision, from level 3, and
+	Era           uint32                 `protobuf:"varint,861,opt,name=era,proto3" json:"era,omitempty"`                                         // its era, as in Listed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +531,20 @@ func (x *DispatchRow) GetWithheld() []string {
 func (x *DispatchRow) GetSweeps() uint64 {
 	if x != nil {
 		return x.Sweeps
+	}
+	return 0
+}
+
+func (x *DispatchRow) GetListedWallMs() int64 {
+	if x != nil {
+		return x.ListedWallMs
+	}
+	return 0
+}
+
+func (x *DispatchRow) GetEra() uint32 {
+	if x != nil {
+		return x.Era
 	}
 	return 0
 }
@@ -1063,7 +1079,7 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\rsent_position\x18\x04 \x01(\x04R\fsentPosition\x12+\n" +
 	"\x11received_position\x18\x05 \x01(\x04R\x10receivedPosition\x12\x18\n" +
 	"\apartial\x18\x06 \x01(\fR\apartial\x12\x18\n" +
-	"\atrouble\x18\a \x01(\tR\atrouble\"\xc3\x02\n" +
+	"\atrouble\x18\a \x01(\tR\atrouble\"\xfd\x02\n" +
 	"\vDispatchRow\x12*\n" +
 	"\x05homes\x18\x01 \x03(\v2\x14.sluice.wire.HomeRowR\x05homes\x12\x19\n" +
 	"\arewound\x18\xc8\x06 \x01(\bR\arewound\x12'\n" +
@@ -1074,7 +1090,9 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\tpaused_by\x18\x05 \x01(\x06R\bpausedBy\x12&\n" +
 	"\x0fpaused_until_us\x18\x06 \x01(\x03R\rpausedUntilUs\x12\x1a\n" +
 	"\bwithheld\x18\a \x03(\tR\bwithheld\x12\x16\n" +
-	"\x06sweeps\x18\x0f \x01(\x04R\x06sweeps\"\xa1\x01\n" +
+	"\x06sweeps\x18\x0f \x01(\x04R\x06sweeps\x12%\n" +
+	"\x0elisted_wall_ms\x18\xdc\x06 \x01(\x03R\flistedWallMs\x12\x11\n" +
+	"\x03era\x18\xdd\x06 \x01(\rR\x03era\"\xa1\x01\n" +
 	"\aHomeRow\x12%\n" +
 	"\x04home\x18\x01 \x01(\v2\x11.sluice.wire.HomeR\x04home\x12,\n" +
 	"\x04load\x18\x02 \x03(\v2\x18.sluice.v1.ServiceStatusR\x04load\x12)\n" +

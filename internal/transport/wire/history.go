@@ -40,15 +40,20 @@ func hashTool(name string) uint32 {
 
 // Compare orders a decision against a place in the list. The older is less.
 func (l *Listed) Compare(c *HistoryCursor) int {
+	if c.Era != nil && l.Era != *c.Era {
+		return cmp.Compare(l.Era, *c.Era)
+	}
 	return cmp.Or(cmp.Compare(l.WallMs, c.WallMs), cmp.Compare(l.Epoch, c.Epoch))
 }
 
 // Cursor returns the decision's own place.
-func (l *Listed) Cursor() *HistoryCursor { return &HistoryCursor{WallMs: l.WallMs, Epoch: l.Epoch} }
+func (l *Listed) Cursor() *HistoryCursor {
+	return &HistoryCursor{Era: new(l.Era), WallMs: l.WallMs, Epoch: l.Epoch}
+}
 
 // NewestFirst orders decisions as they are listed.
 func NewestFirst(a, b *Listed) int {
-	return cmp.Or(cmp.Compare(b.WallMs, a.WallMs), cmp.Compare(b.Epoch, a.Epoch))
+	return cmp.Or(cmp.Compare(b.Era, a.Era), cmp.Compare(b.WallMs, a.WallMs), cmp.Compare(b.Epoch, a.Epoch))
 }
 
 // Abridged starts the digest that a gateway keeps in place of a call's tool or arguments that are too large.

@@ -163,7 +163,7 @@ func (x *HistoryReply) GetError() string {
 
 type HistorySearch struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Filter        *api.ListHistoryRequest `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"` // whose limit is set, and whose cursor and until_ms are replaced by
+	Filter        *api.ListHistoryRequest `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"` // whose limit is set, and whose cursor is replaced by
 	Before        *HistoryCursor          `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -213,11 +213,12 @@ func (x *HistorySearch) GetBefore() *HistoryCursor {
 	return nil
 }
 
-// HistoryCursor is a place in the order of decisions. That is by time, and then by epoch.
+// HistoryCursor is a place in the order of decisions. That is by era, then by time, and then by epoch.
 type HistoryCursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WallMs        int64                  `protobuf:"varint,1,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Era           *uint32                `protobuf:"varint,3,opt,name=era,proto3,oneof" json:"era,omitempty"` // absent at the start of a search, when the time bounds every era
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +267,13 @@ func (x *HistoryCursor) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *HistoryCursor) GetEra() uint32 {
+	if x != nil && x.Era != nil {
+		return *x.Era
+	}
+	return 0
+}
+
 // Listed is one decision in a page of the list.
 type Listed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -278,6 +286,7 @@ type Listed struct {
 	Code          api.Error_Code         `protobuf:"varint,7,opt,name=code,proto3,enum=sluice.v1.Error_Code" json:"code,omitempty"` // why it aborted, or 0 for a commit
 	Message       string                 `protobuf:"bytes,8,opt,name=message,proto3" json:"message,omitempty"`
 	Declined      bool                   `protobuf:"varint,9,opt,name=declined,proto3" json:"declined,omitempty"`
+	Era           uint32                 `protobuf:"varint,10,opt,name=era,proto3" json:"era,omitempty"` // how often the time of day had been put back before it, from level 3
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +382,13 @@ func (x *Listed) GetDeclined() bool {
 		return x.Declined
 	}
 	return false
+}
+
+func (x *Listed) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 type DetailBatch struct {
@@ -515,10 +531,12 @@ const file_internal_transport_wire_history_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\tR\x05error\"z\n" +
 	"\rHistorySearch\x125\n" +
 	"\x06filter\x18\x01 \x01(\v2\x1d.sluice.v1.ListHistoryRequestR\x06filter\x122\n" +
-	"\x06before\x18\x02 \x01(\v2\x1a.sluice.wire.HistoryCursorR\x06before\">\n" +
+	"\x06before\x18\x02 \x01(\v2\x1a.sluice.wire.HistoryCursorR\x06before\"]\n" +
 	"\rHistoryCursor\x12\x17\n" +
 	"\awall_ms\x18\x01 \x01(\x03R\x06wallMs\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf8\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x15\n" +
+	"\x03era\x18\x03 \x01(\rH\x00R\x03era\x88\x01\x01B\x06\n" +
+	"\x04_era\"\x8a\x02\n" +
 	"\x06Listed\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x17\n" +
 	"\awall_ms\x18\x02 \x01(\x03R\x06wallMs\x12\x14\n" +
@@ -528,7 +546,9 @@ const file_internal_transport_wire_history_proto_rawDesc = "" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12)\n" +
 	"\x04code\x18\a \x01(\x0e2\x15.sluice.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\b \x01(\tR\amessage\x12\x1a\n" +
-	"\bdeclined\x18\t \x01(\bR\bdeclined\"\x8a\x01\n" +
+	"\bdeclined\x18\t \x01(\bR\bdeclined\x12\x10\n" +
+	"\x03era\x18\n" +
+	" \x01(\rR\x03era\"\x8a\x01\n" +
 	"\vDetailBatch\x12&\n" +
 	"\x0fexpires_wall_ms\x18\x01 \x01(\x03R\rexpiresWallMs\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\x03R\bmaxBytes\x12\x1c\n" +
@@ -586,6 +606,7 @@ func file_internal_transport_wire_history_proto_init() {
 	if File_internal_transport_wire_history_proto != nil {
 		return
 	}
+	file_internal_transport_wire_history_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -3039,6 +3039,7 @@ type PendingCall struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Name                 []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`                                                                // the same for the same call in any run of its attempt, and for no other call
 	MadeClockUs          int64                  `protobuf:"varint,840,opt,name=made_clock_us,json=madeClockUs,proto3" json:"made_clock_us,omitempty"`                          // when it was logged, by the log's clock; 0 below level 3
+	Origin               uint64                 `protobuf:"fixed64,860,opt,name=origin,proto3" json:"origin,omitempty"`                                                        // names the Begin, on some gateway, through which it was first logged; 0 below level 3
 	ConfigurationVersion uint64                 `protobuf:"varint,100,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // under which the call was made
 	Effect               uint64                 `protobuf:"varint,2,opt,name=effect,proto3" json:"effect,omitempty"`
 	Service              string                 `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
@@ -3100,6 +3101,13 @@ func (x *PendingCall) GetName() []byte {
 func (x *PendingCall) GetMadeClockUs() int64 {
 	if x != nil {
 		return x.MadeClockUs
+	}
+	return 0
+}
+
+func (x *PendingCall) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
 	}
 	return 0
 }
@@ -6749,6 +6757,7 @@ type Links struct {
 	ReferencedPaths   []string               `protobuf:"bytes,90,rep,name=referenced_paths,json=referencedPaths,proto3" json:"referenced_paths,omitempty"`
 	NextUndo          uint64                 `protobuf:"varint,91,opt,name=next_undo,json=nextUndo,proto3" json:"next_undo,omitempty"` // the undo that waits for it, unless it stalls
 	Stalled           bool                   `protobuf:"varint,92,opt,name=stalled,proto3" json:"stalled,omitempty"`                   // it is parked or has long been failing, or must follow such an effect
+	Overdue           bool                   `protobuf:"varint,860,opt,name=overdue,proto3" json:"overdue,omitempty"`                  // it is a reversible call that a relay has handed back as overdue
 	Hold              *PendingCall           `protobuf:"bytes,93,opt,name=hold,proto3" json:"hold,omitempty"`                          // to be undone if it is given up
 	Batched           bool                   `protobuf:"varint,7,opt,name=batched,proto3" json:"batched,omitempty"`                    // may share a job with its neighbours under its only ordering key
 	JobSize           uint32                 `protobuf:"varint,9,opt,name=job_size,json=jobSize,proto3" json:"job_size,omitempty"`     // fixed when first sent, so that a resend is the same request
@@ -6928,6 +6937,13 @@ func (x *Links) GetNextUndo() uint64 {
 func (x *Links) GetStalled() bool {
 	if x != nil {
 		return x.Stalled
+	}
+	return false
+}
+
+func (x *Links) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
 	}
 	return false
 }
@@ -7546,6 +7562,7 @@ type Postponement struct {
 	PauseUs       int64                  `protobuf:"varint,1,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`
 	NoEffect      bool                   `protobuf:"varint,2,opt,name=no_effect,json=noEffect,proto3" json:"no_effect,omitempty"` // none of this relay's requests took effect, or ever will
 	Stalled       bool                   `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"`                   // it has been failing for longer than a caller would wait
+	Overdue       bool                   `protobuf:"varint,860,opt,name=overdue,proto3" json:"overdue,omitempty"`                 // it is a reversible call that keeps failing, and an outage may not be the reason. Ignored below level 3
 	Failing       *Failing               `protobuf:"bytes,4,opt,name=failing,proto3" json:"failing,omitempty"`
 	NeverSent     bool                   `protobuf:"varint,215,opt,name=never_sent,json=neverSent,proto3" json:"never_sent,omitempty"` // no byte left this relay, nor one that handed the job back before
 	unknownFields protoimpl.UnknownFields
@@ -7599,6 +7616,13 @@ func (x *Postponement) GetNoEffect() bool {
 func (x *Postponement) GetStalled() bool {
 	if x != nil {
 		return x.Stalled
+	}
+	return false
+}
+
+func (x *Postponement) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
 	}
 	return false
 }
@@ -8180,10 +8204,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\trechecked\x18\x82\x01 \x01(\bR\trechecked\"b\n" +
 	"\aLogCall\x12;\n" +
 	"\fpending_call\x18\x01 \x01(\v2\x18.sluice.wire.PendingCallR\vpendingCall\x12\x1a\n" +
-	"\binformed\x18x \x01(\bR\binformed\"\xfb\x04\n" +
+	"\binformed\x18x \x01(\bR\binformed\"\x94\x05\n" +
 	"\vPendingCall\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
-	"\rmade_clock_us\x18\xc8\x06 \x01(\x03R\vmadeClockUs\x123\n" +
+	"\rmade_clock_us\x18\xc8\x06 \x01(\x03R\vmadeClockUs\x12\x17\n" +
+	"\x06origin\x18\xdc\x06 \x01(\x06R\x06origin\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12\x16\n" +
 	"\x06effect\x18\x02 \x01(\x04R\x06effect\x12\x18\n" +
 	"\aservice\x18\x03 \x01(\tR\aservice\x12\x18\n" +
@@ -8532,7 +8557,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05steps\x18\x82\x01 \x01(\fR\x05steps\x12\x16\n" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
-	"\r_renewed_hold\"\xa5\n" +
+	"\r_renewed_hold\"\xc0\n" +
 	"\n" +
 	"\x05Links\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12 \n" +
@@ -8557,7 +8582,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"referenced\x12)\n" +
 	"\x10referenced_paths\x18Z \x03(\tR\x0freferencedPaths\x12\x1b\n" +
 	"\tnext_undo\x18[ \x01(\x04R\bnextUndo\x12\x18\n" +
-	"\astalled\x18\\ \x01(\bR\astalled\x12,\n" +
+	"\astalled\x18\\ \x01(\bR\astalled\x12\x19\n" +
+	"\aoverdue\x18\xdc\x06 \x01(\bR\aoverdue\x12,\n" +
 	"\x04hold\x18] \x01(\v2\x18.sluice.wire.PendingCallR\x04hold\x12\x18\n" +
 	"\abatched\x18\a \x01(\bR\abatched\x12\x19\n" +
 	"\bjob_size\x18\t \x01(\rR\ajobSize\x12\x12\n" +
@@ -8623,11 +8649,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\x18\x84\x02 \x01(\x06H\x00R\n" +
 	"leadership\x88\x01\x01\x12\x12\n" +
 	"\x04home\x18\x05 \x01(\rR\x04homeB\r\n" +
-	"\v_leadership\"\xb0\x01\n" +
+	"\v_leadership\"\xcb\x01\n" +
 	"\fPostponement\x12\x19\n" +
 	"\bpause_us\x18\x01 \x01(\x03R\apauseUs\x12\x1b\n" +
 	"\tno_effect\x18\x02 \x01(\bR\bnoEffect\x12\x18\n" +
-	"\astalled\x18\x03 \x01(\bR\astalled\x12.\n" +
+	"\astalled\x18\x03 \x01(\bR\astalled\x12\x19\n" +
+	"\aoverdue\x18\xdc\x06 \x01(\bR\aoverdue\x12.\n" +
 	"\afailing\x18\x04 \x01(\v2\x14.sluice.wire.FailingR\afailing\x12\x1e\n" +
 	"\n" +
 	"never_sent\x18\xd7\x01 \x01(\bR\tneverSent\"\x97\x01\n" +

@@ -660,43 +660,44 @@ func (x *AttemptRow) GetStandsBackUntilUs() int64 {
 
 // SubmissionRow is a submitted workflow that has not ended. Its input and its steps are in BlobRows.
 type SubmissionRow struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Workflow         string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
-	DueBeforeMs      int64                  `protobuf:"varint,845,opt,name=due_before_ms,json=dueBeforeMs,proto3" json:"due_before_ms,omitempty"` // unless 0, due_ms as it was before the time of day was put back
-	DueSetMs         int64                  `protobuf:"varint,840,opt,name=due_set_ms,json=dueSetMs,proto3" json:"due_set_ms,omitempty"`          // the time of day from which due_ms was counted; 0 below level 3
-	AtMs             int64                  `protobuf:"varint,841,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`                        // as in its request, from level 3
-	Name             string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Digest           uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	Born             uint64                 `protobuf:"varint,4,opt,name=born,proto3" json:"born,omitempty"`
-	State            api.Submission_State   `protobuf:"varint,5,opt,name=state,proto3,enum=sluice.v1.Submission_State" json:"state,omitempty"`
-	DueMs            int64                  `protobuf:"varint,6,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"` // by the leader's time of day, which goes on during an outage
-	Grant            uint64                 `protobuf:"varint,7,opt,name=grant,proto3" json:"grant,omitempty"`              // while it is RUNNING, with
-	Lease            uint64                 `protobuf:"varint,8,opt,name=lease,proto3" json:"lease,omitempty"`
-	Attempt          uint32                 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`                                             // an open attempt that has left its worker, or 0
-	LastUndo         uint64                 `protobuf:"varint,10,opt,name=last_undo,json=lastUndo,proto3" json:"last_undo,omitempty"`                          // before level 3, the compensation that its next attempt waits for
-	OwedUndos        uint32                 `protobuf:"varint,410,opt,name=owed_undos,json=owedUndos,proto3" json:"owed_undos,omitempty"`                      // the compensations of its attempts that are in the outbox
-	AnswerDigests    []uint64               `protobuf:"fixed64,411,rep,packed,name=answer_digests,json=answerDigests,proto3" json:"answer_digests,omitempty"`  // as in Outcome
-	HasBuriedReads   bool                   `protobuf:"varint,412,opt,name=has_buried_reads,json=hasBuriedReads,proto3" json:"has_buried_reads,omitempty"`     // a BlobRow has those of `attempt`
-	Outrun           uint32                 `protobuf:"varint,413,opt,name=outrun,proto3" json:"outrun,omitempty"`                                             // its attempts that ended because their effects changed after every yes
-	Progress         uint32                 `protobuf:"varint,414,opt,name=progress,proto3" json:"progress,omitempty"`                                         // the pending calls and questions of its run when it last paused, and
-	FurthestProgress uint32                 `protobuf:"varint,415,opt,name=furthest_progress,json=furthestProgress,proto3" json:"furthest_progress,omitempty"` // the most at any pause
-	WastedAnswers    uint32                 `protobuf:"varint,416,opt,name=wasted_answers,json=wastedAnswers,proto3" json:"wasted_answers,omitempty"`          // the answers since then after which it made refused calls again, and got no further
-	Compensated      uint32                 `protobuf:"varint,810,opt,name=compensated,proto3" json:"compensated,omitempty"`                                   // its attempts whose reversible calls had to be undone at their end
-	Stalled          bool                   `protobuf:"varint,811,opt,name=stalled,proto3" json:"stalled,omitempty"`                                           // as in the last KeepAlive under its present grant
-	TimedOut         uint64                 `protobuf:"varint,430,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`                         // the grant of its last lost attempt, if that ran out of time and may yet be excused
-	Excused          bool                   `protobuf:"varint,431,opt,name=excused,proto3" json:"excused,omitempty"`                                           // its present grant's attempt has been
-	Starts           uint32                 `protobuf:"varint,11,opt,name=starts,proto3" json:"starts,omitempty"`
-	Lost             uint32                 `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
-	Retries          uint32                 `protobuf:"varint,13,opt,name=retries,proto3" json:"retries,omitempty"` // in a row
-	Reason           string                 `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
-	Question         *api.Question          `protobuf:"bytes,15,opt,name=question,proto3" json:"question,omitempty"`
-	StepKeys         []byte                 `protobuf:"bytes,16,opt,name=step_keys,json=stepKeys,proto3" json:"step_keys,omitempty"` // one after another
-	StepBytes        uint64                 `protobuf:"varint,17,opt,name=step_bytes,json=stepBytes,proto3" json:"step_bytes,omitempty"`
-	Watchers         []*Waiter              `protobuf:"bytes,18,rep,name=watchers,proto3" json:"watchers,omitempty"`
-	ExpiresUs        int64                  `protobuf:"varint,19,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"` // when its grant ends unless it has an open attempt, and
-	Attempted        bool                   `protobuf:"varint,20,opt,name=attempted,proto3" json:"attempted,omitempty"`                  // whether it has had one
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Workflow          string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	DueBeforeMs       int64                  `protobuf:"varint,845,opt,name=due_before_ms,json=dueBeforeMs,proto3" json:"due_before_ms,omitempty"`                     // unless 0, due_ms as it was before the time of day was put back
+	DueOnceBelievedMs int64                  `protobuf:"varint,860,opt,name=due_once_believed_ms,json=dueOnceBelievedMs,proto3" json:"due_once_believed_ms,omitempty"` // unless 0, due_ms as it was before a step forward of the time of day put it off
+	DueSetMs          int64                  `protobuf:"varint,840,opt,name=due_set_ms,json=dueSetMs,proto3" json:"due_set_ms,omitempty"`                              // the time of day from which due_ms was counted; 0 below level 3
+	AtMs              int64                  `protobuf:"varint,841,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`                                            // as in its request, from level 3
+	Name              string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Digest            uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Born              uint64                 `protobuf:"varint,4,opt,name=born,proto3" json:"born,omitempty"`
+	State             api.Submission_State   `protobuf:"varint,5,opt,name=state,proto3,enum=sluice.v1.Submission_State" json:"state,omitempty"`
+	DueMs             int64                  `protobuf:"varint,6,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"` // by the leader's time of day, which goes on during an outage
+	Grant             uint64                 `protobuf:"varint,7,opt,name=grant,proto3" json:"grant,omitempty"`              // while it is RUNNING, with
+	Lease             uint64                 `protobuf:"varint,8,opt,name=lease,proto3" json:"lease,omitempty"`
+	Attempt           uint32                 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`                                             // an open attempt that has left its worker, or 0
+	LastUndo          uint64                 `protobuf:"varint,10,opt,name=last_undo,json=lastUndo,proto3" json:"last_undo,omitempty"`                          // before level 3, the compensation that its next attempt waits for
+	OwedUndos         uint32                 `protobuf:"varint,410,opt,name=owed_undos,json=owedUndos,proto3" json:"owed_undos,omitempty"`                      // the compensations of its attempts that are in the outbox
+	AnswerDigests     []uint64               `protobuf:"fixed64,411,rep,packed,name=answer_digests,json=answerDigests,proto3" json:"answer_digests,omitempty"`  // as in Outcome
+	HasBuriedReads    bool                   `protobuf:"varint,412,opt,name=has_buried_reads,json=hasBuriedReads,proto3" json:"has_buried_reads,omitempty"`     // a BlobRow has those of `attempt`
+	Outrun            uint32                 `protobuf:"varint,413,opt,name=outrun,proto3" json:"outrun,omitempty"`                                             // its attempts that ended because their effects changed after every yes
+	Progress          uint32                 `protobuf:"varint,414,opt,name=progress,proto3" json:"progress,omitempty"`                                         // the pending calls and questions of its run when it last paused, and
+	FurthestProgress  uint32                 `protobuf:"varint,415,opt,name=furthest_progress,json=furthestProgress,proto3" json:"furthest_progress,omitempty"` // the most at any pause
+	WastedAnswers     uint32                 `protobuf:"varint,416,opt,name=wasted_answers,json=wastedAnswers,proto3" json:"wasted_answers,omitempty"`          // the answers since then after which it made refused calls again, and got no further
+	Compensated       uint32                 `protobuf:"varint,810,opt,name=compensated,proto3" json:"compensated,omitempty"`                                   // its attempts whose reversible calls had to be undone at their end
+	Stalled           bool                   `protobuf:"varint,811,opt,name=stalled,proto3" json:"stalled,omitempty"`                                           // as in the last KeepAlive under its present grant
+	TimedOut          uint64                 `protobuf:"varint,430,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`                         // the grant of its last lost attempt, if that ran out of time and may yet be excused
+	Excused           bool                   `protobuf:"varint,431,opt,name=excused,proto3" json:"excused,omitempty"`                                           // its present grant's attempt has been
+	Starts            uint32                 `protobuf:"varint,11,opt,name=starts,proto3" json:"starts,omitempty"`
+	Lost              uint32                 `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
+	Retries           uint32                 `protobuf:"varint,13,opt,name=retries,proto3" json:"retries,omitempty"` // in a row
+	Reason            string                 `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
+	Question          *api.Question          `protobuf:"bytes,15,opt,name=question,proto3" json:"question,omitempty"`
+	StepKeys          []byte                 `protobuf:"bytes,16,opt,name=step_keys,json=stepKeys,proto3" json:"step_keys,omitempty"` // one after another
+	StepBytes         uint64                 `protobuf:"varint,17,opt,name=step_bytes,json=stepBytes,proto3" json:"step_bytes,omitempty"`
+	Watchers          []*Waiter              `protobuf:"bytes,18,rep,name=watchers,proto3" json:"watchers,omitempty"`
+	ExpiresUs         int64                  `protobuf:"varint,19,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"` // when its grant ends unless it has an open attempt, and
+	Attempted         bool                   `protobuf:"varint,20,opt,name=attempted,proto3" json:"attempted,omitempty"`                  // whether it has had one
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SubmissionRow) Reset() {
@@ -739,6 +740,13 @@ func (x *SubmissionRow) GetWorkflow() string {
 func (x *SubmissionRow) GetDueBeforeMs() int64 {
 	if x != nil {
 		return x.DueBeforeMs
+	}
+	return 0
+}
+
+func (x *SubmissionRow) GetDueOnceBelievedMs() int64 {
+	if x != nil {
+		return x.DueOnceBelievedMs
 	}
 	return 0
 }
@@ -1162,6 +1170,7 @@ func (x *WorkflowNameRow) GetName() string {
 type UndoCountRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Parked        []uint64               `protobuf:"varint,2,rep,packed,name=parked,proto3" json:"parked,omitempty"` // the effects that were among those undos, or ahead of one, when they were parked
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1201,6 +1210,13 @@ func (x *UndoCountRow) GetCount() uint32 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *UndoCountRow) GetParked() []uint64 {
+	if x != nil {
+		return x.Parked
+	}
+	return nil
 }
 
 type BlobRow struct {
@@ -3029,6 +3045,7 @@ type OutcomeRow struct {
 	LastEffect uint64                 `protobuf:"varint,90,opt,name=last_effect,json=lastEffect,proto3" json:"last_effect,omitempty"` // of a commit, whose effects have the ids from its epoch to this. It is kept while one is owed
 	// Only on the way to the row's home, which lists the decision with these:
 	WallMs        int64  `protobuf:"varint,5,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
+	Era           uint32 `protobuf:"varint,860,opt,name=era,proto3" json:"era,omitempty"`  // as in Listed
 	Tools         []byte `protobuf:"bytes,6,opt,name=tools,proto3" json:"tools,omitempty"` // as in Seal
 	Name          string `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`   // of a submitted workflow
 	Page          []byte `protobuf:"bytes,8,opt,name=page,proto3" json:"page,omitempty"`   // in place of an outcome, a part of that list: see txn/outcome/list.go
@@ -3104,6 +3121,13 @@ func (x *OutcomeRow) GetLastEffect() uint64 {
 func (x *OutcomeRow) GetWallMs() int64 {
 	if x != nil {
 		return x.WallMs
+	}
+	return 0
+}
+
+func (x *OutcomeRow) GetEra() uint32 {
+	if x != nil {
+		return x.Era
 	}
 	return 0
 }
@@ -3706,10 +3730,11 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x12)\n" +
 	"\x10repeats_in_place\x18\x9d\x03 \x01(\bR\x0erepeatsInPlace\x12\x19\n" +
 	"\ayielded\x18\xae\x03 \x01(\tR\ayielded\x120\n" +
-	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xa1\b\n" +
+	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xd3\b\n" +
 	"\rSubmissionRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12#\n" +
-	"\rdue_before_ms\x18\xcd\x06 \x01(\x03R\vdueBeforeMs\x12\x1d\n" +
+	"\rdue_before_ms\x18\xcd\x06 \x01(\x03R\vdueBeforeMs\x120\n" +
+	"\x14due_once_believed_ms\x18\xdc\x06 \x01(\x03R\x11dueOnceBelievedMs\x12\x1d\n" +
 	"\n" +
 	"due_set_ms\x18\xc8\x06 \x01(\x03R\bdueSetMs\x12\x14\n" +
 	"\x05at_ms\x18\xc9\x06 \x01(\x03R\x04atMs\x12\x12\n" +
@@ -3761,9 +3786,10 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"timeout_us\x18\a \x01(\x03R\ttimeoutUs\"%\n" +
 	"\x0fWorkflowNameRow\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"$\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"<\n" +
 	"\fUndoCountRow\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\rR\x05count\"Z\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12\x16\n" +
+	"\x06parked\x18\x02 \x03(\x04R\x06parked\"Z\n" +
 	"\aBlobRow\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12;\n" +
 	"\fburied_reads\x18\x9a\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\"\xd1\x02\n" +
@@ -3944,7 +3970,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\aReading\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1f\n" +
 	"\vanswered_at\x18\x02 \x01(\x04R\n" +
-	"answeredAt\"\xa3\x02\n" +
+	"answeredAt\"\xb6\x02\n" +
 	"\n" +
 	"OutcomeRow\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12\x16\n" +
@@ -3955,7 +3981,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"retryState\x12\x1f\n" +
 	"\vlast_effect\x18Z \x01(\x04R\n" +
 	"lastEffect\x12\x17\n" +
-	"\awall_ms\x18\x05 \x01(\x03R\x06wallMs\x12\x14\n" +
+	"\awall_ms\x18\x05 \x01(\x03R\x06wallMs\x12\x11\n" +
+	"\x03era\x18\xdc\x06 \x01(\rR\x03era\x12\x14\n" +
 	"\x05tools\x18\x06 \x01(\fR\x05tools\x12\x12\n" +
 	"\x04name\x18\a \x01(\tR\x04name\x12\x12\n" +
 	"\x04page\x18\b \x01(\fR\x04page\"5\n" +

@@ -20,7 +20,7 @@ func (d *Dispatcher) Remember(workflow string, row *wire.OutcomeRow) {
 	inForce := d.inForce()
 	inForce.ExpiresUs = max(inForce.ExpiresUs, row.ExpiresUs)
 	home := d.HomeOf(workflow)
-	row.WallMs = d.owner.WallMs()
+	row.Era, row.WallMs = d.dateDecision()
 	if home == BuiltIn {
 		d.outcomes.Keep(workflow, row)
 		return
@@ -28,6 +28,25 @@ func (d *Dispatcher) Remember(workflow string, row *wire.OutcomeRow) {
 	outcome.Remember(d.recent, workflow, row)
 	d.item = wire.Item{Kind: wire.Item_OUTCOME, Workflow: workflow, Outcome: d.recent.Last(), After: d.item.After[:0], Awaited: d.item.Awaited[:0]}
 	d.send(home, &d.item)
+}
+
+// maxTimeHeldMs is how far two leaders' times of day may differ.
+const maxTimeHeldMs = 1000
+
+// dateDecision returns the next place in the history, which from level 3 is never before the last. A time of day that is a little
+// behind is rounded up. One that has been put back further starts a new era, so that each decision keeps the time that it had.
+func (d *Dispatcher) dateDecision() (era uint32, wallMs int64) {
+	wallMs = d.owner.WallMs()
+	if d.owner.Level() < 3 {
+		return 0, wallMs
+	}
+	if wallMs < d.row.ListedWallMs-maxTimeHeldMs {
+		d.row.Era = min(d.row.Era+1, outcome.MaxEra)
+	} else {
+		wallMs = max(wallMs, d.row.ListedWallMs)
+	}
+	d.row.ListedWallMs = wallMs
+	return d.row.Era, wallMs
 }
 
 // LeaveRetryState adds to an id's last outcome what its next attempt should know. A home is not told, since this

@@ -24,8 +24,7 @@ import "sluice/internal/transport/wire"
 // while the old one was good. A hold that the purchase cannot use is undone, in the same way as an old one.
 
 const (
-	// renewalBit turns a purchase's id into that of its renewals, whose generations tell them apart. No position is so high.
-	renewalBit = 1 << 62
+	renewalBit = wire.RenewalBit
 	// expiryMarginUs is how long before its end a hold counts as expired, which allows for the time between sweeps.
 	expiryMarginUs = 250_000
 	// maxRenewalsAtOnce bounds the work of one sweep.

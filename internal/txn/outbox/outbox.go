@@ -45,6 +45,7 @@ type Outbox struct {
 	effects   *table.Table[uint64, effect, *effect]
 	queues    *table.Table[string, wire.Pointer, *wire.Pointer]
 	parked    *table.Table[uint64, wire.Pointer, *wire.Pointer]
+	overdue   *table.Table[uint64, wire.Pointer, *wire.Pointer] // the calls that are listed as parked, and still resent
 	services  *table.Table[string, service, *service]
 	jobs      *table.Table[uint64, wire.JobRow, *wire.JobRow]
 	relays    *table.Table[uint64, wire.RelayRow, *wire.RelayRow]
@@ -71,6 +72,7 @@ func Load(set *table.Set, owner Owner) *Outbox {
 		effects:   table.Spilling[uint64, effect](set, 'E', LeastKept),
 		queues:    table.Spilling[string, wire.Pointer](set, 'Q', LeastKept),
 		parked:    table.Resident[uint64, wire.Pointer](set, 'P'),
+		overdue:   table.Resident[uint64, wire.Pointer](set, 'O'),
 		services:  table.Resident[string, service](set, 'S'),
 		jobs:      table.Resident[uint64, wire.JobRow](set, 'J'),
 		relays:    table.Resident[uint64, wire.RelayRow](set, 'C'),
@@ -198,6 +200,7 @@ func (o *Outbox) finishJob(head *wire.Effect, result *wire.Result) {
 // finish removes one effect. Its follower inJob is finished next, and needs no release.
 func (o *Outbox) finish(e *wire.Effect, result *wire.Result, inJob uint64) {
 	o.resume(e)
+	o.unlistOverdue(e)
 	if !isCall(e) && !isRenewal(e.Id) {
 		o.CountInSpan(e.Id, -1)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/table"
 )
 
 // Park leaves an effect, which waits for no other, to an operator.
@@ -14,6 +15,7 @@ func (o *Outbox) Park(e *wire.Effect, reason *wire.Result) {
 		return
 	}
 	o.recall(e.Id)
+	o.unlistOverdue(e)
 	e.Detach()
 	e.Parked = wire.Copy(reason)
 	if o.owner.Level() >= 3 {
@@ -29,25 +31,28 @@ func (o *Outbox) CountParked() int { return o.parked.Len() }
 
 // ListParked returns the first of them that come after an id.
 func (o *Outbox) ListParked(after uint64, limit int) (effects []*wire.Effect) {
-	var ids []uint64
-	for p := range o.parked.All() {
-		if p.Effect > after {
-			ids = append(ids, p.Effect)
-		}
-	}
-	slices.Sort(ids)
-	for _, id := range ids[:min(limit, len(ids))] {
+	for _, id := range firstAfter(o.parked, after, limit) {
 		effects = append(effects, o.get(id))
 	}
 	return effects
 }
 
-// ParkedAheadOf returns the parked effects after an id that are wanted, or that a wanted effect must follow, however
+func firstAfter(list *table.Table[uint64, wire.Pointer, *wire.Pointer], after uint64, limit int) (ids []uint64) {
+	for p := range list.All() {
+		if p.Effect > after {
+			ids = append(ids, p.Effect)
+		}
+	}
+	slices.Sort(ids)
+	return ids[:min(limit, len(ids))]
+}
+
+// ParkedAheadOf returns the listed effects after an id that are wanted, or that a wanted effect must follow, however
 // indirectly. It looks at no more than budget effects, the parked ones first and then their followers, level by level.
 func (o *Outbox) ParkedAheadOf(after uint64, budget int, wanted func(*wire.Effect) bool) []*wire.Effect {
 	type visit struct{ effect, root uint64 }
 	var queue []visit
-	parked := o.ListParked(after, budget)
+	parked := o.Listed(after, budget)
 	for _, e := range parked {
 		queue = append(queue, visit{e.Id, e.Id})
 	}

@@ -34,6 +34,10 @@ func (o *Outbox) postpone(e *wire.Effect, p *wire.Postponement) {
 	row := o.postponed.Insert(e.Id)
 	*row = wire.PostponedRow{Effect: e.Id, Service: e.Service, DueUs: o.owner.ClockUs() + p.PauseUs}
 	o.indexPostponed(row)
+	if p.Overdue && isCall(e) && o.owner.Level() >= 3 {
+		e.Links.Overdue = true
+		o.ListIfOverdue(e.Id)
+	}
 	if p.Stalled {
 		o.stall(e)
 	}

@@ -1,6 +1,7 @@
 package outcome
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"math"
@@ -14,7 +15,8 @@ import (
 
 // Outcomes are stored by id, and an operator wants them by time. So each decision is also appended to a page of a list.
 // A page is a row among the outcomes, which expires and is swept as they are. Its key has its period and its part,
-// both inverted, so that a scan meets the newest page first.
+// both inverted, so that a scan meets the newest page first. A period is a tenth of a second in one era, and each step
+// back of the time of day starts another era. So the list is in the order of the decisions, whatever the clocks have said.
 //
 // The state machine only appends. A search runs on another goroutine, over the last checkpoint and the pages that
 // have changed since. Nothing is ever decided from the list.
@@ -26,9 +28,23 @@ const (
 	messageBytes = 200
 	// searchBytes ends one search, after about 400,000 decisions.
 	searchBytes = 32 << 20
+
+	// A period has its era above its time, for which there is room until the year 5000.
+	timeBits = 40
+	lastTime = 1<<timeBits - 1
+	// MaxEra is the last era that a period can have.
+	MaxEra = 1<<(64-timeBits) - 2
 )
 
-func periodOf(wallMs int64) uint64 { return uint64(max(wallMs, 0) / periodMs) }
+func periodOf(era uint32, wallMs int64) uint64 {
+	return uint64(min(era, MaxEra))<<timeBits | min(uint64(max(wallMs, 0)/periodMs), lastTime)
+}
+
+func eraOf(period uint64) uint32 { return uint32(period >> timeBits) }
+
+func startOf(period uint64) *wire.HistoryCursor {
+	return &wire.HistoryCursor{Era: new(eraOf(period)), WallMs: int64(period & lastTime * periodMs)}
+}
 
 func pageKey(period uint64, part uint32) string {
 	return string(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{pageMark}, ^period), ^part))
@@ -55,13 +71,13 @@ type changedPage struct {
 
 func (s *Store) addToList(workflow string, row *wire.OutcomeRow) {
 	o, entry := row.Outcome, &s.list.entry
-	*entry = wire.Listed{Workflow: workflow, WallMs: row.WallMs, Epoch: o.Epoch, Attempt: o.Attempt, Tools: row.Tools, Name: row.Name}
+	*entry = wire.Listed{Workflow: workflow, Era: row.Era, WallMs: row.WallMs, Epoch: o.Epoch, Attempt: o.Attempt, Tools: row.Tools, Name: row.Name}
 	if o.State != api.Outcome_COMMITTED {
 		message := o.Error.GetMessage()
 		entry.Code, entry.Declined = max(o.Error.GetCode(), api.Error_INVALID), o.Declined
 		entry.Message = strings.ToValidUTF8(message[:min(len(message), messageBytes)], "")
 	}
-	page, size := s.openPage(periodOf(row.WallMs)), entry.SizeVT()
+	page, size := s.openPage(periodOf(row.Era, row.WallMs)), entry.SizeVT()
 	page.ExpiresUs = max(page.ExpiresUs, row.ExpiresUs)
 	page.Page = slices.Grow(binary.AppendUvarint(page.Page, uint64(size)), size)
 	page.Page = page.Page[:len(page.Page)+size]
@@ -121,13 +137,10 @@ func (s *Store) List() List {
 func (l List) Search(scan table.Scan, q *wire.HistorySearch) *wire.HistoryReply {
 	reply, limit := &wire.HistoryReply{}, int(q.Filter.Limit)
 	searched, last := 0, uint64(math.MaxUint64)
-	l.eachPage(scan, periodOf(q.Before.WallMs), func(period uint64, page []byte) bool {
-		if period < periodOf(q.Filter.SinceMs) {
-			return false
-		}
+	l.eachPageInTime(scan, q, func(period uint64, page []byte) bool {
 		// A search ends only between periods, since the pages of one period are in no order of time.
 		if period != last && (len(reply.Listed) >= limit || searched >= searchBytes) {
-			reply.StoppedAt = &wire.HistoryCursor{WallMs: int64(last * periodMs)}
+			reply.StoppedAt = startOf(last)
 			return false
 		}
 		last, searched = period, searched+len(page)+1<<7
@@ -139,6 +152,28 @@ func (l List) Search(scan table.Scan, q *wire.HistorySearch) *wire.HistoryReply 
 		reply.StoppedAt = reply.Listed[limit-1].Cursor()
 	}
 	return reply
+}
+
+// eachPageInTime is eachPage for the pages that are before a search's cursor, and within its times in any era.
+func (l List) eachPageInTime(scan table.Scan, q *wire.HistorySearch, visit func(period uint64, page []byte) bool) {
+	from, untilMs := periodOf(MaxEra, q.Before.WallMs), cmp.Or(q.Filter.UntilMs, math.MaxInt64)
+	if q.Before.Era != nil {
+		from = periodOf(*q.Before.Era, q.Before.WallMs)
+	}
+	for skips := true; skips; {
+		skips = false
+		l.eachPage(scan, from, func(period uint64, page []byte) bool {
+			switch era := eraOf(period); {
+			case period > periodOf(era, untilMs):
+				from, skips = periodOf(era, untilMs), true
+			case period >= periodOf(era, q.Filter.SinceMs):
+				return visit(period, page)
+			case era > 0:
+				from, skips = periodOf(era-1, untilMs), true
+			}
+			return false
+		})
+	}
 }
 
 // eachPage visits the pages of a period and of those before it, the newest first, while visit returns true.
@@ -184,7 +219,10 @@ func appendMatches(matches []*wire.Listed, page []byte, q *wire.HistorySearch) [
 }
 
 func passes(entry *wire.Listed, f *api.ListHistoryRequest) bool {
-	if entry.WallMs < f.SinceMs || !strings.HasPrefix(entry.Workflow, f.Prefix) || f.Tool != "" && !wire.ToolSet(entry.Tools).Has(f.Tool) {
+	if entry.WallMs < f.SinceMs || f.UntilMs != 0 && entry.WallMs >= f.UntilMs {
+		return false
+	}
+	if !strings.HasPrefix(entry.Workflow, f.Prefix) || f.Tool != "" && !wire.ToolSet(entry.Tools).Has(f.Tool) {
 		return false
 	}
 	switch f.State {

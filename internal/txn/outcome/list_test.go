@@ -158,3 +158,32 @@ func BenchmarkSearch(b *testing.B) {
 		r.pageThrough(r.store.List(), &api.ListHistoryRequest{Prefix: "none", Limit: 100})
 	}
 }
+
+func TestDecisionsAreListedInTheirOrderAndByTheirTimesAcrossEras(t *testing.T) {
+	for seed := range uint64(50) {
+		r, dice := newListRig(), rand.New(rand.NewPCG(seed, 0))
+		var all []*wire.Listed
+		for era := range uint32(5) {
+			for wallMs, n := 1000+dice.Int64N(3000), dice.IntN(30); n > 0; n-- {
+				r.epoch, wallMs = r.epoch+1, wallMs+dice.Int64N(150)
+				outcome := &api.Outcome{State: api.Outcome_COMMITTED, Epoch: r.epoch}
+				r.store.Keep(fmt.Sprint(r.epoch), &wire.OutcomeRow{Outcome: outcome, Era: era, WallMs: wallMs, ExpiresUs: 1000})
+				all = append(all, &wire.Listed{WallMs: wallMs, Epoch: r.epoch})
+			}
+			if dice.IntN(2) == 0 {
+				r.startCheckpoint()()
+				r.restart()
+			}
+		}
+		filter := &api.ListHistoryRequest{Limit: 1 + dice.Uint32N(20), SinceMs: dice.Int64N(3000), UntilMs: 2000 + dice.Int64N(4000)}
+		var want []uint64
+		for _, l := range slices.Backward(all) {
+			if l.WallMs >= filter.SinceMs && l.WallMs < filter.UntilMs {
+				want = append(want, l.Epoch)
+			}
+		}
+		if got, _ := r.pageThrough(r.store.List(), filter); !slices.Equal(got, want) {
+			t.Fatalf("seed %d: got %v, want %v", seed, got, want)
+		}
+	}
+}

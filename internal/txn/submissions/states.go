@@ -18,7 +18,7 @@ func (s *Table) requeue(row *Row, afterMs int64, change func()) {
 		if afterMs > 0 {
 			row.DueMs = s.log.WallMs + afterMs
 			if s.log.Level() >= 3 {
-				row.DueSetMs, row.DueBeforeMs = s.log.WallMs, 0
+				row.DueSetMs, row.DueBeforeMs, row.DueOnceBelievedMs = s.log.WallMs, 0, 0
 			}
 		}
 		change()

@@ -1,10 +1,43 @@
 package submissions
 
+import "cmp"
+
+const (
+	// doubtedStepMs is the least step forward that is doubted. A shorter one is more likely a leader that was paused.
+	doubtedStepMs = 60_000
+	// believeAfterMs is how long such a step must last before it starts a submission.
+	believeAfterMs = 600_000
+)
+
+// DoubtStep takes a step forward of the time of day that one leader has seen, while its monotonic clock ran on as usual.
+// Either most clocks are wrong, or their machines were suspended. A late start is safe in both cases, and an early one is not.
+// So a submission whose time the step has skipped waits for the rest of its delay, or for believeAfterMs if that is less.
+func (s *Table) DoubtStep(stepMs int64) {
+	if stepMs < doubtedStepMs {
+		return
+	}
+	now := s.log.WallMs
+	for row := range s.rows.All() {
+		leftMs := row.DueMs - (now - stepMs)
+		if dueMs := now + min(leftMs, believeAfterMs); leftMs > 0 && dueMs > row.DueMs && row.DueBeforeMs == 0 {
+			believed := cmp.Or(row.DueOnceBelievedMs, row.DueMs)
+			s.moveDue(row, dueMs)
+			row.DueOnceBelievedMs = believed
+		}
+	}
+}
+
 // FollowTimeBack follows a step back of the time of day. A delay that was counted from a time which is now in the future
 // is counted from now. Otherwise a workflow that was submitted while the clocks were two days ahead would wait for two days.
 func (s *Table) FollowTimeBack() {
 	now := s.log.WallMs
 	for row := range s.rows.All() {
+		if leftMs := row.DueMs - s.log.LastWallMs; row.DueOnceBelievedMs != 0 && leftMs > 0 { // a doubted step was wrong
+			s.moveDue(row, max(row.DueOnceBelievedMs, now+leftMs))
+			if row.DueMs == row.DueOnceBelievedMs {
+				row.DueOnceBelievedMs = 0
+			}
+		}
 		if row.DueSetMs <= now {
 			continue
 		}
