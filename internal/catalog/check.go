@@ -60,7 +60,7 @@ func (c *Catalog) Warnings() (warnings []string) {
 		if tool.op != nil && tool.op.isCredit() && !tool.Records.SoleWriter && tool.Records.undoRefusal != neverRefuses {
 			warn("another program can spend this credit before its workflow commits, and nothing can then take it back")
 		}
-		if tool.op != nil && tool.op.entry && tool.op.min == nil && (tool.op.fee.argument != "" || tool.op.fee.constant > 0) {
+		if tool.HasFee() && tool.op.min == nil {
 			warn("if its undo keeps the fee, an account that cannot pay that fee has the undo refused and parked")
 		}
 		if tool.Records != nil && tool.Records.Account && tool.Tier == Read {

@@ -96,6 +96,11 @@ func (o *operation) parseCeiling(t *table, tool *Tool) {
 	}
 }
 
+// HasFee reports whether the tool makes an entry for which its service may take a fee.
+func (t *Tool) HasFee() bool {
+	return t.op != nil && t.op.entry && (t.op.fee.argument != "" || t.op.fee.constant > 0)
+}
+
 // parseFee has no default. An undeclared fee looks like another program's committed entry, so a
 // workflow could commit on a balance that includes the fee of an entry that is then undone.
 func (o *operation) parseFee(t *table, tool *Tool) {

@@ -37,6 +37,7 @@ type Attempt struct {
 	previous        []*Call // those of the run before
 	bases           map[string]*base
 	mustLoad        []string // the records on which the log has refused to defer blind writes
+	undoneAccounts  []string // those on which it has undone an entry: see fee.go
 	opaqueReads     map[callName]*opaqueRead
 	buriedReads     map[callName]*wire.BuriedRead // from before it was adopted, until the run makes them
 	refusedBefore   map[callName]bool             // the calls whose refusals were dropped when it was adopted

@@ -226,6 +226,9 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 				return err
 			}
 		}
+		if err := t.undoBeforeRepair(ctx, seal); err != nil {
+			return err
+		}
 		if reply.Stale.Yes != 0 {
 			t.approved = seal.Ask.GetDigest()
 		}

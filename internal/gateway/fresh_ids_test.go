@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -91,8 +92,11 @@ func TestFunctionsWithFreshIDsEndSoonAfterOneStaleRead(t *testing.T) {
 			script = append(script, scriptedCall{pick(tools...), pick("ann", "bob"), pick("constant", "constant", "fresh", "quoted")})
 		}
 		script = slices.Insert(script, dice.IntN(len(script)), scriptedCall{"get", "price", "constant"})
-		onRig(t, journalingTools, func(r *rig) {
+		fee := int64(seed % 2) // which an undo keeps
+		config := strings.Replace(companyConfig, "fee = 0", fmt.Sprint("fee = ", fee), 1)
+		onRigWith(t, config+journalingTools, func(r *rig) {
 			r.gateway.Relay.Reconfigure(r.gateway.Catalog(), map[string]driver.Driver{"company": journaling{r.company}})
+			r.fee = fee
 			r.move("ann", 100)
 			r.move("bob", 100)
 			p, end := &replayer{agent: r.begin("a")}, "REPAIR"
@@ -156,4 +160,52 @@ func TestRepairsThatOthersCauseBeforeASealAreNotCounted(t *testing.T) {
 			r.want(fmt.Sprint("the end of run ", i+1), a.commit(), "REPAIR")
 		}
 	})
+}
+
+func TestARepairEndsThoughEachUndoKeepsAFeeAndTheRunReadsTheBalance(t *testing.T) {
+	for name, charge := range map[string]func(a *agent, balance int){
+		"a fresh id":               func(a *agent, _ int) { a.callFresh("charge", "ann", 5) },
+		"an amount that it bounds": func(a *agent, balance int) { a.call("charge", "ann", balance-100) },
+	} {
+		onRigWith(t, strings.Replace(companyConfig, "fee = 0", "fee = 1", 1), func(r *rig) {
+			r.fee = 1
+			r.move("ann", 1000)
+			a, end := r.begin("a"), "REPAIR"
+			for end == "REPAIR" {
+				balance, err := strconv.Atoi(a.call("balance", "ann", 0))
+				r.must(err)
+				if a.run == 1 {
+					r.committed("rival", "charge", "ann", 10)
+				}
+				charge(a, balance)
+				end = a.commit()
+			}
+			r.want(name, fmt.Sprint(end, " in run ", a.run), "COMMITTED in run 3")
+		})
+	}
+}
+
+// Nothing but the bound on repairs ends a decline's runs, since the log counts falls of a balance only for a commit.
+func TestADeclineEndsThoughEachUndoKeepsAFee(t *testing.T) {
+	for _, story := range []struct {
+		think time.Duration
+		want  string
+	}{{0, "ABORTED REQUESTED"}, {90 * time.Second, "ABORTED OVERLOADED"}} {
+		onRigWith(t, strings.Replace(companyConfig, "fee = 0", "fee = 1", 1)+journalingTools, func(r *rig) {
+			r.fee = 1
+			r.move("ann", 1000)
+			a, end := r.begin("a"), "REPAIR"
+			for end == "REPAIR" && a.run < 20 {
+				a.call("balance", "ann", 0)
+				if a.run == 1 {
+					r.committed("rival", "charge", "ann", 10)
+				}
+				a.call("book", "ann", 0)
+				a.callFresh("charge", "ann", 5)
+				time.Sleep(story.think)
+				end = a.decline()
+			}
+			r.want("the end", end, story.want)
+		})
+	}
 }

@@ -25,6 +25,7 @@ type futileRepairs struct {
 	inARow int
 	// The rest is about the time since the last repair.
 	disturbed bool   // somebody else has had a part
+	lostFees  bool   // the attempt's own undos may have changed the balances that it read
 	version   uint64 // of the configuration at its start
 	sinceUs   int64
 	waitedUs  int64 // in the log, for anything but the attempt's own undos
@@ -48,10 +49,14 @@ func (t *Attempt) noteStale(seal *wire.Seal, stale *wire.Stale) {
 }
 
 // noteChange takes an answer that differs in the review, or nil for a call that must be made again. Only others change
-// committed records. But an opaque answer may show the time, or the attempt's own calls that have been undone.
+// committed records, apart from fees. But an opaque answer may show the time, or the attempt's own calls that have been undone.
 func (t *Attempt) noteChange(c *Call, answer *api.Answer) {
-	if answer != nil && answer.Kind != api.Answer_FAILED && (c.Op != nil || c.Search != nil) {
-		t.futileRepairs.disturbed = true
+	if answer == nil || answer.Kind == api.Answer_FAILED {
+		return
+	}
+	f := &t.futileRepairs
+	if c.Search != nil || c.Op != nil && !(f.lostFees && c.Tool.Records.Account) {
+		f.disturbed = true
 	}
 }
 

@@ -110,6 +110,7 @@ func (t *Attempt) withdraw(ctx context.Context, remade map[*wire.PendingCall]boo
 		effects = append(effects, p.Effect)
 		if p.Result.GetKind() != wire.Result_REFUSED {
 			tookEffect, touched = true, append(touched, p.Resources...)
+			t.noteUndo(p)
 		}
 	}
 	if len(effects) == 0 {

@@ -1,0 +1,24 @@
+# A repair made itself stale with the fee of its own undo
+
+## How it showed
+
+The ledger keeps a declared fee when an entry is undone, which the configuration allows. A workflow read its balance and made a debit, with a fresh request id or an amount that followed from the balance.
+After one stale read it paid a fee in every run. A commit then aborted with `SERVICE_FAILED` after four runs, and blamed the declaration. A decline went on until its deadline.
+
+## Cause
+
+Each run read the balance, and then replaced the last run's debit. That undo kept its fee, so the balance that the run had just read was stale.
+The [bound on repairs](repair-never-ends.md) took the new balance for another's doing.
+
+## Fix
+
+If a seal comes back with another balance, and the attempt has undone an entry with a fee on that account, the gateway undoes all of the attempt's calls before it sends the repair (`gateway/fee.go`).
+The next run reads the balance after those undos, and has nothing to replace. Such a repair counts towards the bound. It applies from level 3.
+
+## Tests
+
+`TestARepairEndsThoughEachUndoKeepsAFeeAndTheRunReadsTheBalance`, `TestADeclineEndsThoughEachUndoKeepsAFee` and `TestFunctionsWithFreshIDsEndSoonAfterOneStaleRead` in `internal/gateway`.
+
+## Cost
+
+If it was another that changed the balance, the next run makes calls again that it might have kept.
