@@ -224,6 +224,9 @@ var inputDecoders = sync.Pool{New: func() any {
 
 // Abort ends the attempt. See Gateway.Abort.
 func (t *Attempt) Abort(ctx context.Context, r *api.AbortRequest) (*api.Outcome, error) {
+	if abort := t.abortInOutage(ctx, r); abort != nil {
+		return t.gateway.abort(ctx, t.id, abort)
+	}
 	return t.AbortFor(ctx, requested(r))
 }
 
@@ -234,6 +237,9 @@ func (t *Attempt) AbortFor(ctx context.Context, reason *api.Error) (*api.Outcome
 	t.mu.Unlock()
 	return t.gateway.abort(ctx, t.id, abort)
 }
+
+// Grant is that of a submitted workflow's attempt, or 0.
+func (t *Attempt) Grant() uint64 { return t.id.Grant }
 
 // InputDigest identifies the attempt's input.
 func (t *Attempt) InputDigest() uint64 { return t.id.Digest }

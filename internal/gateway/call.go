@@ -27,9 +27,10 @@ type Call struct {
 	name          callName          // valid while named: see Attempt.name
 	named         bool
 
-	told  tag           // what the workflow was told, once it has been
-	done  chan struct{} // nil from then on
-	waits []*api.ServiceWait
+	told    tag           // what the workflow was told, once it has been
+	done    chan struct{} // nil from then on
+	waits   []*api.ServiceWait
+	failure *api.Error // if its answer could not be had
 	// askedAt and answeredAt are Attempt.answers at the start and at the end of Answer. They are 0 if the client
 	// answered.
 	askedAt, answeredAt int
@@ -253,7 +254,7 @@ func (t *Attempt) Answer(ctx context.Context, c *Call) (*api.CallResponse, error
 	var failure *api.Error
 	switch {
 	case errors.As(err, &failure):
-		answer = c.failed(failure)
+		answer, c.failure = c.failed(failure), failure
 	case err != nil:
 		failure = unavailable(err)
 	}

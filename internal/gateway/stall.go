@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"context"
+	"slices"
 	"time"
 
+	"sluice/api"
 	"sluice/internal/transport/wire"
 )
 
@@ -71,4 +74,41 @@ func (t *Attempt) outOfTime() bool { return t.outcome != nil || t.Overdue() }
 
 func (t *Attempt) excuse() {
 	t.gateway.LeaderClient.Send(&wire.Command{Body: &wire.Command_Excuse{Excuse: &wire.Excuse{Workflow: t.id.Workflow, Grant: t.id.Grant}}})
+}
+
+// abortInOutage returns the abort of a submitted workflow's run that has met an outage, or nil for any other run.
+// The log may keep its attempt for the next worker: see txn/outage.go.
+func (t *Attempt) abortInOutage(ctx context.Context, r *api.AbortRequest) *wire.Abort {
+	t.mu.Lock()
+	abort := &wire.Abort{Reason: requested(r), Tools: t.tools()}
+	var down string
+	abort.Outage, down = t.outage()
+	readsThere := func(c *Call) bool { return c != nil && c.opaqueRead() && c.Tool.Service.Name == down }
+	mayBury := down != "" && !slices.ContainsFunc(t.calls, readsThere) // or the abort would wait for that service
+	t.mu.Unlock()
+	if abort.Outage == nil {
+		return nil
+	}
+	if mayBury {
+		abort.BuriedReads = t.readsToKeepOverPause(ctx)
+	}
+	return abort
+}
+
+// outage returns the passing failure of a call that has left nothing at its service, and that service. For a stall it names none.
+func (t *Attempt) outage() (failure *api.Error, service string) {
+	switch {
+	case t.id.Grant == 0 || !t.gateway.atLevel(3):
+		return nil, ""
+	case t.stalls > 0:
+		return api.Errorf(api.Error_DEADLINE, "it ran out of time, while it waited for a service or another workflow"), ""
+	case t.Overdue():
+		return nil, "" // it may have caught the failure, and then hung
+	}
+	for _, c := range t.calls {
+		if c != nil && c.invalid == nil && c.failure.GetRetryable() && (c.reversible == nil || t.pendingCall(c) == nil) {
+			return c.failure, c.Tool.Service.Name
+		}
+	}
+	return nil, ""
 }

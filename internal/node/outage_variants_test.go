@@ -44,6 +44,46 @@ func TestASubmissionOutlivesAReadFunctionsOutageHoweverItsErrorTravels(t *testin
 	}
 }
 
+// Each run charges a card, and then cannot track its parcel. The third charge stands until the outage is over.
+func TestASubmissionDoesNotChargeOnEachPassOfAnOutage(t *testing.T) {
+	t.Parallel()
+	for name, readsFirst := range map[string]bool{"it only charges": false, "it has read the card beneath its charge": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, app := start(t), new(client.App)
+			var charges, refunds atomic.Int32
+			charge := client.Reversible(app, client.Tool{Name: "bill", Keyed: true, Resources: []string{"card/{key}"}},
+				func(context.Context, parcel) (int32, error) { return charges.Add(1), nil },
+				func(context.Context, int32, parcel) error { refunds.Add(1); return nil })
+			owed := client.Read(app, client.Tool{Name: "owed", Resources: []string{"card/{key}"}},
+				func(context.Context, parcel) (int32, error) { return charges.Load() - refunds.Load(), nil })
+			var back atomic.Bool
+			track := client.Read(app, client.Tool{Name: "track"}, func(context.Context, parcel) (int, error) {
+				if !back.Load() {
+					return 0, errReset
+				}
+				return 1, nil
+			})
+			worker := c.startApp(app)
+			c.submitTo(worker, 0, func(ctx context.Context, tx *client.Tx) (any, error) {
+				if readsFirst {
+					if before, err := owed.Call(ctx, tx, parcel{"ann"}); err != nil || before != 0 {
+						return nil, errors.Join(err, fmt.Errorf("%d charges stand before its own", before))
+					}
+				}
+				if _, err := charge.Call(ctx, tx, parcel{"ann"}); err != nil {
+					return nil, err
+				}
+				return track.Call(ctx, tx, parcel{"1"})
+			})
+			c.outlives(worker, func() { back.Store(true) })
+			if charges.Load() > 4 || refunds.Load() != charges.Load()-1 { // a busy machine may cost it a lease
+				t.Errorf("it made %d charges and %d refunds", charges.Load(), refunds.Load())
+			}
+		})
+	}
+}
+
 // The workflow needs four fifths of its time-out before its one call, and commits if its service is up.
 func TestASubmissionOutlivesAnOutageThatItMeetsLate(t *testing.T) {
 	t.Parallel()

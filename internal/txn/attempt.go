@@ -37,6 +37,9 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 	}
 	m.adopt(t, command.Attempt)
 	t.Id.Detailed = t.Id.Detailed || command.Attempt.Detailed
+	if abort := command.GetAbort(); m.keepOverOutage(t, abort.GetOutage(), abort.GetBuriedReads()) {
+		return suspended(t.Id)
+	}
 	if abort := command.GetAbort(); abort != nil || reason != nil {
 		ended := m.abortRun(t, cmp.Or(abort.GetReason(), reason), toolsOf(t, command))
 		if row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant); row != nil && abort.GetMayRecur() && m.log.Level() >= 3 {
@@ -277,6 +280,9 @@ func (m *Machine) fireTimers() {
 // id goes to the back of the queue, but need not lose a deadlock to learn that there is one.
 func (m *Machine) expire(t *attempts.Attempt) {
 	if row := m.awaitsApproval(t); row != nil && m.fail(row, api.Errorf(api.Error_FAILED, "%s", m.tooLate(t).Message)) {
+		return
+	}
+	if row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant); row.GetStalled() && m.keepOverOutage(t, m.tooLate(t), nil) {
 		return
 	}
 	var retryState *wire.RetryState

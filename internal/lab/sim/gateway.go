@@ -234,7 +234,7 @@ func (d *session) commit(r *api.CommitRequest) response {
 
 func (d *session) abort(r *api.AbortRequest) response {
 	abort := d.gateway.Abort
-	if t := d.attempts[r.Attempt]; t != nil && r.Grant == 0 { // otherwise a later grant may have adopted it
+	if t := d.attempts[r.Attempt]; t != nil && r.Grant == t.Grant() { // otherwise a later grant may have adopted it
 		abort = t.Abort
 	}
 	outcome, err := abort(d.ctx, r)

@@ -45,9 +45,12 @@ func (c *Table) NarrowScope(t *attempts.Attempt, seal *wire.Seal) {
 	}
 }
 
+// HasScope reports whether an attempt has claims that last until it is decided.
+func (c *Table) HasScope(t *attempts.Attempt) bool { return len(c.of(t).GetScope()) > 0 }
+
 // ReleaseScope ends the attempt's scope for good.
 func (c *Table) ReleaseScope(t *attempts.Attempt) {
-	if len(c.of(t).GetScope()) > 0 {
+	if c.HasScope(t) {
 		h := c.claimant(t)
 		c.remove(h, &h.Scope)
 	}

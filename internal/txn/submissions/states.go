@@ -39,6 +39,12 @@ func (s *Table) Retry(row *Row, reason string, afterMs int64) {
 	})
 }
 
+// RetryWith is Retry for a running submission whose attempt stays open, so that its next worker adopts that.
+func (s *Table) RetryWith(row *Row, attempt uint32, reason string, afterMs int64) {
+	s.rows.Edit(row.Workflow).Attempt = attempt
+	s.Retry(row, reason, afterMs)
+}
+
 // slowPauseMs is the pause of a submission that keeps making calls which are then undone, or 0.
 func slowPauseMs(row *Row) int64 {
 	n := int64(min(max(row.Compensated, slowAfterCompensated)-slowAfterCompensated, 1000))

@@ -1,0 +1,52 @@
+package txn
+
+import (
+	"slices"
+
+	"sluice/api"
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/attempts"
+)
+
+// An outage is retried without limit, and each attempt of a submitted workflow makes and undoes its reversible calls:
+//
+//	a workflow charges, and finds the carrier down     it aborts, and is refunded
+//	its next attempt charges, and finds it still down  and so on, for hours
+//
+// So once that has happened twice, an attempt that meets an outage is detached, as for a pause, and does not abort (W8).
+// The next worker adopts it, and finds the charge made already. It blocks nobody meanwhile, since its calls yield.
+
+const (
+	keepAfterCompensated = 2
+	// maxKeptUs ends that all the same. What looks like an outage may follow from one of the kept calls,
+	// as when a service cannot show one particular booking, and only a new attempt makes that call anew.
+	maxKeptUs = 3600 * 1_000_000
+)
+
+// keepOverOutage detaches an attempt in place of an abort, and has its submission tried again, or else reports false.
+// buried is as in pause.
+func (m *Machine) keepOverOutage(t *attempts.Attempt, outage *api.Error, buried []*wire.BuriedRead) bool {
+	row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant)
+	if outage == nil || row.GetCompensated() < keepAfterCompensated || !m.mayKeep(t) {
+		return false
+	}
+	if t.LastUndo != 0 { // to keep its calls has not helped, as when they have fresh request ids
+		m.submissions.CountCompensated(row)
+		return false
+	}
+	m.detachWithoutSeal(t)
+	m.submissions.RetryWith(row, t.Id.Attempt, outage.Message, int64(outage.RetryAfterMs))
+	if len(buried) > 0 {
+		m.submissions.KeepBuriedReads(row, buried)
+		m.approvals.NoteBuriedReads(t, buried)
+	}
+	return true
+}
+
+// mayKeep leaves out an attempt with a scope, which a detached attempt would lose, and one with a call in doubt.
+func (m *Machine) mayKeep(t *attempts.Attempt) bool {
+	unfit := func(c *attempts.Call) bool { return c.Result == nil || m.log.ClockUs-c.MadeClockUs > maxKeptUs }
+	stands := func(c *attempts.Call) bool { return c.Result.Kind == wire.Result_DONE }
+	return t.Seal() == nil && m.approvals.Request(t) == nil && !m.claims.HasScope(t) &&
+		!slices.ContainsFunc(t.PendingCalls, unfit) && slices.ContainsFunc(t.PendingCalls, stands)
+}
