@@ -10,7 +10,7 @@ import (
 
 // An outage is retried without limit, and each attempt of a submitted workflow makes and undoes its reversible calls:
 //
-//	a workflow charges, and finds the carrier down     it aborts, and is refunded
+//	a workflow charges, and finds a service down       it aborts, and is refunded
 //	its next attempt charges, and finds it still down  and so on, for hours
 //
 // So once that has happened twice, an attempt that meets an outage is detached, as for a pause, and does not abort (W8).
@@ -19,7 +19,7 @@ import (
 const (
 	keepAfterCompensated = 2
 	// maxKeptUs ends that all the same. What looks like an outage may follow from one of the kept calls,
-	// as when a service cannot show one particular booking, and only a new attempt makes that call anew.
+	// as when a service cannot show one particular entry, and only a new attempt makes that call anew.
 	maxKeptUs = 3600 * 1_000_000
 )
 

@@ -26,4 +26,5 @@ A commit that chooses its children's ids logs one query for each, and waits whil
 
 ## The attempt to break it
 
-The fix was only read, and nothing was found in the checks at the seal and at an intent, and how an intent's children are counted again after a checkpoint. No existing test was changed.
+Run as the script `submission_by_an_approved_commit_is_not_dropped`, also across checkpoints and with a home: a child's id that is taken while its parent waits for a yes, and one that a refused intent gives back. Both held.
+By reading, nothing was found in the checks at the seal and at an intent, and how an intent's children are counted again after a checkpoint. No existing test was changed.

@@ -19,7 +19,7 @@ It is not parked, since an outage must be retried without limit. Endings that ar
 
 ## Cost
 
-Such a workflow may start about a minute after an outage of a minute has ended, and up to an hour after one of ten hours. Each attempt still makes and undoes its calls: about 70 times in the first day of an outage.
+Such a workflow may start about a minute after an outage of a minute has ended, and up to an hour after one of ten hours. Each attempt still makes and undoes its calls, about 70 times in the first day, unless it is [kept over the outage](charged-on-each-pass.md).
 
 ## The attempt to break it
 

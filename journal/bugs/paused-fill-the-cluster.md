@@ -23,4 +23,4 @@ The orderer may hold up to a million more attempts than `max_cluster_open`.
 
 ## The attempt to break it
 
-The fix was only read, and nothing was found in how detached attempts are counted as they pause, park and end. The test lost only its mark.
+Run as the script `submission_outlasts_its_paused_attempt`, also across checkpoints: the count is right after a paused attempt expires, and after one is cancelled. Parking was only read. Nothing was found. The test lost only its mark.

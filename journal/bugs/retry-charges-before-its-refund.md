@@ -28,7 +28,7 @@ If the undo is parked, the attempt [aborts, and is told so](retry-behind-a-parke
 Run as scripts, each also with a restart after every entry: two branches that each want the service at which the other is owed an undo; an undo that needs the money which the waiting branch has spent;
 a waiter at the head of a service's queue, and of an account's; a parked refund, which is then given up; and a call that is refused after its attempt has ended.
 No deadlock was found, and nobody in a queue was held up. An undo that needs the waiter's money aborts the waiter. Behind a parked refund, the attempt ended with a `DEADLINE` that did not name that refund, which has since been fixed.
-The scripts are `branches_wait_for_each_others_undos`, `wait_for_a_refund_holds_up_no_queue` and `wait_for_a_parked_refund_ends`. Homes and approvals were not tried.
+The scripts are `branches_wait_for_each_others_undos`, `wait_for_a_refund_holds_up_no_queue` and `wait_for_a_parked_refund_ends`. An approved attempt waits for the refund of the charge that it has yielded (`approved_call_waits_for_its_refund`). Every script is also played with an added home.
 
 The fix made `TestAHoldWithoutItsIDFailsTheCall` fail. A hold whose answer has no id cannot be undone, so the SDK's retry waited behind that parked undo until its deadline, and the caller never saw the cause.
 That error is no longer retryable for a workflow that is run directly. Before, each of its five attempts left a hold behind.

@@ -28,6 +28,6 @@ A submission with a parked call or undo stays `WAITING` until an operator has re
 
 Run as scripts, each also across a checkpoint after every entry: undos that are reissued, postponed, parked, retried, given up or resolved; a call refused after its attempt ended; an undo by a repair;
 a paused and an approved attempt that yield; an operator's `retry`; a home; and a restore. These held. An attempt that ended at level 2 was still run again too early after the switch, which is now fixed.
-A workflow that is run directly had the same fault: see [retry-charges-before-its-refund](retry-charges-before-its-refund.md). The expiry of a paused attempt was only read.
+A workflow that is run directly had the same fault: see [retry-charges-before-its-refund](retry-charges-before-its-refund.md). After the expiry of a paused attempt, its answer waits for the refund (`submission_outlasts_its_paused_attempt`).
 The mutant is caught. The ported tests only state what their functions touch, and keep `charge_card` without a key.
 The storm test has all the checks of the trial from which it came, and one more. It runs 20 people for 8 s instead of 40 for 25 s, so it is as strict but tries fewer cases.

@@ -91,7 +91,7 @@ func (k *kept) releaseLocked(c *caller) {
 // shed aborts an attempt for which its token has no room. It blocks, and may be called again.
 func (d *session) shed(key attemptKey, t *openAttempt) (*api.Outcome, error) {
 	t.shedding.Do(func() {
-		defer d.remove(key)
+		defer d.remove(key, t)
 		t.shedOutcome, t.shedErr = t.AbortFor(d.ctx, d.caller.errKeepsTooMuch())
 		t.seen.End(t.shedOutcome)
 	})

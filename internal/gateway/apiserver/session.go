@@ -176,11 +176,11 @@ func (d *session) tend(key attemptKey, t *openAttempt) {
 	d.sched.Yield(scheduler.Refreshes)
 	if t.Overdue() {
 		t.seen.End(t.Expire(d.ctx))
-		d.remove(key)
+		d.remove(key, t)
 		return
 	}
 	if !t.Refresh(d.ctx) {
-		d.remove(key)
+		d.remove(key, t)
 		return
 	}
 	d.mu.Lock()
@@ -196,10 +196,14 @@ func (d *session) find(key attemptKey) *openAttempt {
 	return d.attempts[key]
 }
 
-func (d *session) remove(key attemptKey) {
+// remove forgets t, unless another has taken its place. A slow call may learn that t has left its worker only
+// after the next grant has adopted the attempt on the same stream.
+func (d *session) remove(key attemptKey, t *openAttempt) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.removeLocked(key)
+	if d.attempts[key] == t {
+		d.removeLocked(key)
+	}
 }
 
 func (d *session) removeLocked(key attemptKey) {
@@ -252,7 +256,7 @@ func (d *session) answer(key attemptKey, t *openAttempt, call *gateway.Call, res
 		}
 		t.seen.Call(call.Call, response, asked)
 		if response.GetOutcome() != nil {
-			d.remove(key)
+			d.remove(key, t)
 		} else if !t.kept.add(d.caller, len(response.GetAnswer().GetValueJson())) {
 			d.shedSoon(key, t) // of which its next request is told
 		}
@@ -322,7 +326,7 @@ func (d *session) commit(r *api.CommitRequest) (*api.CommitResponse, error) {
 		t.details.EndRun(response.Outcome, r.Steps)
 	}
 	if response.GetOutcome() != nil {
-		d.remove(key)
+		d.remove(key, t)
 	}
 	return response, err
 }
@@ -334,7 +338,7 @@ func (d *session) abort(r *api.AbortRequest) (*api.Outcome, error) {
 	if t == nil || r.Grant != 0 && r.Grant != t.grant {
 		return d.gateway.Abort(d.ctx, r)
 	}
-	defer d.remove(key)
+	defer d.remove(key, t)
 	outcome, err := t.Abort(d.ctx, r)
 	t.seen.End(outcome)
 	t.details.AbandonRun(outcome, r.Stepless || d.isUnary())

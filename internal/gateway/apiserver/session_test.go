@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"errors"
 	"strconv"
 	"testing"
 	"testing/synctest"
@@ -82,7 +83,21 @@ func TestABeginThatWasOvertakenDoesNotDisplaceTheLaterIncarnation(t *testing.T) 
 	if err := d.add(key, &openAttempt{incarnation: 3}); err != nil || d.find(key).incarnation != 3 {
 		t.Errorf("incarnation %d is open, and incarnation 3 was told %v", d.find(key).incarnation, err)
 	}
-	d.remove(key)
+	d.remove(key, d.find(key))
+}
+
+func TestTheEndOfAnEarlierGrantDoesNotRemoveTheAdoptedAttempt(t *testing.T) {
+	d, key := overloadedServer().sessionOf("ann", 2), attemptKey{"w", 1}
+	d.ctx, d.attempts = t.Context(), map[attemptKey]*openAttempt{}
+	d.gateway.Catalog().Runtime = catalog.Runtime{Idle: time.Hour, RecordMemory: time.Hour}
+	paused, adopted := &openAttempt{grant: 1}, &openAttempt{grant: 2}
+	if err := errors.Join(d.add(key, paused), d.add(key, adopted)); err != nil {
+		t.Fatal(err)
+	}
+	if d.remove(key, paused); d.find(key) != adopted {
+		t.Error("the adopted attempt is gone")
+	}
+	d.remove(key, adopted)
 }
 
 func TestACallerThatWasRefusedAtAGatewaysBoundGoesBeforeLaterOnes(t *testing.T) {

@@ -98,7 +98,7 @@ func (st *stream) serveSubmission(request *api.Request) (response *api.Response,
 		var ran *gateway.Attempt
 		if t := st.find(key); t != nil && t.grant == body.Release.Grant { // a later grant may have adopted the attempt
 			ran = t.Attempt
-			st.remove(key)
+			st.remove(key, t)
 		}
 		return &api.Response{Id: request.Id, Body: acknowledged}, st.gateway.Release(st.ctx, body.Release, ran)
 	case *api.Request_Submit:

@@ -4203,10 +4203,13 @@ func (x *KeepAlive) GetStalled() bool {
 }
 
 type Abort struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reason        *api.Error             `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
-	Tools         []byte                 `protobuf:"bytes,2,opt,name=tools,proto3" json:"tools,omitempty"`                          // as in Seal
-	MayRecur      bool                   `protobuf:"varint,810,opt,name=may_recur,json=mayRecur,proto3" json:"may_recur,omitempty"` // every attempt may end in this way, so a submission counts it as lost
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Reason   *api.Error             `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	Tools    []byte                 `protobuf:"bytes,2,opt,name=tools,proto3" json:"tools,omitempty"`                          // as in Seal
+	MayRecur bool                   `protobuf:"varint,810,opt,name=may_recur,json=mayRecur,proto3" json:"may_recur,omitempty"` // every attempt may end in this way, so a submission counts it as lost
+	// Under a grant, the outage that the run has met, if any. The attempt may then be kept, with these reads: see txn/outage.go.
+	Outage        *api.Error    `protobuf:"bytes,430,opt,name=outage,proto3" json:"outage,omitempty"`
+	BuriedReads   []*BuriedRead `protobuf:"bytes,431,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4260,6 +4263,20 @@ func (x *Abort) GetMayRecur() bool {
 		return x.MayRecur
 	}
 	return false
+}
+
+func (x *Abort) GetOutage() *api.Error {
+	if x != nil {
+		return x.Outage
+	}
+	return nil
+}
+
+func (x *Abort) GetBuriedReads() []*BuriedRead {
+	if x != nil {
+		return x.BuriedReads
+	}
+	return nil
 }
 
 // Submit is a request whose id and name start with their owner's name.
@@ -8335,11 +8352,13 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\">\n" +
 	"\tKeepAlive\x12\x16\n" +
 	"\x06absent\x18\x01 \x01(\bR\x06absent\x12\x19\n" +
-	"\astalled\x18\xaa\x06 \x01(\bR\astalled\"e\n" +
+	"\astalled\x18\xaa\x06 \x01(\bR\astalled\"\xcd\x01\n" +
 	"\x05Abort\x12(\n" +
 	"\x06reason\x18\x01 \x01(\v2\x10.sluice.v1.ErrorR\x06reason\x12\x14\n" +
 	"\x05tools\x18\x02 \x01(\fR\x05tools\x12\x1c\n" +
-	"\tmay_recur\x18\xaa\x06 \x01(\bR\bmayRecur\"T\n" +
+	"\tmay_recur\x18\xaa\x06 \x01(\bR\bmayRecur\x12)\n" +
+	"\x06outage\x18\xae\x03 \x01(\v2\x10.sluice.v1.ErrorR\x06outage\x12;\n" +
+	"\fburied_reads\x18\xaf\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\"T\n" +
 	"\x06Submit\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.sluice.v1.SubmitRequestR\arequest\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\":\n" +
@@ -8939,64 +8958,66 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	1,   // 105: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
 	51,  // 106: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
 	100, // 107: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	111, // 108: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	87,  // 109: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	42,  // 110: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	25,  // 111: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	81,  // 112: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	81,  // 113: sluice.wire.BuriedRead.refusal:type_name -> sluice.wire.Result
-	112, // 114: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	2,   // 115: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	46,  // 116: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	51,  // 117: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	50,  // 118: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	33,  // 119: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	81,  // 120: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	3,   // 121: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	52,  // 122: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	60,  // 123: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	59,  // 124: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	113, // 125: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	60,  // 126: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	62,  // 127: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	114, // 128: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	57,  // 129: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	115, // 130: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	115, // 131: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	60,  // 132: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	63,  // 133: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	62,  // 134: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	61,  // 135: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	65,  // 136: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	83,  // 137: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	66,  // 138: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	116, // 139: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	117, // 140: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	78,  // 141: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	77,  // 142: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	73,  // 143: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	74,  // 144: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	81,  // 145: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	80,  // 146: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	72,  // 147: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	33,  // 148: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	27,  // 149: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	71,  // 150: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	45,  // 151: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	67,  // 152: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	81,  // 153: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	79,  // 154: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	80,  // 155: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	4,   // 156: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	51,  // 157: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	22,  // 158: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	25,  // 159: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	81,  // 160: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	161, // [161:161] is the sub-list for method output_type
-	161, // [161:161] is the sub-list for method input_type
-	161, // [161:161] is the sub-list for extension type_name
-	161, // [161:161] is the sub-list for extension extendee
-	0,   // [0:161] is the sub-list for field type_name
+	100, // 108: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	42,  // 109: sluice.wire.Abort.buried_reads:type_name -> sluice.wire.BuriedRead
+	111, // 110: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	87,  // 111: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	42,  // 112: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	25,  // 113: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	81,  // 114: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	81,  // 115: sluice.wire.BuriedRead.refusal:type_name -> sluice.wire.Result
+	112, // 116: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	2,   // 117: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	46,  // 118: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	51,  // 119: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	50,  // 120: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	33,  // 121: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	81,  // 122: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	3,   // 123: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	52,  // 124: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	60,  // 125: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	59,  // 126: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	113, // 127: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	60,  // 128: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	62,  // 129: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	114, // 130: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	57,  // 131: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	115, // 132: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	115, // 133: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	60,  // 134: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	63,  // 135: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	62,  // 136: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	61,  // 137: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	65,  // 138: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	83,  // 139: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	66,  // 140: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	116, // 141: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	117, // 142: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	78,  // 143: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	77,  // 144: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	73,  // 145: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	74,  // 146: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	81,  // 147: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	80,  // 148: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	72,  // 149: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	33,  // 150: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	27,  // 151: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	71,  // 152: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	45,  // 153: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	67,  // 154: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	81,  // 155: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	79,  // 156: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	80,  // 157: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	4,   // 158: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	51,  // 159: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	22,  // 160: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	25,  // 161: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	81,  // 162: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	163, // [163:163] is the sub-list for method output_type
+	163, // [163:163] is the sub-list for method input_type
+	163, // [163:163] is the sub-list for extension type_name
+	163, // [163:163] is the sub-list for extension extendee
+	0,   // [0:163] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }

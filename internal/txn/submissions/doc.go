@@ -1,7 +1,7 @@
 // Package submissions keeps the workflows that were submitted by name, and gives them to workers.
 //
 // A submission is a row from its Submit until its id has a final outcome. It has at most one grant, which names a
-// worker's lease. The contract (docs/protocol.md, W1 to W7):
+// worker's lease. The contract (docs/protocol.md, W1 to W8):
 //
 //   - A submission leaves the table only through End, which the caller invokes in the step that makes the outcome final.
 //   - A grant ends with its lease, with a release, or when its attempt starts to wait for a person. Its number is never
@@ -11,7 +11,7 @@
 //
 // A submission's states, with the methods that lead to each:
 //
-//	WAITING            for its due time and a worker              Add, Resume, Retry, Lose, TimeOut, Answer, Unpark
+//	WAITING            for its due time and a worker              Add, Resume, Retry, RetryWith, Lose, TimeOut, Excuse, Answer, Unpark
 //	RUNNING            under a grant                              Dispatch
 //	AWAITING_APPROVAL  its seal waits for a person                AwaitApproval
 //	APPROVED           its seal is being decided, with no worker  Approve

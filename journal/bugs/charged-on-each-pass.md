@@ -1,0 +1,29 @@
+# A submitted workflow charged and refunded on each pass of an outage
+
+## How it showed
+
+A submitted workflow charged a card, and then found another service down. Each attempt was refunded, and the next charged again: about 70 times in the first day. It is what remained of [compensated-for-ever](compensated-for-ever.md).
+
+## Cause
+
+Every retry was a new attempt, and an attempt that ends must undo its calls.
+
+## Fix
+
+From level 3, once two attempts have been compensated, one that meets an outage is detached as for a pause (`txn/outage.go`, W8). The next worker adopts it, and finds its charge made already. It yields to any workflow that needs its resources.
+An outage is a call that failed for a passing reason and left nothing at its service, a deadline that came while the attempt was stalled, or a seal that a full backlog turned away.
+
+The rest still abort each time, with the growing pause:
+
+- A retryable error of the function's own. It may follow from a kept call's answer, as in "the booking is pending, so try again", and would then never pass. An outage can too, so no call is kept for over an hour.
+- An attempt with a scope, since a detached attempt has no claims.
+- An attempt that has undone a call, as one with fresh request ids does in every run.
+
+## Tests
+
+`TestASubmissionDoesNotChargeOnEachPassOfAnOutage` in `internal/node`, `TestAnAttemptThatMeetsAnOutageKeepsItsCallsFromTheThirdTime` and `TestAnAttemptWithAScopeIsNotKeptOverAnOutage` in `internal/txn`,
+and the script `submission_keeps_its_calls_over_an_outage`. The simulator's gateway now passes a submitted workflow's abort to its attempt, as the real one does.
+
+## Cost
+
+A charge stands while the outage lasts, and is refunded and made again about once an hour. `Abort` has two new fields.
