@@ -12,7 +12,7 @@ The outermost function sent its writes when it returned, without asking whether 
 
 A unit counts its nested functions and its reads, and in Python the tasks that have used it. If its function returns with any of them unfinished, the attempt aborts with `INVALID`. So it does if code uses the unit, or calls a function that changes something, after that return. After an exception the writes are dropped, and such code gets an error: a nested function no longer commits as a unit of its own.
 
-TypeScript cannot see a promise that waits for something other than Sluice. If that resumes only after the workflow has returned, the run looked exactly like one whose function meant to make only the first write.
+TypeScript cannot see a promise that waits for something other than Sluice. If that resumes only after the workflow has returned, the run looked exactly like one whose function meant to make only the first write: see [unawaited-work](unawaited-work.md).
 
 ## Tests
 

@@ -26,3 +26,7 @@ The safe way is to put the value in the input, or to make it a step of its own.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The proof was read, and holds. A random id that has been in an earlier call's arguments is in the step's key already. Watching the sources of randomness and of time would catch the rest, but both executions use them, as every HTTP client does. Each model turn would then be paid for again.

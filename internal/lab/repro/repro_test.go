@@ -173,6 +173,13 @@ func TestStreamOpenedInAStep(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs step_opens_its_stream_before_an_approval")
 }
 
+func TestUnawaitedWork(t *testing.T) {
+	if knownbug.Open(t, "unawaited-work") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unawaited_work_resumes_after_the_commit")
+}
+
 func TestFrozenToolSet(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unadapted_agent_with_a_frozen_tool_set")
 }

@@ -86,7 +86,7 @@ function isCalledByARace(callee: Function): boolean {
   const trace: { stack?: unknown } = {};
   try {
     Error.stackTraceLimit = 2;
-    Error.prepareStackTrace = (_, frames) => frames.filter((frame) => !frame.isAsync()).map((frame) => (frame.getFileName() ? "" : frame.getFunctionName()));
+    Error.prepareStackTrace = (_, frames) => frames.filter((frame) => !frame.isAsync()).map((frame) => (frame.getFileName() || frame.isEval() ? "" : frame.getFunctionName()));
     Error.captureStackTrace(trace, callee);
     return Array.isArray(trace.stack) && /^(resolve,)?(race|any)(,|$)/.test(trace.stack.join());
   } catch {
