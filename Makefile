@@ -1,5 +1,5 @@
 # `make test` is all that CI runs.
-.PHONY: build test test-stalls test-repro outside prerequisites postgres chromium spin lint generate peers mutants fuzz generated vulnerabilities
+.PHONY: build test test-stalls test-repro test-full-load outside prerequisites postgres chromium spin lint generate peers mutants fuzz generated vulnerabilities
 
 install = GOBIN=$(CURDIR)/bin go install
 
@@ -17,7 +17,10 @@ test: test-repro
 test-repro: postgres sdk/python/.venv/installed typescript
 	go vet -tags repro ./internal/lab/repro
 	go test -count 1 -timeout 30m -tags repro -parallel $$(( $$(getconf _NPROCESSORS_ONLN) / 4 + 1 )) ./internal/lab/repro -skip PostgresBacklog $(ARGS)
-	test -n "$(ARGS)" || go test -count 1 -timeout 30m -tags repro ./internal/lab/repro -run PostgresBacklog
+
+# Tidewater's full load on PostgreSQL. It measures a wait, so it needs an idle machine of 32 cores, and is not part of `make test`.
+test-full-load: postgres sdk/python/.venv/installed typescript
+	go test -count 1 -timeout 30m -tags repro ./internal/lab/repro -run PostgresBacklog
 
 # The tests that bound how long large work holds others up. They are left out under the race detector, and run one at a time.
 test: test-stalls

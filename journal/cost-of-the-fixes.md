@@ -15,6 +15,6 @@ By the medians, on `tidewater.toml` the runtime takes 10% more CPU, and the Go w
 
 The VM waited for its host's processors for 24, 42 and 57 s in the rounds of 1ecd375, and for 258, 54 and 603 s in those of 4484fdb. So the first and the last round of 4484fdb were disturbed.
 In the last, PostgreSQL's backlog tipped into an overload, in which 7,930 workflows were refused and 53 lost their lease. These runs cannot say whether the fixes make that likelier.
-[postgres-backlog](bugs/postgres-backlog.md) shows in all six runs.
+[postgres-backlog](bugs/postgres-backlog.md) shows in all six runs, and was fixed later.
 
 What each fix cost in availability, formats and the API is in its entry in [bugs/](bugs).

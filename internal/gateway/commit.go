@@ -177,9 +177,6 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 		if r.NeedsWorker {
 			t.returnAfterYes(seal)
 		}
-		if err := t.confirmBalances(ctx, seal); err != nil {
-			return err
-		}
 		t.listDropped(seal)
 		t.seals++
 		seal.ConfigurationVersion = version
@@ -187,7 +184,7 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 		if size := seal.SizeVT(); size > maxSealBytes {
 			return api.Errorf(api.Error_TOO_LARGE, "the workflow's effects take %d bytes, and the limit is %d", size, maxSealBytes)
 		}
-		reply, err := t.submit(ctx, seal)
+		reply, err := t.submitWithBalances(ctx, seal)
 		if err != nil {
 			return err
 		}

@@ -115,16 +115,37 @@ func (t *Attempt) addRehearsal(seal *wire.Seal) []*Call {
 	return calls
 }
 
-// confirmBalances tells the log what the services now say about a declining run's accounts, if the run
-// has also read something else that other programs write. Otherwise: the run finds too little money, another
+// submitWithBalances submits a seal. It also tells the log what the services now say about a declining run's accounts,
+// if the run has read something else that other programs write. Otherwise: the run finds too little money, another
 // program pays in and then marks the invoice as paid, and the run reports a paid invoice with no money.
 //
 // The attempt's own values stay as they are. So it is the log that finds them stale, and gives the repair its claims.
-func (t *Attempt) confirmBalances(ctx context.Context, seal *wire.Seal) error {
+// A decider goes before those services, so that its records are not claimed while they answer: see txn/decline.go.
+func (t *Attempt) submitWithBalances(ctx context.Context, seal *wire.Seal) (*wire.Reply, error) {
+	accounts := t.balancesToConfirm(seal)
+	if len(accounts) > 0 && seal.Decider != nil && !seal.WantsClaims && t.gateway.atLevel(3) {
+		seal.BeforeBalances = true
+		reply, err := t.submit(ctx, seal)
+		if err != nil || !reply.Stale.GetOnlyBalancesLeft() {
+			return reply, err
+		}
+		t.seals++
+		seal = seal.OnlyAccounts()
+		seal.Number = t.seals
+	}
+	for _, c := range accounts {
+		if _, err := t.readBalance(ctx, c, true); err != nil {
+			return nil, err
+		}
+	}
+	return t.submit(ctx, seal)
+}
+
+// balancesToConfirm returns a call on each account about which the service must be asked again.
+func (t *Attempt) balancesToConfirm(seal *wire.Seal) (accounts []*Call) {
 	if seal.Decline == nil {
 		return nil
 	}
-	var accounts []*Call
 	for _, a := range seal.Records {
 		if !a.Account {
 			continue
@@ -136,12 +157,7 @@ func (t *Attempt) confirmBalances(ctx context.Context, seal *wire.Seal) error {
 	if seal.Decider == nil && len(accounts)+len(seal.OpaqueReads)+len(seal.Refusals) < 2 {
 		return nil
 	}
-	for _, c := range accounts {
-		if _, err := t.readBalance(ctx, c, true); err != nil {
-			return err
-		}
-	}
-	return nil
+	return accounts
 }
 
 func (t *Attempt) firstUse(resource string) *Call {

@@ -366,10 +366,10 @@ func (f *company) count(request string) int {
 func (f *company) Load(_ context.Context, _ time.Time, records *catalog.Records, key string) driver.Answer {
 	f.lock.Lock()
 	defer f.lock.Unlock()
-	if records.Account {
-		return driver.Answer{Kind: driver.Done, Balance: new(f.balances[key]), Version: f.versions[key]}
-	}
 	answer := driver.Answer{Kind: driver.Done, Value: f.items[key], Version: f.versions[key]}
+	if records.Account {
+		answer.Value, answer.Balance = nil, new(f.balances[key])
+	}
 	if slow := f.slow["load "+key]; slow != nil { // only one load is
 		delete(f.slow, "load "+key)
 		f.lock.Unlock()

@@ -45,6 +45,22 @@ func (m *Machine) claimForRecheck(t *attempts.Attempt, seal *wire.Seal) *wire.Re
 	return reply
 }
 
+// askForBalances answers a decline that its decider has found valid, and whose gateway has yet to confirm its balances.
+// The gateway then seals the accounts alone. Every answer is confirmed after the last one was given, so all held at that moment.
+//
+// The attempt keeps only its claims on accounts. If the balances were confirmed first, a repair would have to keep
+// a busy record for as long as their service takes, and a few declines in a hundred would make a queue of seconds on it.
+func (m *Machine) askForBalances(t *attempts.Attempt, seal *wire.Seal) {
+	claimed := t.Repairs > 0 && m.claims.HasBudget(t)
+	m.claims.Release(t)
+	if claimed {
+		m.claimReads(t, seal.OnlyAccounts())
+	}
+	t.NextSeal, t.ActiveUs = seal.Number+1, m.log.ClockUs
+	m.takeSnapshot(t) // an earlier one is older than what the decider has confirmed
+	m.endWaits(t, &wire.Reply{Stale: &wire.Stale{OnlyBalancesLeft: true}, ConfigurationVersion: m.configurationVersion()})
+}
+
 func (m *Machine) acceptDecline(t *attempts.Attempt, seal *wire.Seal) {
 	outcome := &api.Outcome{State: api.Outcome_ABORTED, Attempt: t.Id.Attempt, Epoch: m.log.Next(), Error: seal.Decline, Declined: true}
 	m.log.Aborted++
@@ -60,6 +76,10 @@ func (m *Machine) repairDecline(t *attempts.Attempt, seal *wire.Seal, repair *wi
 		t.NextSeal = seal.Number + 1
 		m.log.Repairs++
 	}
+	m.takeSnapshot(t)
+}
+
+func (m *Machine) takeSnapshot(t *attempts.Attempt) {
 	t.SnapshotAt = m.log.Position
 	m.log.Next() // so that no value that is read later has the snapshot's position
 }

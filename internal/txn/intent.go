@@ -94,21 +94,20 @@ func (m *Machine) conclude(t *attempts.Attempt, v *wire.Verdict, result []byte) 
 	seal, gateway := t.Seal(), t.Waits[0].Gateway
 	intent := m.intents.End(t)
 	m.intents.Learn(seal, v)
-	if rehearsed(seal, v) {
+	holds := v.Kind == wire.Verdict_ACCEPTED || rehearsed(seal, v)
+	switch {
+	case holds && seal.Decline == nil:
+		m.commit(t, gateway, seal, result)
+	case holds && !(seal.BeforeBalances && m.log.Level() >= 3):
 		m.acceptDecline(t, seal)
-	}
-	if v.Kind == wire.Verdict_ACCEPTED {
-		if seal.Decline != nil {
-			m.acceptDecline(t, seal)
-		} else {
-			m.commit(t, gateway, seal, result)
-		}
 	}
 	m.intents.Unpin(intent)
 	switch {
 	case t.Decided:
 	case intent.Revoked != nil: // whatever the verdict, or a BUSY one would let a stalled worker seal again
 		m.abort(t, intent.Revoked)
+	case holds:
+		m.askForBalances(t, seal)
 	case v.Kind == wire.Verdict_REFUSED && v.Retryable:
 		m.abort(t, api.Errorf(api.Error_SERVICE_FAILED, "workflow %q was not applied: %s", t.Id.Workflow, v.Reason))
 	case v.Kind == wire.Verdict_REFUSED:

@@ -154,10 +154,10 @@ var mutants = []mutant{
 
 	// A service that can refuse a write decides the commit.
 	{name: "commit-without-a-verdict", file: "internal/txn/intent.go", edits: []edit{
-		{"\tif v.Kind == wire.Verdict_ACCEPTED {", "if v.Kind == wire.Verdict_ACCEPTED || v.Kind == wire.Verdict_REFUSED {"},
+		{"holds := v.Kind == wire.Verdict_ACCEPTED", "holds := v.Kind == wire.Verdict_ACCEPTED || v.Kind == wire.Verdict_REFUSED"},
 	}},
 	{name: "lease-ends-an-intent", file: "internal/txn/intent.go", edits: []edit{
-		{"\tif v.Kind == wire.Verdict_ACCEPTED {", "if v.Kind == wire.Verdict_ACCEPTED && intent.Revoked == nil {"},
+		{"holds := v.Kind == wire.Verdict_ACCEPTED", "holds := v.Kind == wire.Verdict_ACCEPTED && intent.Revoked == nil"},
 	}},
 	{name: "busy-forgets-the-abort", file: "internal/txn/intent.go", edits: []edit{
 		{"case intent.Revoked != nil:", "case intent.Revoked != nil && v.Kind != wire.Verdict_BUSY:"},

@@ -6,15 +6,11 @@ import (
 	"fmt"
 	"path/filepath"
 	"testing"
-
-	"sluice/internal/lab/knownbug"
 )
 
-// It takes the whole machine, so `make test-repro` runs it by itself. On a smaller or a busy one it fails whatever the code does.
+// It takes the whole machine, so `make test-full-load` runs it by itself. On a smaller or a busy one it fails whatever the code does.
+// CI has TestADeclineKeepsNoClaimOnARecordWhileItsLedgerAnswers in internal/gateway, which shows the cause on any machine.
 func TestPostgresBacklog(t *testing.T) {
-	if knownbug.Sometimes(t, "postgres-backlog") {
-		return
-	}
 	const waitsUnderASecond = `import json, sys; p99 = json.load(open(sys.argv[1]))["added_wait_ms"]["p99"]; sys.exit(p99 is None or p99 > 1000)`
 	report := filepath.Join(t.TempDir(), "report.json")
 	play(t, fmt.Sprintf("$SLUICE bench workloads/postgres.toml --for 60s --report %s && python3 -c '%s' %[1]s", report, waitsUnderASecond))

@@ -109,3 +109,17 @@ func (s *Seal) Calls() iter.Seq[uint64] {
 		}
 	}
 }
+
+// OnlyAccounts returns a declining seal that validates only the accounts and the reversible calls of s.
+func (s *Seal) OnlyAccounts() *Seal {
+	only := &Seal{
+		ConfigurationVersion: s.ConfigurationVersion, Decline: s.Decline, Tools: s.Tools, BudgetMs: s.BudgetMs,
+		PendingCalls: s.PendingCalls, Refusals: s.Refusals, Dropped: s.Dropped, ListsDropped: s.ListsDropped,
+	}
+	for _, a := range s.Records {
+		if a.Account {
+			only.Records = append(only.Records, a)
+		}
+	}
+	return only
+}

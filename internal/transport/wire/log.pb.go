@@ -3296,10 +3296,11 @@ type Seal struct {
 	Ask                  *Ask                   `protobuf:"bytes,9,opt,name=ask,proto3" json:"ask,omitempty"`                            // set if it may commit only after a person's yes
 	Decider              *Decider               `protobuf:"bytes,130,opt,name=decider,proto3" json:"decider,omitempty"`                  // set if it commits only if a service accepts it
 	// If a run that needs approval has opaque reads: the position of the yes after which they were made again, or 0.
-	RereadAfter *uint64       `protobuf:"varint,230,opt,name=reread_after,json=rereadAfter,proto3,oneof" json:"reread_after,omitempty"`
-	ReadDigests [][]byte      `protobuf:"bytes,231,rep,name=read_digests,json=readDigests,proto3" json:"read_digests,omitempty"`  // see gateway/reread.go
-	BuriedReads []*BuriedRead `protobuf:"bytes,410,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`  // of a submitted workflow that needs approval
-	WantsClaims bool          `protobuf:"varint,240,opt,name=wants_claims,json=wantsClaims,proto3" json:"wants_claims,omitempty"` // a decline that is not to be accepted yet, but given a repair's claims: see gateway/recheck.go
+	RereadAfter    *uint64       `protobuf:"varint,230,opt,name=reread_after,json=rereadAfter,proto3,oneof" json:"reread_after,omitempty"`
+	ReadDigests    [][]byte      `protobuf:"bytes,231,rep,name=read_digests,json=readDigests,proto3" json:"read_digests,omitempty"`            // see gateway/reread.go
+	BuriedReads    []*BuriedRead `protobuf:"bytes,410,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`            // of a submitted workflow that needs approval
+	WantsClaims    bool          `protobuf:"varint,240,opt,name=wants_claims,json=wantsClaims,proto3" json:"wants_claims,omitempty"`           // a decline that is not to be accepted yet, but given a repair's claims: see gateway/recheck.go
+	BeforeBalances bool          `protobuf:"varint,2900,opt,name=before_balances,json=beforeBalances,proto3" json:"before_balances,omitempty"` // a decline whose decider goes first, and whose balances are confirmed afterwards: see txn/decline.go
 	// With lists_dropped, the pending calls that its gateway knows of and that are in neither pending_calls nor refusals.
 	Dropped       []uint64 `protobuf:"varint,2810,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
 	ListsDropped  bool     `protobuf:"varint,2811,opt,name=lists_dropped,json=listsDropped,proto3" json:"lists_dropped,omitempty"`
@@ -3473,6 +3474,13 @@ func (x *Seal) GetBuriedReads() []*BuriedRead {
 func (x *Seal) GetWantsClaims() bool {
 	if x != nil {
 		return x.WantsClaims
+	}
+	return false
+}
+
+func (x *Seal) GetBeforeBalances() bool {
+	if x != nil {
+		return x.BeforeBalances
 	}
 	return false
 }
@@ -3997,17 +4005,18 @@ func (x *Held) GetHold() uint64 {
 
 // Stale is the reply to a seal that needs repair. Reply.bases has fresh values.
 type Stale struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	HadClaims     bool                   `protobuf:"varint,240,opt,name=had_claims,json=hadClaims,proto3" json:"had_claims,omitempty"`            // for a seal that wants claims: those of its last repair had not run out
-	OpaqueReads   []uint32               `protobuf:"varint,1,rep,packed,name=opaque_reads,json=opaqueReads,proto3" json:"opaque_reads,omitempty"` // which must be repeated
-	Searches      []uint32               `protobuf:"varint,600,rep,packed,name=searches,proto3" json:"searches,omitempty"`                        // likewise
-	Aged          []uint64               `protobuf:"varint,90,rep,packed,name=aged,proto3" json:"aged,omitempty"`                                 // the pending calls that are near their expiry or were refused before a yes, and must be made again
-	Undone        bool                   `protobuf:"varint,2,opt,name=undone,proto3" json:"undone,omitempty"`                                     // its pending calls were in others' way while it waited for approval, and must be made again
-	Verdict       *Verdict               `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`                                  // set if it was the decider that sent the seal back
-	Yes           uint64                 `protobuf:"varint,230,opt,name=yes,proto3" json:"yes,omitempty"`                                         // unless 0, the position of a yes after which the opaque reads must be made again, with
-	ReadDigests   [][]byte               `protobuf:"bytes,231,rep,name=read_digests,json=readDigests,proto3" json:"read_digests,omitempty"`       // those of the seal that put its approval request
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	HadClaims        bool                   `protobuf:"varint,240,opt,name=had_claims,json=hadClaims,proto3" json:"had_claims,omitempty"`                         // for a seal that wants claims: those of its last repair had not run out
+	OnlyBalancesLeft bool                   `protobuf:"varint,2900,opt,name=only_balances_left,json=onlyBalancesLeft,proto3" json:"only_balances_left,omitempty"` // for a seal with before_balances: all its other answers still hold
+	OpaqueReads      []uint32               `protobuf:"varint,1,rep,packed,name=opaque_reads,json=opaqueReads,proto3" json:"opaque_reads,omitempty"`              // which must be repeated
+	Searches         []uint32               `protobuf:"varint,600,rep,packed,name=searches,proto3" json:"searches,omitempty"`                                     // likewise
+	Aged             []uint64               `protobuf:"varint,90,rep,packed,name=aged,proto3" json:"aged,omitempty"`                                              // the pending calls that are near their expiry or were refused before a yes, and must be made again
+	Undone           bool                   `protobuf:"varint,2,opt,name=undone,proto3" json:"undone,omitempty"`                                                  // its pending calls were in others' way while it waited for approval, and must be made again
+	Verdict          *Verdict               `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`                                               // set if it was the decider that sent the seal back
+	Yes              uint64                 `protobuf:"varint,230,opt,name=yes,proto3" json:"yes,omitempty"`                                                      // unless 0, the position of a yes after which the opaque reads must be made again, with
+	ReadDigests      [][]byte               `protobuf:"bytes,231,rep,name=read_digests,json=readDigests,proto3" json:"read_digests,omitempty"`                    // those of the seal that put its approval request
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Stale) Reset() {
@@ -4043,6 +4052,13 @@ func (*Stale) Descriptor() ([]byte, []int) {
 func (x *Stale) GetHadClaims() bool {
 	if x != nil {
 		return x.HadClaims
+	}
+	return false
+}
+
+func (x *Stale) GetOnlyBalancesLeft() bool {
+	if x != nil {
+		return x.OnlyBalancesLeft
 	}
 	return false
 }
@@ -8251,7 +8267,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"\b_ceiling\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xf6\x06\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xa0\a\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
@@ -8273,7 +8289,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\freread_after\x18\xe6\x01 \x01(\x04H\x00R\vrereadAfter\x88\x01\x01\x12\"\n" +
 	"\fread_digests\x18\xe7\x01 \x03(\fR\vreadDigests\x12;\n" +
 	"\fburied_reads\x18\x9a\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\x12\"\n" +
-	"\fwants_claims\x18\xf0\x01 \x01(\bR\vwantsClaims\x12\x19\n" +
+	"\fwants_claims\x18\xf0\x01 \x01(\bR\vwantsClaims\x12(\n" +
+	"\x0fbefore_balances\x18\xd4\x16 \x01(\bR\x0ebeforeBalances\x12\x19\n" +
 	"\adropped\x18\xfa\x15 \x03(\x04R\adropped\x12$\n" +
 	"\rlists_dropped\x18\xfb\x15 \x01(\bR\flistsDroppedB\x0f\n" +
 	"\r_reread_after\"\x9c\x01\n" +
@@ -8336,10 +8353,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\adecided\x18\t \x01(\bR\adecided\x12\x1d\n" +
 	"\trefusable\x18\x82\x01 \x01(\bR\trefusable\x12#\n" +
 	"\firreversible\x18\x83\x01 \x01(\bR\firreversible\x12\x12\n" +
-	"\x04hold\x18[ \x01(\x04R\x04hold\"\xfb\x01\n" +
+	"\x04hold\x18[ \x01(\x04R\x04hold\"\xaa\x02\n" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +
-	"had_claims\x18\xf0\x01 \x01(\bR\thadClaims\x12!\n" +
+	"had_claims\x18\xf0\x01 \x01(\bR\thadClaims\x12-\n" +
+	"\x12only_balances_left\x18\xd4\x16 \x01(\bR\x10onlyBalancesLeft\x12!\n" +
 	"\fopaque_reads\x18\x01 \x03(\rR\vopaqueReads\x12\x1b\n" +
 	"\bsearches\x18\xd8\x04 \x03(\rR\bsearches\x12\x12\n" +
 	"\x04aged\x18Z \x03(\x04R\x04aged\x12\x16\n" +

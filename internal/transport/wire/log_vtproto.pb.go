@@ -3557,6 +3557,20 @@ func (m *Seal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BeforeBalances {
+		i--
+		if m.BeforeBalances {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb5
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ListsDropped {
 		i--
 		if m.ListsDropped {
@@ -4379,6 +4393,20 @@ func (m *Stale) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnlyBalancesLeft {
+		i--
+		if m.OnlyBalancesLeft {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb5
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Searches) > 0 {
 		var pksize2 int
@@ -10100,6 +10128,9 @@ func (m *Seal) SizeVT() (n int) {
 	if m.ListsDropped {
 		n += 4
 	}
+	if m.BeforeBalances {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10354,6 +10385,9 @@ func (m *Stale) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.OnlyBalancesLeft {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20340,6 +20374,26 @@ func (m *Seal) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ListsDropped = bool(v != 0)
+		case 2900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeBalances", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BeforeBalances = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22051,6 +22105,26 @@ func (m *Stale) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Searches", wireType)
 			}
+		case 2900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyBalancesLeft", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyBalancesLeft = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
