@@ -25,3 +25,5 @@ Each answer is parsed once more.
 
 A store's verdict had the same fault, as `TestAVerdictWithHalfAnEmojiCounts` showed: with half an emoji in its reason it was no verdict, and the commit hung. It now counts, and a `found` with such text is left out and not mended.
 The test of a repeated name was seen to fail with the fix taken out.
+
+A verdict whose `found` repeats a name hung its commit in the same way, which `TestAVerdictWithARepeatedNameCounts` showed. It is fixed likewise.

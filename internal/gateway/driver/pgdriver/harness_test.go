@@ -4,7 +4,11 @@ package pgdriver_test
 
 import (
 	"fmt"
+	"runtime"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,6 +38,10 @@ type lab struct {
 	grant, after uint64
 	// stepwise makes every intent start with a statement that has min_rows, which no plan can hold.
 	stepwise bool
+
+	// See runInOrder.
+	mayStartOver, unrationed bool
+	reordered, startsOver    atomic.Bool
 }
 
 // runAll gives each check a database of its own.
@@ -49,12 +57,53 @@ func runModes(t *testing.T, checks map[string]func(*lab), modes ...bool) {
 		for _, stepwise := range modes {
 			t.Run(name+map[bool]string{true: ", stepwise"}[stepwise], func(t *testing.T) {
 				t.Parallel()
-				l := newLab(t, server.Another(t))
-				l.stepwise = stepwise
-				check(l)
+				runInOrder(t, server, stepwise, check)
 			})
 		}
 	}
+}
+
+// runInOrder runs a check with the rationing that is shipped. Most checks expect their intents to be applied in the order given.
+// But a starved machine makes any statement slow, and the lane then rightly sends an intent away while later ones pass.
+// A check that fails after that says nothing, so it starts over in a new database, where nothing is rationed, and must pass there.
+func runInOrder(t *testing.T, server *pgtest.Database, stepwise bool, check func(*lab)) {
+	l := newLab(t, server.Another(t))
+	l.stepwise, l.mayStartOver = stepwise, true
+	var first sync.WaitGroup
+	first.Go(func() { check(l) })
+	first.Wait()
+	if l.startsOver.Load() {
+		t.Log("the machine was so slow that the lane rationed an intent")
+		l = newLab(t, server.Another(t))
+		l.stepwise, l.unrationed = stepwise, true
+		check(l)
+	}
+}
+
+// expectRationing is for a check that must pass whatever the lane rations.
+func (l *lab) expectRationing() { l.mayStartOver = false }
+
+func (l *lab) Fatal(args ...any) {
+	l.Helper()
+	l.Fatalf("%s", fmt.Sprintln(args...))
+}
+
+func (l *lab) Fatalf(format string, args ...any) {
+	l.Helper()
+	if l.mayStartOver && l.reordered.Load() {
+		l.startsOver.Store(true)
+		runtime.Goexit()
+	}
+	l.TB.Fatalf(format, args...)
+}
+
+// request is Decide, and notes any intent that is rationed.
+func (l *lab) request(d *pgdriver.Driver, deadline time.Time, batch *driver.Batch) ([]*wire.Verdict, driver.Answer) {
+	verdicts, answer := d.Decide(l.Context(), deadline, batch)
+	if slices.ContainsFunc(verdicts, isRationed) {
+		l.reordered.Store(true)
+	}
+	return verdicts, answer
 }
 
 func newLab(t testing.TB, db *pgtest.Database) *lab {
@@ -94,6 +143,9 @@ func (l *lab) open() {
 	l.driver, err = pgdriver.New(l.catalog.Services["s"])
 	l.must(err)
 	l.Cleanup(l.driver.Close)
+	if l.unrationed {
+		l.driver.Unration()
+	}
 }
 
 func (l *lab) must(err error) {
@@ -232,7 +284,7 @@ func (l *lab) finish(batch *driver.Batch) (all []*wire.Verdict) {
 	l.Helper()
 	rest := *batch
 	for failures := 0; len(rest.Intents) > 0; {
-		verdicts, answer := l.driver.Decide(l.Context(), time.Now().Add(l.catalog.Services["s"].Timeout), &rest)
+		verdicts, answer := l.request(l.driver, time.Now().Add(l.catalog.Services["s"].Timeout), &rest)
 		if answer.Kind != driver.Done {
 			failures++
 			if failures > 20 || answer.Kind != driver.NoAnswer && answer.Kind != driver.Retry {
@@ -281,6 +333,7 @@ func (l *lab) decide(want string, intents ...steps) []*wire.Verdict {
 // On a busy machine any statement can be slow.
 func (l *lab) settle(verdicts []*wire.Verdict, intents ...steps) []*wire.Verdict {
 	l.Helper()
+	l.expectRationing()
 	for i := range verdicts {
 		l.await(func() bool {
 			if isRationed(verdicts[i]) {
@@ -345,7 +398,7 @@ func (l *lab) inBackground(batch *driver.Batch) func() ([]*wire.Verdict, driver.
 	done, d := make(chan struct{}), l.driver
 	go func() {
 		defer close(done)
-		verdicts, answer = d.Decide(l.Context(), soon(), batch)
+		verdicts, answer = l.request(d, soon(), batch)
 	}()
 	return func() ([]*wire.Verdict, driver.Answer) {
 		<-done

@@ -106,6 +106,7 @@ func sharedTimeLimit(l *lab) {
 
 func slowIntents(l *lab) {
 	l.timeout = "20s"
+	l.expectRationing()
 	l.start(stockSchema+napSchema, stockConfig, napConfig)
 	endless, slow := steps{l.call("nap", `{"seconds":600}`)}, steps{l.call("nap", `{"seconds":0.3}`)}
 	l.decide("refused busy accepted", endless, slow, steps{l.add("stock/a", 1)})

@@ -5,8 +5,10 @@ package pgdriver_test
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestWorkflowsDoNotDisturbEachOther(t *testing.T) {
@@ -29,6 +31,7 @@ func TestADatabaseThatIsSlowForEverybody(t *testing.T) {
 }
 
 func slowForAll(l *lab) {
+	l.expectRationing()
 	l.start(`CREATE TABLE first (k text PRIMARY KEY, n int CHECK (pg_sleep(0.1)::text = ''));
 		CREATE TABLE second (LIKE first INCLUDING ALL)`, collection("first", "n"), collection("second", "n"))
 	var intents []steps
@@ -104,9 +107,22 @@ func slowStream(slow func(l *lab, i int) steps) func(*lab) {
 		for i := range 40 {
 			intents = append(intents, slow(l, i), steps{l.add("stock/a", 1)})
 		}
-		l.finish(l.batch(intents...))
+		l.expectRationing()
+		began := time.Now()
+		verdicts := l.finish(l.batch(intents...))
+		took := time.Since(began)
+		naps, err := strconv.Atoi(l.db.Text(l, "SELECT last_value FROM naps"))
+		l.must(err)
+		// A slow kind's share is of time, and it is slow only while the quick kind takes under a third as long. So each 60 ms
+		// that a starved machine adds to the rest of the batch may rightly let one more slow intent in.
+		rest := took - time.Duration(naps)*200*time.Millisecond
+		if naps > max(10, 4+int(rest/(60*time.Millisecond))) {
+			l.Fatalf("%d slow intents were applied, and all else took %v", naps, rest)
+		}
+		for i := 1; i < len(intents) && rest > 250*time.Millisecond; i += 2 { // a quick intent may then have needed a long attempt
+			l.settle(verdicts[i:i+1], intents[i])
+		}
 		l.want("SELECT n FROM stock WHERE k = 'a'", "140")
-		l.want("SELECT last_value <= 10 FROM naps", "t")
 		l.eventually(slow(l, 40)...)
 	}
 }

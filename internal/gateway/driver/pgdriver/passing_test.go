@@ -71,7 +71,6 @@ func TestACommitWaitsForAnotherThatNotifies(t *testing.T) {
 func (l *lab) startDoomed(body string) (doomed steps) {
 	l.start(stockSchema+"CREATE TABLE doom (); CREATE TABLE parent ()", stockConfig,
 		statement("doom", "bufferable", "INSERT INTO doom DEFAULT VALUES", ""))
-	l.driver.Unration()
 	l.atCommit("IF EXISTS (SELECT FROM doom) THEN " + body + "; END IF")
 	return steps{l.add("stock/b", 1), l.call("doom", "{}")}
 }
@@ -96,7 +95,6 @@ func failureInAStep(body string, passing bool) func(*lab) {
 	return func(l *lab) {
 		l.timeout = "8s"
 		l.start(stockSchema+"CREATE EXTENSION dblink;"+trigger("fail", "BEFORE UPDATE ON stock", body), stockConfig)
-		l.driver.Unration()
 		if v := l.one("refused", l.add("stock/a", 1)); v.Retryable != passing {
 			l.Fatalf("got %v", v)
 		}
@@ -108,7 +106,6 @@ func noSecondSession(l *lab) {
 	l.start(stockSchema, stockConfig, statement("look", "read", "SELECT n FROM stock WHERE k = 'b'", ""))
 	intent := steps{l.read("look"), l.add("stock/a", 1)}
 	l.asRole("GRANT ALL ON stock TO who")
-	l.driver.Unration()
 	l.one("accepted", l.add("stock/a", 1))
 	limit := "ALTER ROLE " + l.db.Text(l, "SELECT current_database()") + " CONNECTION LIMIT "
 	l.db.Run(l, limit+"1")
@@ -124,7 +121,6 @@ func longMigration(l *lab) {
 		CREATE FUNCTION migrate() RETURNS void LANGUAGE sql AS $$
 			SELECT dblink_exec('%s', 'LOCK turn; GRANT SELECT (n) ON stock TO PUBLIC') WHERE nextval('changes') <= 8 $$`, l.db.URL),
 		stockConfig, statement("migrate", "bufferable", "SELECT migrate()", ""))
-	l.driver.Unration()
 	l.one("accepted", l.call("migrate", "{}"), l.add("stock/a", 1))
 	l.want("SELECT n, last_value > 8 FROM stock, changes WHERE k = 'a'", "101,t")
 }

@@ -102,7 +102,6 @@ func recordOfAnotherTable(l *lab) {
 		CREATE FUNCTION first_of(name text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE r record; BEGIN
 			EXECUTE 'TABLE ' || name INTO r; RETURN r.v || ''; END $$`,
 		statement("held", "bufferable", sql, params), statement("look", "read", sql, params), statement("act", "irreversible", sql, params))
-	l.driver.Unration()
 	numbers, words := `{"table":"numbers"}`, `{"table":"words"}`
 	l.decide("accepted accepted accepted", steps{l.call("held", numbers)}, steps{l.call("held", words)}, steps{l.call("held", numbers)})
 	for _, tool := range []string{"look", "act"} {
@@ -172,7 +171,6 @@ func widenedMeanwhile(tier string) func(*lab) {
 	return func(l *lab) {
 		l.onOneConnection(pricesSchema+gateSchema, statement("price", tier, "SELECT price()", ""),
 			statement("late", tier, "SELECT wait(), price()", ""))
-		l.driver.Unration()
 		l.perform("before", "price")
 		var performing sync.WaitGroup
 		performing.Go(func() { l.perform("after", "late") })
@@ -222,7 +220,6 @@ func variableTooShort(l *lab) {
 func statementMakesATable(l *lab) {
 	l.start(pricesSchema, statement("held", "bufferable", "CREATE TABLE held AS SELECT 1 AS n", ""),
 		statement("sent", "irreversible", "CREATE TABLE sent AS SELECT 2 AS n", ""))
-	l.driver.Unration()
 	l.perform("", "held")
 	l.perform("key", "sent")
 	l.want("TABLE held UNION ALL TABLE sent", "1;2")

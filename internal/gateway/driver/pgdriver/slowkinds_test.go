@@ -3,6 +3,7 @@ package pgdriver
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"sluice/internal/catalog"
@@ -29,4 +30,31 @@ func TestQuickKindsAreNotRationed(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A stream of intents of 200 ms alternates with one of 1 ms, for a minute of a clock that only they move.
+func TestASlowKindGetsAQuarterOfTheLane(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l longAttempts
+		offer := func(name string, took time.Duration) (applied int) {
+			steps := []driver.Step{{Records: &catalog.Records{Name: name}, Op: &wire.Op{}}}
+			l.expect(steps)
+			if slow, due := l.isSlow(steps); slow && !due {
+				return 0
+			}
+			time.Sleep(took)
+			l.charge(steps, took)
+			return 1
+		}
+		slow := 0
+		for end := time.Now().Add(time.Minute); time.Now().Before(end); {
+			slow += offer("slow", 200*time.Millisecond)
+			if offer("quick", time.Millisecond) == 0 {
+				t.Fatal("the quick kind is rationed")
+			}
+		}
+		if slow < 75 || slow > 81 {
+			t.Errorf("the slow kind was applied %d times", slow)
+		}
+	})
 }

@@ -1,0 +1,25 @@
+# starved-driver-tests: the PostgreSQL driver's tests failed on a crowded machine
+
+## How it showed
+
+With two copies of the package under `-race` on three cores, `slowStream` counted over ten slow intents, and two cases of `TestSteps` got `BUSY` for ordinary intents.
+
+## Cause
+
+The driver was right, and the tests assumed a quick machine. A kind of intent is slow only while it takes three times as long as the quickest, and its share is of time. On a starved machine the quick kind took over a third of the slow kind's 200 ms,
+so the slow one was rightly let in. And any statement can be slow there, so the lane may ration an intent of any test, and let later ones pass it.
+
+## Fix
+
+`slowStream` still allows ten slow intents, and one more for each 60 ms beyond 360 that the rest of its batch has taken. `TestASlowKindGetsAQuarterOfTheLane` pins the share on a clock that the machine cannot move.
+
+Every check still runs with the rationing that is shipped. If one fails after the lane has rationed an intent, it starts over once, in a new database and without rationing, and must pass there. To send the rationed intent again, as
+[two tests do](unrationed-driver-tests.md), would change the order on which most expectations rest. The checks of the rationing itself, and those that send again, get no second start.
+
+## Tests
+
+The package was run under `-race` with four and with seven copies at once on three cores.
+
+## Cost
+
+None.
