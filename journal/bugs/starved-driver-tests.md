@@ -16,6 +16,10 @@ so the slow one was rightly let in. And any statement can be slow there, so the 
 Every check still runs with the rationing that is shipped. If one fails after the lane has rationed an intent, it starts over once, in a new database and without rationing, and must pass there. To send the rationed intent again, as
 [two tests do](unrationed-driver-tests.md), would change the order on which most expectations rest. The checks of the rationing itself, and those that send again, get no second start.
 
+Seven copies at once showed four more assumptions. `deadlock` had to see its intent within the first attempt's 250 ms. It now waits for the long attempt, and until the other program is blocked.
+`readLocks` could look between an intent's first attempt and its long one, and now waits for the long one. `lockedRow` allows one more wait for each second that its batch takes,
+since the driver forgets a lock that nobody meets for that long. `slowIntents` allows for a first attempt that runs out of time before its statement, and still demands that the waiting intents are not tried.
+
 ## Tests
 
 The package was run under `-race` with four and with seven copies at once on three cores.

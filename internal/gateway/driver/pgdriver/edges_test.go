@@ -69,10 +69,7 @@ func absentRowDeleted(l *lab) {
 // raceAtLongGate is raceAtGate in the intent's long attempt. A first attempt that ran out of time would look at its rows anew.
 func (l *lab) raceAtLongGate(update string, intent steps) []*wire.Verdict {
 	answer := l.inBackground(l.batch(intent))
-	l.await(func() bool {
-		return l.db.Text(l, `SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'PgSleep'
-			AND clock_timestamp() - query_start > '400 ms'`) == "1"
-	})
+	l.awaitLongGate()
 	l.db.Run(l, update)
 	l.openGate()
 	verdicts, _ := answer()

@@ -389,6 +389,15 @@ func (l *lab) awaitGate() {
 	})
 }
 
+// awaitLongGate waits until an intent is at the gate in its long attempt.
+func (l *lab) awaitLongGate() {
+	l.Helper()
+	l.await(func() bool {
+		return l.db.Text(l, `SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'PgSleep'
+			AND clock_timestamp() - query_start > '400 ms'`) == "1"
+	})
+}
+
 func (l *lab) openGate() { l.db.Run(l, "INSERT INTO gate DEFAULT VALUES") }
 
 // inBackground makes one request, and returns a function that waits for its answer.

@@ -110,8 +110,10 @@ func slowIntents(l *lab) {
 	l.start(stockSchema+napSchema, stockConfig, napConfig)
 	endless, slow := steps{l.call("nap", `{"seconds":600}`)}, steps{l.call("nap", `{"seconds":0.3}`)}
 	l.decide("refused busy accepted", endless, slow, steps{l.add("stock/a", 1)})
+	l.want("SELECT last_value <= 3 FROM naps", "t") // a first attempt may run out of time before its nap
+	naps := l.db.Text(l, "SELECT last_value FROM naps")
 	l.decide("busy busy", slow, slow)
-	l.want("SELECT last_value FROM naps", "3")
+	l.want("SELECT last_value FROM naps", naps)
 	if !l.stepwise { // it takes 15 s
 		l.eventually(slow...)
 	}

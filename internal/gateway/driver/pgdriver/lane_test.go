@@ -40,7 +40,7 @@ func TestLane(t *testing.T) {
 
 func (l *lab) wantAnswer(batch *driver.Batch, kind driver.Kind, reason string) {
 	l.Helper()
-	verdicts, answer := l.driver.Decide(l.Context(), soon(), batch)
+	verdicts, answer := l.request(l.driver, soon(), batch)
 	if answer.Kind != kind || len(verdicts) > 0 {
 		l.Fatalf("got %v, %+v, want kind %d", verdicts, answer, kind)
 	}
@@ -207,7 +207,7 @@ func fullDisk(l *lab) {
 	}
 	l.start(stockSchema, stockConfig, statement("fill", "bufferable", "COPY (SELECT repeat('x', 100000)) TO '/dev/full'", ""))
 	fill := steps{l.add("stock/b", 1), l.call("fill", "{}")}
-	verdicts, _ := l.driver.Decide(l.Context(), soon(), l.batch(steps{l.add("stock/a", 1)}, fill))
+	verdicts, _ := l.request(l.driver, soon(), l.batch(steps{l.add("stock/a", 1)}, fill))
 	l.wantVerdicts(verdicts, "accepted")
 	l.after++
 	for range 10 {
@@ -255,8 +255,12 @@ func lockedRow(l *lab) {
 	l.start(stockSchema, stockConfig)
 	other := l.outsider("UPDATE stock SET n = 1 WHERE k = 'a'")
 	blocked, free := steps{l.atLeast("stock/b", 0), l.add("stock/a", 1)}, steps{l.add("stock/b", -1)}
+	began := time.Now()
 	verdicts := l.decide(strings.TrimSpace(strings.Repeat("busy accepted ", 50)), slices.Repeat([]steps{blocked, free}, 50)...)
-	l.wantIn(fmt.Sprint(timeouts(verdicts), verdicts[0].Step, verdicts[2].Step), "1 2 2")
+	l.wantIn(fmt.Sprint(timeouts(verdicts[:1]), verdicts[0].Step, verdicts[2].Step), "1 2 2")
+	if took := time.Since(began); timeouts(verdicts[1:]) > int(took/time.Second) { // a lock is forgotten if nobody meets it for a second
+		l.Fatalf("the lane waited %d times in %v", timeouts(verdicts), took)
+	}
 
 	var waiters sync.WaitGroup
 	defer waiters.Wait() // or after a failure they would outlive the test, whose name would be lost in their panic
@@ -311,16 +315,20 @@ func lockedParent(l *lab) {
 	l.eventually(blocked)
 }
 
+// A statement takes the second lock, since a long attempt would lock a record before it reached the gate.
 func deadlock(l *lab) {
-	l.start(stockSchema+gateSchema, stockConfig, gateConfig)
+	l.start(stockSchema+gateSchema, stockConfig, gateConfig, statement("other", "bufferable", "UPDATE stock SET n = n + 1 WHERE k = 'b'", ""))
 	other := l.outsider("SET LOCAL deadlock_timeout = '1min'; UPDATE stock SET n = 1 WHERE k = 'b'")
-	answer := l.inBackground(l.batch(steps{l.add("stock/a", 1), l.call("wait", "{}"), l.add("stock/b", 1)}))
-	l.awaitGate()
+	answer := l.inBackground(l.batch(steps{l.add("stock/a", 1), l.call("wait", "{}"), l.call("other", "{}")}))
+	l.awaitLongGate()
 	updated := make(chan error)
 	go func() {
 		_, err := other.Exec(l.Context(), "UPDATE stock SET n = 1 WHERE k = 'a'")
 		updated <- err
 	}()
+	l.await(func() bool {
+		return l.db.Text(l, "SELECT wait_event_type FROM pg_stat_activity WHERE pid = $1", other.Conn().PgConn().PID()) == "Lock"
+	})
 	l.openGate()
 	verdicts, _ := answer()
 	l.must(<-updated)
@@ -330,7 +338,7 @@ func deadlock(l *lab) {
 func readLocks(l *lab) {
 	l.start(stockSchema+gateSchema, stockConfig, gateConfig)
 	answer := l.inBackground(l.batch(steps{l.get("stock/a"), l.atLeast("stock/b", 1), l.call("wait", "{}")}))
-	l.awaitGate()
+	l.awaitLongGate() // the locks are let go between the first attempt and the long one
 	l.want("SELECT k FROM stock FOR NO KEY UPDATE SKIP LOCKED", "")
 	l.openGate()
 	verdicts, _ := answer()
@@ -346,7 +354,7 @@ func TestASlowLaneNamesTheOldSnapshot(t *testing.T) {
 		backlog := slices.Repeat([]steps{{l.add("stock/a", 0)}}, 100)
 		var reason string
 		l.await(func() bool {
-			verdicts, answer := l.driver.Decide(l.Context(), soon(), l.batch(backlog...))
+			verdicts, answer := l.request(l.driver, soon(), l.batch(backlog...))
 			l.after, reason = l.after+uint64(len(verdicts)), answer.Reason
 			return reason != ""
 		})
