@@ -80,21 +80,17 @@ class ApprovalProbes(Probes):
         return seen == 2 * ["ANSWERED", "REPAIR"] + ["ANSWERED", "COMMITTED"], seen
 
     async def probe_a_waiting_debit_gives_way_and_is_made_again(self):
+        """The gateway makes it again itself, since its answer is the same, so the workflow needs no repair."""
         a = await self.open()
-
-        async def run():
-            return [await end(a.call("debit", key="way", n=20, memo="way debit")), await end(a.call("wire", memo="way"))]
-
-        seen = await run()
+        seen = [await end(a.call("debit", key="way", n=20, memo="way debit")), await end(a.call("wire", memo="way"))]
         commit, approval_request = await self.asks(a)
         other = await self.open(gateway=1)
         seen += [(await other.call("balance", key="way"))["value"], await end(other.call("debit", key="way", n=25, memo="way other"))]
         seen += [await end(other.call("credit", key="way", n=25, memo="way other")), await end(other.commit())]
-        seen += [await self.applied("way debit"), await self.judge(approval_request), await commit, *await run(), await end(a.commit())]
+        seen += [await self.applied("way debit"), await self.judge(approval_request), await commit]
         await sleep(0.7)
         seen.append(await self.applied("way debit", "way"))
-        return seen == ["OK", "HELD", FIRST_BALANCE, "OK", "OK", "COMMITTED", [], "ANSWERED", "REPAIR", "OK", "HELD",
-                        "COMMITTED", ["way debit", "way"]], seen
+        return seen == ["OK", "HELD", FIRST_BALANCE, "OK", "OK", "COMMITTED", [], "ANSWERED", "COMMITTED", ["way debit", "way"]], seen
 
     async def probe_a_yes_covers_no_other_transcript(self):
         """While it waits, and after the yes, the client seals other effects."""

@@ -9,7 +9,7 @@ from faults import Trial
 from probes import end
 from progress import RIVALS, ProgressProbes
 
-FEWER_THAN_THE_FLOOR = 250
+FEWER_THAN_THE_FLOOR = 125  # admission refuses nothing below 128 open attempts
 
 
 class TurnProbes(ProgressProbes, ApprovalProbes):
