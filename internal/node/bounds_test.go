@@ -23,8 +23,10 @@ func TestACallToADeadServiceEndsAtTheDeadlineAndIsStillUndone(t *testing.T) {
 	c.delivered("sit 1", "stand 1", "sit 2", "stand 2")
 }
 
-// It is not parallel. Under -race it takes fifteen times as long in a process that also runs busy clusters.
-func TestARepairOfMoreThanAMessageHoldsStillCommits(t *testing.T) {
+// It is not parallel, since the race detector needs ten seconds of a core for it. large_repair_test.go runs it in a busy process.
+func TestARepairOfMoreThanAMessageHoldsStillCommits(t *testing.T) { repairMoreThanAMessage(t) }
+
+func repairMoreThanAMessage(t *testing.T) {
 	c := start(t)
 	seat := strings.Repeat("x", 250_000)
 	c.shop.mu.Lock()

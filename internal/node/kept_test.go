@@ -40,7 +40,7 @@ func (c *cluster) startWithWorkers(t *testing.T, names ...string) (workers []api
 // Twenty attempts are far fewer than max_open, and each stays within max_calls and max_arguments.
 func TestOneTokensOpenAttemptsCannotKeepAllOfAGatewaysMemory(t *testing.T) {
 	t.Parallel()
-	const attempts, calls, argumentBytes, memory = 20, 100, 64_000, 512 << 20
+	const attempts, calls, argumentBytes, memory = 20, 8, 8_000, 4 << 20
 	c := prepare(t, "idle = '10m'")
 	c.config.MemoryBytes = memory
 	workers := c.startWithWorkers(t, "hog", "billing")
@@ -68,7 +68,7 @@ func TestOneTokensOpenAttemptsCannotKeepAllOfAGatewaysMemory(t *testing.T) {
 		}
 	}
 	if kept := 2 * len(open) * calls * argumentBytes; kept > memory/4 || kept < memory/5 {
-		t.Errorf("%d attempts are open, which keep %d MiB", len(open), kept>>20)
+		t.Errorf("%d attempts are open, which keep %d bytes", len(open), kept)
 	}
 	if err := begin(hog, "more"); err == nil || !strings.Contains(err.Error(), "keep") {
 		t.Errorf("its next workflow gets %v", err)

@@ -25,10 +25,10 @@ type kept struct {
 
 // keptLimit is 0 if there is no bound.
 func (c *caller) keptLimit() int64 {
-	if c.Anyone() || c.memory == 0 {
+	if c.Anyone() {
 		return 0
 	}
-	return max(leastInFlight, c.memory/4)
+	return c.memory / 4
 }
 
 func (c *caller) errKeepsTooMuch() *api.Error {
