@@ -10,6 +10,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/table"
 )
 
 // The other tests of renewals script what the service says. Here a venue keeps holds as a real one does, and says what follows from that.
@@ -227,27 +228,30 @@ func TestTheUndoOfAnOldHoldOutlastsAFailure(t *testing.T) {
 	})
 }
 
+// restore goes back to a backup while the time of day goes on, and lets all that it owes go.
+func (v *venue) restore(backup table.Memory) {
+	w := v.w
+	for _, e := range w.effects {
+		e.job = nil
+	}
+	now, state := v.now(), maps.Clone(backup)
+	restored := Load(state)
+	restored.Restore(1, now)
+	checkpoint(restored, state)
+	w.machine, w.twin, w.twinStore = Load(maps.Clone(state)), Load(state), state
+	w.aheadMs, w.homeIsLost = now-restored.log.ClockUs/1000, true
+	w.playSeam("start-gateway 1", "resend seat", "resend mail")
+}
+
 // The first restore's history makes a hold and is lost. Under the same key, the second would be answered with that hold.
 func TestTwoRestoresOfOneBackupAskForHoldsUnderDifferentKeys(t *testing.T) {
 	w := newWorld(t)
 	v := sellSeat(w, false, false)
 	backup := maps.Clone(w.twinStore)
-	restore := func() {
-		for _, e := range w.effects {
-			e.job = nil
-		}
-		now, state := v.now(), maps.Clone(backup)
-		restored := Load(state)
-		restored.Restore(1, now)
-		checkpoint(restored, state)
-		w.machine, w.twin, w.twinStore = Load(maps.Clone(state)), Load(state), state
-		w.aheadMs, w.homeIsLost = now-restored.log.ClockUs/1000, true
-		w.playSeam("start-gateway 1", "resend seat", "resend mail")
-	}
 	v.pass(time.Second, only(isMail, turnedAway))
-	restore()
+	v.restore(backup)
 	v.pass(150*time.Second, only(isMail, turnedAway))
-	restore()
+	v.restore(backup)
 	v.pass(5*time.Second, allAnswered)
 	if v.bookings != 1 {
 		t.Fatalf("%d bookings are made after\n%s", v.bookings, &w.out)

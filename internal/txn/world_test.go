@@ -40,6 +40,8 @@ type world struct {
 	homeIsLost bool
 	backup     table.Memory // of the orderer
 
+	restoredRows table.Memory // from which the machine was last loaded, if it has been
+
 	commands uint64
 	handlers map[uint64]func(*wire.Reply) // by command
 	gateways map[uint64]bool              // which are alive
@@ -381,6 +383,7 @@ func (w *world) finish() {
 
 func (w *world) checkNothingIsLeft() {
 	m, image := w.machine, table.Memory{}
+	maps.Copy(image, w.restoredRows)
 	if !m.attempts.Empty() || !m.claims.Empty() || !m.intents.Empty() || m.approvals.Len() > 0 {
 		w.t.Errorf("the indexes still have entries: %+v", m)
 	}

@@ -31,6 +31,7 @@ func (o *Outbox) Doubt(grants uint64, sinceMs func(*wire.Effect) int64) {
 			e.InheritedSend = e.Sends
 			e.Links.FirstClockUs = 0 // a restore moves the log's clock on by more than has passed
 			o.skipHoldRounds(e)
+			o.doubtHold(e)
 		}
 		e.Links.Inherited = e.Links.Inherited || e.Parked == nil
 		if e.Parked != nil {
@@ -46,6 +47,16 @@ func (o *Outbox) Doubt(grants uint64, sinceMs func(*wire.Effect) int64) {
 		if e := o.edit(id); e != nil && e.Parked == nil && e.Links.Blockers == 0 {
 			o.parkInherited(e)
 		}
+	}
+}
+
+// doubtHold has a purchase's hold count as expired if a lost history may have made it again, and so undone it. If that history
+// has not, the hold is in the way of the next until its real end.
+func (o *Outbox) doubtHold(e *wire.Effect) {
+	const clocksDifferUs = 1_000_000
+	if lifetime := lifetimeMs(e); lifetime != 0 && o.holdLeftUs(e) <= lifetime*1000/3+clocksDifferUs {
+		e.Links.HoldLastsUs = max(e.Links.HoldLastsUs, o.owner.ClockUs()+o.holdLeftUs(e))
+		e.HoldExpiresWallMs = min(e.HoldExpiresWallMs, max(1, o.owner.WallMs()))
 	}
 }
 

@@ -28,6 +28,9 @@ func (o *Outbox) enqueue(e *wire.Effect, first bool) {
 		o.parkInherited(e)
 		return
 	}
+	if e.Links.Inherited && o.owner.Level() >= 3 {
+		e.InheritedSend = e.Sends // which a restore at level 2 has not noted. Nothing has been sent since
+	}
 	e.Links.Inherited = false
 	if e.Links.Orphaned {
 		e.Links.Orphaned = false // a retry is the operator's word that it may go
