@@ -22,4 +22,4 @@ None.
 
 ## The attempt to break it
 
-It was read, and not run with new cases. Only the top level of `properties` is rewritten, which is all that MCP restricts.
+`TestFunctionsWithOddSchemasAreListedAndCalled` lists and calls eleven functions with odd schemas, one with `true` and `false` under the name of the handle. Nothing was found. Only the top level of `properties` is rewritten, which is all that MCP restricts.

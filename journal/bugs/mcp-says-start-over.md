@@ -23,4 +23,5 @@ None beyond that rule's.
 
 ## The attempt to break it
 
-It was read with [mcp-aborted-then-commits](mcp-aborted-then-commits.md), whose rule it shares, and nothing was found.
+`begin` was run with the ids of cancelled submissions, which no attempt can ever commit (`TestAModelIsNotToldToStartOverWithAnIDThatHasFailedForGood`). The model is told to use another id.
+Reading found that a commit counted as waiting for a moment after its answer, so that a `begin` of its id could have been told `waiting`. It now stops counting first. No test forces that moment.

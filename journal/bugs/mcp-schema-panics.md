@@ -22,4 +22,4 @@ None.
 
 ## The attempt to break it
 
-It was read, and not run with new cases. Nothing was found, and the test is stricter than it was.
+`TestFunctionsWithOddSchemasAreListedAndCalled` lists and calls eleven functions whose schemas have headers that clash or are malformed, numbers that are out of range, or a reference to themselves. Nothing was found. The original case would have passed if its function had been refused, and now fails then.

@@ -2,7 +2,11 @@ package mcpserver
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"testing"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"sluice/client"
 	"sluice/client/clienttest"
@@ -30,9 +34,7 @@ func TestOneFunctionsSchemaDoesNotStopTheServer(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			config, declared := declareBesideASoundFunction[struct{}](t, client.Tool{Name: "odd", Schema: schema})
-			if !declared {
-				return
-			}
+			equal(t, "declared", declared, true)
 			defer func() {
 				if failure := recover(); failure != nil {
 					t.Errorf("the server panics as it starts: %v", failure)
@@ -64,6 +66,52 @@ func TestAFieldOfAnyTypeIsOfferedWithAnObjectForItsSchema(t *testing.T) {
 			if _, ok := schema.(object); !ok {
 				t.Errorf("the schema of %s.%s is %v", tool.Name, name, schema)
 			}
+		}
+	}
+}
+
+// Whatever a function's schema, the list of tools can be read, has only objects for properties, and the function can be called.
+func TestFunctionsWithOddSchemasAreListedAndCalled(t *testing.T) {
+	t.Parallel()
+	schemas := []string{
+		`{}`,
+		`{"type":["object","null"]}`,
+		`{"type":"object","properties":{"workflow":true,"sluice_workflow":false}}`,
+		`{"type":"object","properties":{"n":{"type":"number","maximum":1e400,"minimum":-1e400}}}`,
+		`{"type":"object","properties":{"n":{"type":"array","items":{"enum":[1e999]},"default":[1e999]}}}`,
+		`{"type":"object","properties":{"a":{"type":"string","x-mcp-header":"H"},"b":{"type":"string","x-mcp-header":"h"}}}`,
+		`{"type":"object","properties":{"a":{"type":"string","x-mcp-header":7}}}`,
+		`{"type":"object","properties":{"a":{"type":"string","x-mcp-header":"no good"}}}`,
+		`{"type":"object","properties":{"a":{"type":"object","properties":{"b":{"type":"number","x-mcp-header":"B"}}}}}`,
+		`{"$ref":"#/$defs/n","$defs":{"n":{"type":"object","properties":{"next":{"$ref":"#/$defs/n"}}}}}`,
+		`{"$schema":"http://json-schema.org/draft-07/schema#","type":"object","properties":{"p":{"items":[true,false]}}}`,
+	}
+	config := client.Config{Gateways: []string{clienttest.Start(t, "").Gateway}}
+	var app client.App
+	for i, schema := range schemas {
+		client.Read(&app, client.Tool{Name: fmt.Sprint("odd", i), Schema: schema}, func(context.Context, struct{}) (int, error) { return i, nil })
+	}
+	worker, err := app.Start(t.Context(), config)
+	must(t, err)
+	defer worker.Close()
+
+	m := connect(t, serveHTTP(t, config), "")
+	listed, err := m.session.ListTools(t.Context(), nil)
+	must(t, err)
+	equal(t, "the number of tools", len(listed.Tools), len(schemas)+4)
+	m.call("begin", nil, statusOpen)
+	for _, tool := range listed.Tools {
+		schema := tool.InputSchema.(object)
+		for name, property := range schema["properties"].(object) {
+			if _, ok := property.(object); !ok {
+				t.Errorf("the schema of %s.%s is %v", tool.Name, name, property)
+			}
+		}
+		if number, isOdd := strings.CutPrefix(tool.Name, "odd"); isOdd {
+			handleName := schema["required"].([]any)[0].(string)
+			result, err := m.session.CallTool(t.Context(), &mcp.CallToolParams{Name: tool.Name, Arguments: object{handleName: m.handle}})
+			must(t, err)
+			equal(t, tool.Name, result.Content[0].(*mcp.TextContent).Text, "Result: "+number)
 		}
 	}
 }

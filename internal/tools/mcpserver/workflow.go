@@ -102,6 +102,7 @@ func (w *workflow) ask(r *request) reply {
 // run returns when the attempt is over. It calls begun once there is a handle.
 func (w *workflow) run(ctx context.Context, c *client.Client, begun func()) {
 	defer close(w.ended)
+	defer w.committingSince.Store(nil) // before anybody hears of the end, and begins the id again
 	out, err := client.Run(ctx, c, w.spec, func(ctx context.Context, tx *client.Tx) (_ json.RawMessage, err error) {
 		defer func() {
 			if err != nil { // the model has aborted or gone, so nobody would make a repair
