@@ -26,4 +26,4 @@ A checkpoint of over 1 GiB is written twice. A replica that crashed in the middl
 
 ## The attempt to break it
 
-Only read: a crash before the marker, between two chunks and after the last, and whether a row's key can be taken for a staged chunk's. Nothing was found.
+`TestALargeCheckpointIsAllOrNothingWheneverThePowerFails` cuts the power before every sync of a staged checkpoint, and again while each such crash is being mended. The store always had the old checkpoint or the new one. The original case, with its 4.5 GB, was run once and passed.

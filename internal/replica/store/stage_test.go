@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"sluice/internal/replica/core"
 )
@@ -89,4 +91,51 @@ func TestAStagedCheckpointHasNoPositionUntilItIsApplied(t *testing.T) {
 	if at, err := position(s.db); err != nil || at != c.At {
 		t.Errorf("the position is %v, %v", at, err)
 	}
+}
+
+// The power fails before each sync and each removal of a file, also while an earlier failure is being mended.
+func TestALargeCheckpointIsAllOrNothingWheneverThePowerFails(t *testing.T) {
+	c := checkpoint(2, map[string][]byte{"a": nil})
+	const rows = 60 // of which several memtables fill, both as they are staged and as they are applied
+	for i := range rows {
+		c.Rows.Put(fmt.Append(nil, "b", i), bytes.Repeat([]byte("x"), 500<<10))
+	}
+	fs := vfs.NewCrashableMem()
+	s, _ := open(t, fs)
+	must(t, errors.Join(s.Save(checkpoint(1, map[string][]byte{"a": {'1'}})), s.Close()))
+
+	seen := map[string]bool{}
+	for i, crashed := range crashes(t, fs, func(s *Store, _ core.Position) { must(t, s.Save(c)) }) {
+		var mended string
+		again := crashes(t, crashed, func(s *Store, at core.Position) { mended = describe(s, at) })
+		if seen[mended] = true; mended != before && mended != fmt.Sprintf("at 2: %d more", rows) {
+			t.Fatalf("crash %d leaves %q", i, mended)
+		}
+		crashes(t, again[len(again)*2/3], func(s *Store, at core.Position) {
+			if got := describe(s, at); got != mended {
+				t.Errorf("crash %d leaves %q, and after a second crash %q", i, mended, got)
+			}
+		})
+	}
+	if len(seen) != 2 {
+		t.Errorf("the crashes left only %v", seen)
+	}
+}
+
+// crashes opens a store and uses it, and returns what a power failure would have left at each step.
+func crashes(t *testing.T, fs *vfs.MemFS, use func(*Store, core.Position)) (clones []*vfs.MemFS) {
+	var mu sync.Mutex
+	watched := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpRemove {
+			mu.Lock()
+			defer mu.Unlock()
+			clones = append(clones, fs.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	}))
+	s, at, err := Open(Config{FS: watched, Dir: "/", CacheBytes: 1 << 20, MaxBatch: 1 << 20, Logger: slog.Default()})
+	must(t, err)
+	use(s, at)
+	must(t, s.Close())
+	return clones
 }
