@@ -47,9 +47,8 @@ func TestHostileAdoptingAnAttemptThatHasAnIntentDoesNotStopEveryReplica(t *testi
 	l.send(&api.Request{Body: &api.Request_Commit{Commit: &api.CommitRequest{Workflow: "w", Attempt: 1, Calls: new(uint32(1))}}})
 	select {
 	case <-arrived:
-	case <-time.After(20 * time.Second):
-		t.Log("the run without a grant is refused, which is right:", l.next(time.Second))
-		return
+	case <-time.After(time.Minute):
+		t.Fatal("the run without a grant has not made its deciding call:", l.next(time.Second))
 	}
 	// The same attempt is begun again, with the grant.
 	l.send(&api.Request{Body: &api.Request_Begin{Begin: &api.BeginRequest{Workflow: "w", Attempt: 1, Name: "job", Lease: lease, Grant: grant, Adopts: true}}})
