@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"sluice/api"
 	"sluice/internal/gateway/relay"
 	"sluice/internal/transport/wire"
 )
@@ -31,13 +32,19 @@ type Config struct {
 
 // Router is a gateway's leader client for the whole cluster. It is safe for concurrent use.
 type Router struct {
-	config  Config
-	view    atomic.Pointer[view]
-	leaving atomic.Bool
+	config      Config
+	view        atomic.Pointer[view]
+	leaving     atomic.Bool
+	configuring atomic.Int32 // the changes of configuration that await their replies
 
 	mu     sync.Mutex // is held to replace the view
 	closed bool
 }
+
+// maxConfiguring bounds a gateway's changes of configuration that await their replies. Each carries the whole text, and
+// admission control does not see them. If they came faster than the log takes them, heartbeats would queue behind
+// them until workers lost their leases. Of those that replace one version, only one can succeed anyway.
+const maxConfiguring = 8
 
 // New returns a Router that knows of no home yet.
 func New(config Config) *Router {
@@ -58,6 +65,11 @@ func (r *Router) Do(ctx context.Context, c *wire.Command) (*wire.Reply, error) {
 		return r.leave(ctx, c)
 	case q.GetPeek() != nil || q.GetOutcome() != nil:
 		return r.lookUp(ctx, q, func() (*wire.Reply, error) { return r.config.Orderer.Do(ctx, c) })
+	case c.GetConfigure() != nil:
+		defer r.configuring.Add(-1)
+		if r.configuring.Add(1) > maxConfiguring {
+			return &wire.Reply{Error: api.Errorf(api.Error_OVERLOADED, "%d changes of configuration are under way already: wait for them", maxConfiguring)}, nil
+		}
 	}
 	reply, err := r.groupOf(c).Do(ctx, c)
 	r.learn(reply)
