@@ -134,7 +134,7 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 	}
 	t.declining = r.Decline != ""
 	defer func() { t.declining = false }()
-	for {
+	for onlyForRefusal := false; ; {
 		version, err := t.rebindToLatest(ctx)
 		if err != nil {
 			return err
@@ -145,6 +145,7 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 			return err
 		}
 		if t.repair != nil {
+			t.noteWastedYes(onlyForRefusal)
 			return t.countRepair()
 		}
 		next := sealDecline
@@ -171,9 +172,7 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 		if err := t.addReadDigests(ctx, seal); err != nil {
 			return err
 		}
-		if seal.Ask != nil && t.repeatsInPlace {
-			seal.BuriedReads = t.buryRefusals(ctx, seal.BuriedReads, min(maxBuriedBytes, (maxSealBytes-seal.SizeVT())/2))
-		}
+		t.keepRefusalsOverApproval(ctx, seal)
 		if r.NeedsWorker {
 			t.returnAfterYes(seal)
 		}
@@ -229,7 +228,8 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 		if reply.Stale.Yes != 0 {
 			t.approved = seal.Ask.GetDigest()
 		}
-		t.remaking = reply.Stale.Undone || t.refusalHasAged(seal, reply.Stale)
+		onlyForRefusal = !reply.Stale.Undone && t.refusalHasAged(seal, reply.Stale)
+		t.remaking = reply.Stale.Undone || onlyForRefusal
 	}
 }
 

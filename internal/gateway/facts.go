@@ -242,9 +242,14 @@ func (t *Attempt) logCallAs(ctx context.Context, c *Call, name callName) error {
 		p.Origin = t.origin
 	}
 	logCall := &wire.Command{Body: &wire.Command_LogCall{LogCall: &wire.LogCall{PendingCall: p, Informed: t.informed(p)}}}
+	logCall.GetLogCall().InPlace = inPlace && refused == nil // before the wait, its refusal still keeps others out
 	reply, err := t.log(t.gateway.life, logCall)
 	if err != nil {
 		return err
+	}
+	if reply.Stale != nil {
+		delete(t.buriedRefusals, t.name(c))
+		return nil
 	}
 	if len(reply.Bases) > 0 {
 		if inPlace {

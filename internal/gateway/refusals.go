@@ -16,7 +16,7 @@ import (
 //	an order is refused, so the workflow opens a smaller one, and asks "keep order 1?"     a person says yes
 //	order 1 is undone, the large one is refused again, and it asks "keep order 2?"         and so on, for ever
 //
-// So once an answer has been wasted in that way, such a **buried** refusal is treated as a buried read is. The call is repeated
+// So once an answer or a yes has been wasted in that way, such a **buried** refusal is treated as a buried read is. The call is repeated
 // **in place**, with the later calls standing, before the wait and after it. If the service refuses it alike, the run is told
 // what it was told before, and nothing is undone. It is never told the words of a repeat, which may show its own later calls.
 // After any other answer the repeat is undone with the later calls, and the call is made as usual.
@@ -47,11 +47,19 @@ func (t *Attempt) takeRefusals(reply *wire.Reply) {
 	for _, name := range reply.RefusedBefore {
 		t.refusedBefore[callName(name)], t.refusedBefore[inPlaceName(callName(name))] = true, true
 	}
-	t.buriedRefusals = map[callName]*buriedRefusal{}
-	for _, kept := range reply.BuriedReads {
-		if name := callName(kept.Name); kept.Refusal != nil && t.repeatsInPlace && t.refusedBefore[name] {
-			t.buriedRefusals[name] = &buriedRefusal{told: kept.Result, expected: kept.Refusal}
-		}
+	if t.repeatsInPlace {
+		t.takeBuriedRefusals(slices.DeleteFunc(slices.Clone(reply.BuriedReads), func(kept *wire.BuriedRead) bool {
+			return kept.Refusal == nil || !t.refusedBefore[callName(kept.Name)] // it may have been yielded
+		}))
+	}
+}
+
+func (t *Attempt) takeBuriedRefusals(refusals []*wire.BuriedRead) {
+	if t.buriedRefusals == nil {
+		t.buriedRefusals = map[callName]*buriedRefusal{}
+	}
+	for _, kept := range refusals {
+		t.buriedRefusals[callName(kept.Name)] = &buriedRefusal{told: kept.Result, expected: kept.Refusal}
 	}
 }
 
@@ -133,6 +141,25 @@ func (t *Attempt) hasCallOnTop(c *Call) bool {
 	})
 }
 
+// noteWastedYes takes a repair that follows a seal. onlyForRefusal says that the seal's calls stood,
+// and that it was sent back for a refusal from before its yes.
+func (t *Attempt) noteWastedYes(onlyForRefusal bool) {
+	if onlyForRefusal && t.calls[t.repair.Changes[0].Index].reversible != nil {
+		t.repeatsInPlace = true
+	}
+}
+
+// keepRefusalsOverApproval prepares a seal that needs a yes. A submitted workflow leaves this gateway, so its log keeps them.
+func (t *Attempt) keepRefusalsOverApproval(ctx context.Context, seal *wire.Seal) {
+	switch {
+	case seal.Ask == nil:
+	case t.keepsBuriedReads():
+		seal.BuriedReads = t.buryRefusals(ctx, seal.BuriedReads, min(maxBuriedBytes, (maxSealBytes-seal.SizeVT())/2))
+	case t.repeatsInPlace:
+		t.takeBuriedRefusals(t.buryRefusals(ctx, nil, maxBuriedBytes))
+	}
+}
+
 // buryRefusals adds the run's buried refusals to what is kept over a wait, as far as all that fits in a number of bytes.
 func (t *Attempt) buryRefusals(ctx context.Context, kept []*wire.BuriedRead, room int) []*wire.BuriedRead {
 	for _, read := range kept {
@@ -159,7 +186,7 @@ func (t *Attempt) buryRefusals(ctx context.Context, kept []*wire.BuriedRead, roo
 // has been wasted it is not worth a request, and the call's own result is taken for it.
 func (t *Attempt) refusalInPlace(ctx context.Context, c *Call) *wire.Result {
 	p, name := t.pendingCall(c), inPlaceName(t.name(c))
-	if !t.repeatsInPlace || t.sealed || t.noCallInFlight() != nil || t.pendingCalls.byName[name] != nil {
+	if !t.repeatsInPlace || t.noCallInFlight() != nil || t.pendingCalls.byName[name] != nil {
 		return p.Result
 	}
 	t.takeLatch(exclusive)
@@ -167,9 +194,10 @@ func (t *Attempt) refusalInPlace(ctx context.Context, c *Call) *wire.Result {
 	if t.logCallAs(ctx, c, name) != nil {
 		return nil
 	}
+	// A pause does not wait for a repeat that has no answer. If this undo fails, the next run or the abort makes it.
 	repeat := t.pendingCalls.byName[name]
-	if repeat.GetResult() != nil && repeat.Result.Kind == wire.Result_DONE {
-		_ = t.withdraw(ctx, nil, func(p *wire.PendingCall) bool { return p == repeat }) // or else the next run undoes it
+	if t.sealed || repeat.GetResult() != nil {
+		_ = t.withdraw(ctx, nil, func(p *wire.PendingCall) bool { return p == repeat })
 	}
 	return repeat.GetResult()
 }

@@ -130,3 +130,64 @@ func TestAfterAYesARefusalInOtherWordsGoesBackToTheWorkflow(t *testing.T) {
 		})
 	}
 }
+
+// The shipment quotes the booking that took the refused call's place, so it keeps its yes only if that booking stands.
+func TestAnApprovedEffectMayQuoteTheBookingThatTookARefusedCallsPlace(t *testing.T) {
+	for _, refusal := range []string{"full", "full (request ID)", "only FREE left"} {
+		for submitted, mostYeses := range map[bool]int{false: 2, true: 4} {
+			for _, added := range []int{0, 20} {
+				t.Run(fmt.Sprint(refusal, submitted, added), func(t *testing.T) {
+					onRig(t, hotelTools, func(r *rig) {
+						r.hotel = &hotel{free: 5, refusal: refusal}
+						var a *agent
+						if !submitted {
+							a = r.begin("a")
+						}
+						end, yeses := "", 0
+						for runs := 0; runs < 10 && end != "COMMITTED"; runs++ {
+							if submitted {
+								a = r.take()
+							}
+							if a.call("book", "", 10) == "REFUSED" {
+								a.call("ship", a.call("book", "", 3), 1)
+							}
+							commit := a.startCommit()
+							if len(r.approvalRequests()) > 0 {
+								if yeses++; yeses == 2 {
+									r.hotel.free += added
+								}
+								r.approve()
+							}
+							end = commit.result()
+						}
+						r.want("the end and the free rooms", []any{end, r.hotel.free}, []any{"COMMITTED", map[int]int{0: 2, 20: 15}[added]})
+						r.want("few yeses were enough", yeses <= mostYeses, true)
+					})
+				})
+			}
+		}
+	}
+}
+
+// The other workflow's rooms commute with the booking, and come after the refused call has been dropped.
+func TestARepeatInPlaceHidesNoOtherWorkflowsCommit(t *testing.T) {
+	onRig(t, strings.Replace(hotelTools, `["rooms"]`, `["rooms"], commutes_with = ["book"], undo_commutes = true, answer_commutes = true`, 1), func(r *rig) {
+		r.hotel = &hotel{free: 8, refusal: "full"}
+		for answer := range 2 {
+			a := r.take()
+			a.call("book", "", 10)
+			a.call("book", "", 3)
+			synctest.Wait()
+			key := fmt.Appendf(nil, "%016d", answer)
+			r.must(r.gateway.Release(r.Context(), &api.Release{Workflow: "a", Grant: a.request.Grant, Kind: api.Release_PAUSE,
+				Question: &api.Question{Key: key, ValueJson: "1"}, QuestionNumber: 1}, a.attempt))
+			_, err := r.gateway.Steer(r.Context(), &api.SteerRequest{Workflow: "a", Action: api.SteerRequest_ANSWER, Key: key, AnswerJson: "1"})
+			r.must(err)
+		}
+		a, b := r.take(), r.begin("b")
+		r.want("it repeats in place", a.attempt.repeatsInPlace, true)
+		b.call("book", "", -2)
+		r.want("the other workflow", b.commit(), "COMMITTED")
+		r.want("the ten rooms are refused", a.call("book", "", 10) == "REFUSED", false)
+	})
+}

@@ -205,7 +205,7 @@ func TestEveryMixOfCallsAndQuestionsCommitsIfNothingChanges(t *testing.T) {
 		tool, key string
 		n         int
 	}{{"profile", "ann", 0}, {"open_order", "ann", 0}, {"pin", "full", 0}, {"charge", "ann", 1}, {"charge", "ann", 1e6}, {"charge", "ann", 50}, {tool: "pause"}}
-	pins := []string{`["customer/ann/orders"]`, `["customer/ann/orders"], commutes_with = ["pin"]`}
+	pins := []string{`["customer/ann/orders"]`, `["customer/ann/orders"], commutes_with = ["pin"], undo_commutes = true, answer_commutes = true`}
 	const length = 4
 	for mix := range int(math.Pow(float64(len(steps)), length)) {
 		onRig(t, strings.Replace(resumedTools, `["board/{key}"]`, pins[mix%2], 1), func(r *rig) {

@@ -31,7 +31,7 @@ The person is asked once more, and `Release` has a new field. A worker that does
 After a wasted answer, the workflow's own later call can hide a change by another program, if it causes the very same refusal: two more rooms do not make five while three are booked.
 No workflow that quotes its booking could commit otherwise, since only the undo tells the two cases apart, and that changes the id. A read beneath a call has the same limit.
 
-An approval's preview is not treated in this way. One that quotes such an id still ends after four yeses, as it did before.
+An approval's preview has [since](approved-after-a-refusal.md) been treated in the same way.
 
 ## The attempt to break it
 

@@ -90,6 +90,11 @@ func (ap *Table) ApprovedBy(t *attempts.Attempt, seal *wire.Seal) string {
 // ApprovedAt returns the position of an attempt's latest yes, or 0.
 func (ap *Table) ApprovedAt(t *attempts.Attempt) uint64 { return ap.rows.Get(t.Born).GetApprovedAt() }
 
+// NearlyOutrun reports whether an attempt may ask for only one more yes.
+func (ap *Table) NearlyOutrun(t *attempts.Attempt) bool {
+	return ap.rows.Get(t.Born).GetYesesBeforeRepeats() >= maxSpoiledYeses-1
+}
+
 // Outrun says why an attempt that needs another yes must abort instead, or returns nil. The next attempt may find
 // its records quiet, so the error is retryable.
 func (ap *Table) Outrun(t *attempts.Attempt) *api.Error {
