@@ -2985,7 +2985,9 @@ type LogCall struct {
 	PendingCall *PendingCall           `protobuf:"bytes,1,opt,name=pending_call,json=pendingCall,proto3" json:"pending_call,omitempty"`
 	// The sender has the committed balance from the log, as after the service has refused this debit. So the debit waits
 	// while others' pending debits leave too little for it. If the committed balance falls short, the reply has only that.
-	Informed      bool `protobuf:"varint,120,opt,name=informed,proto3" json:"informed,omitempty"`
+	Informed bool `protobuf:"varint,120,opt,name=informed,proto3" json:"informed,omitempty"`
+	// It repeats a refused call after a wait, with later calls in place. The reply has only `stale` if the call must be made anew.
+	InPlace       bool `protobuf:"varint,430,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3030,6 +3032,13 @@ func (x *LogCall) GetPendingCall() *PendingCall {
 func (x *LogCall) GetInformed() bool {
 	if x != nil {
 		return x.Informed
+	}
+	return false
+}
+
+func (x *LogCall) GetInPlace() bool {
+	if x != nil {
+		return x.InPlace
 	}
 	return false
 }
@@ -8234,10 +8243,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tresources\x18\x01 \x03(\tR\tresources\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12.\n" +
 	"\aattempt\x18\x03 \x01(\v2\x14.sluice.wire.AttemptR\aattempt\x12\x1d\n" +
-	"\trechecked\x18\x82\x01 \x01(\bR\trechecked\"b\n" +
+	"\trechecked\x18\x82\x01 \x01(\bR\trechecked\"~\n" +
 	"\aLogCall\x12;\n" +
 	"\fpending_call\x18\x01 \x01(\v2\x18.sluice.wire.PendingCallR\vpendingCall\x12\x1a\n" +
-	"\binformed\x18x \x01(\bR\binformed\"\x94\x05\n" +
+	"\binformed\x18x \x01(\bR\binformed\x12\x1a\n" +
+	"\bin_place\x18\xae\x03 \x01(\bR\ainPlace\"\x94\x05\n" +
 	"\vPendingCall\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
 	"\rmade_clock_us\x18\xc8\x06 \x01(\x03R\vmadeClockUs\x12\x17\n" +
