@@ -27,3 +27,4 @@ A workflow that finds a row absent and runs the user's code is applied stepwise,
 ## The attempt to break it
 
 Deletes, deferred keys and an earlier intent's writes were read, and the tests were run. The original test only lost its mark. Nothing was found.
+A trigger's upsert and a deferred unique key were later run against another program's insert, and both intents were stale (`TestVariantsOfTablesAndKeys`).

@@ -23,3 +23,4 @@ None.
 ## The attempt to break it
 
 A domain over `citext`, composite keys and the probes for locks were read, and all use the qualified operator. The test only lost its mark. Nothing was found.
+The three were later run together, and held (`TestVariantsOfTablesAndKeys`).

@@ -24,3 +24,4 @@ One more round trip and one parse for each statement outside the lane, and one r
 ## The attempt to break it
 
 The other caches of types were read: a call is refused only from a fresh description, and the lane compares its tables' fingerprints before it commits. The ported tests only gained the statements that every tool must now make. Nothing was found.
+A column that becomes a domain was later run, in the lane and outside it, and held (`TestVariantsOfTablesAndKeys`).
