@@ -20,7 +20,7 @@ A SQL read that the lane repeats is found stale once, so its workflow runs again
 
 ## Tests
 
-`TestAgedPlansRefuseNobody` has a write and a read in the lane, a read, an effect and a rehearsal, and each fails without the fix. It also checks that a true 42804 is still a refusal.
+`TestAgedPlansRefuseNobody` has a write and a read in the lane, a read, an effect and a rehearsal. Each failed without the fix, until sessions came to be replaced after a migration. It also checks that a true 42804 is still a refusal.
 The first case is `make outside ARGS="--trials trigger"`.
 
 ## Cost
