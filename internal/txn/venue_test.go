@@ -96,9 +96,10 @@ const (
 	requestLost
 	answerLost
 	turnedAway
+	denied
 )
 
-var fates = [...]string{"answered", "lost", "made, and its answer lost", "turned away"}
+var fates = [...]string{"answered", "lost", "made, and its answer lost", "turned away", "refused"}
 
 // pass lets time go by, in which each job meets its fate.
 func (v *venue) pass(d time.Duration, fateOf func(*wire.Effect) fate) {
@@ -134,6 +135,8 @@ func (v *venue) pass(d time.Duration, fateOf func(*wire.Effect) fate) {
 				w.step("postpone " + name + " pause=2s")
 			case turnedAway:
 				w.step("postpone " + name + " pause=2s is=harmless")
+			case denied:
+				w.report(e, &wire.Result{Kind: wire.Result_REFUSED})
 			}
 		}
 	}
@@ -299,5 +302,23 @@ func TestAnotherWorkflowCannotHoldASeatWhileItsPurchaseIsOwed(t *testing.T) {
 		if got := w.playSeam("b: call hold seat/1 fresh=30s"); len(v.live()) > 0 || strings.Contains(got, "to send") {
 			w.t.Errorf("the venue has the holds %v, and:\n%s", v.live(), got)
 		}
+	})
+}
+
+func TestAPurchaseIsNotParkedBecauseOfItsOwnHoldWhoseUndoWasRefused(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		v := sellSeat(w, true, withHome)
+		v.pass(59*time.Second, only(isMail, turnedAway))
+		v.holds["result-of-e1"] += 10_000 // its first request was slow
+		v.pass(20*time.Second, func(e *wire.Effect) fate {
+			switch {
+			case e.Undo:
+				return denied
+			case isMail(e) && v.now() < v.holds["result-of-e1"]-8000:
+				return turnedAway
+			}
+			return answered
+		})
+		v.wantOneBooking()
 	})
 }

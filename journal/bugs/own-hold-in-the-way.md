@@ -19,3 +19,13 @@ Such a refusal is not final until the old hold must have run out: a lifetime aft
 ## Cost
 
 An unanswered purchase whose seat really is taken is parked that much later. One new field, at level 3.
+
+## The attempt to break it
+
+The simulator now has holds that expire, in the seeds from 7·10^12 on (`internal/lab/sim/holds.go`). With this fix taken out, one of the first 150 seeds fails. With it, they found two more ways to park a purchase on its own hold, and both are fixed:
+
+- **The old hold's undo was refused,** and the outbox went on as if the seat were free. A refusal is now not final after any undo that has failed (`TestAPurchaseIsNotParkedBecauseOfItsOwnHoldWhoseUndoWasRefused`). That takes one more field.
+- **A renewal had gone on by itself, and was then waited for again.** The relay doubted its refusal, as it must a purchase's under another hold, and doubt is final (`TestARefusedResendOfARenewalIsNotInDoubt`).
+
+Three seeds undid a hold that its purchase had used. In each, a proxy had sent the purchase twice, and passed on an answer that is declared to mean "no effect". That sign was therefore false.
+Not believing it was tried, and fails `TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresInAnOutage`, in which the same answers are true and only the undo frees the seat. So the sign is believed, and the simulator's proxy repeats no request for such a purchase or hold.

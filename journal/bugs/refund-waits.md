@@ -26,7 +26,7 @@ A resend can take effect after an operator has found that the call had none. So 
 
 ## Tests
 
-`TestRefundWaits` in `internal/lab/repro`. The scripts `overdue_call_is_listed_and_resent`, `overdue_call_is_stopped_before_it_is_given_up` and `overdue_call_is_not_listed_at_level_2`.
+`TestRefundWaits` and `TestAnOutageKeepsTheOrderOfUndos` in `internal/lab/repro`. The scripts `overdue_call_is_listed_and_resent`, `overdue_call_is_stopped_before_it_is_given_up` and `overdue_call_is_not_listed_at_level_2`.
 `TestACallIsOverdueOnlyOnceAnOutageMayNotBeTheReason` in the relay.
 
 The scripts `unanswered_call_holds_up_no_refund` and `unanswered_call_holds_up_no_refund_of_its_tool` pinned the first fix's order, and are gone. The first script above wants the opposite.
@@ -39,3 +39,4 @@ During an outage, `sluice parked` and its metric can show calls that need nobody
 ## The attempt to break it
 
 The first fix was found to break the order of undos, within one service too. The present one was run against the original case, and in the simulator, whose operator resolves whatever is listed.
+With real processes, 30 aborted attempts behind 45 s of 503s were never listed, and drained within 4 s of the outage's end.

@@ -21,3 +21,8 @@ A hold is still left to expire if a request for the purchase may have used it, i
 ## Cost
 
 One new field, at level 3.
+
+## The attempt to break it
+
+The simulator's seeds from 7·10^12 on lose a carrier's answers for seconds on end, and want every renewal that made a hold to be carried to its answer. With this fix taken out, one of the first 200 seeds fails.
+With it, no seed leaked a hold. A case by hand found [renewal-without-an-id](renewal-without-an-id.md).

@@ -80,3 +80,13 @@ request = { path = '/buy/{@hold.id}' }
 		}
 	}
 }
+
+// Every copy of a renewal is the same request. Were its refusal doubted, a purchase that waits for it again would be parked, and not ask anew.
+func TestARefusedResendOfARenewalIsNotInDoubt(t *testing.T) {
+	hold := "tier = 'reversible'\nundo = { path = '/release/{@result.id}' }\n[tools.ask]"
+	w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", hold, 1)))
+	w.job.Effects[0].RenewedHold, w.job.Effects[0].Grants, w.fates = []byte(`{"id":"first"}`), 1, []fate{refused}
+	if result, err := w.deliver(); err != nil || result.Kind != wire.Result_REFUSED {
+		t.Errorf("got %v, %v", result, err)
+	}
+}

@@ -199,7 +199,7 @@ func (d *delivery) deadlineIfOurs(ctx context.Context) (time.Time, error) {
 // The service's own refusal has an account's balance, or else a body that the configuration describes.
 // A purchase that an earlier copy made with another hold may be refused just for that difference.
 func (d *delivery) remembered(refusal driver.Answer) bool {
-	if e := d.job.Effects[0]; e.RenewedHold != nil || e.InheritedSend != 0 && e.HoldExpiresWallMs != 0 {
+	if e := d.job.Effects[0]; e.RenewedHold != nil && d.call.Tool.Held() || e.InheritedSend != 0 && e.HoldExpiresWallMs != 0 {
 		return false
 	}
 	return d.service.RemembersRefusals && (refusal.Balance != nil || !refusal.StatusOnly)

@@ -282,6 +282,10 @@ func TestRefundWaits(t *testing.T) {
 	)
 }
 
+func TestAnOutageKeepsTheOrderOfUndos(t *testing.T) {
+	play(t, "python3 $SCRIPTS/outage_keeps_the_order_of_undos.py $SLUICE")
+}
+
 func TestSoundCallsWait(t *testing.T) {
 	play(t, "python3 $SCRIPTS/sound_calls_wait_behind_bad_ones.py $SLUICE")
 }

@@ -72,6 +72,7 @@ type option struct {
 	renews       bool
 	used, undone bool
 	undoSent     bool
+	told         bool // a gateway has heard of it
 }
 
 // options is the carrier's record of them, and checks what is done with them.
@@ -135,6 +136,13 @@ func (o *options) sending(sent *driver.Call) {
 		if o.world.now >= option.until && !o.waived[option.seat] {
 			o.world.fail("the purchase of %v is sent %v after its option %s expired", option.seat, o.world.now-option.until, option.id)
 		}
+	}
+}
+
+// answered takes any answer that has reached a gateway.
+func (o *options) answered(sent *driver.Call, answer driver.Answer) {
+	if isOption(sent.Tool) && !sent.Undo && answer.Kind == driver.Done {
+		o.named(answer.Value).told = true
 	}
 }
 
@@ -206,23 +214,30 @@ func (o *options) settled() {
 		switch {
 		case committed == 0 && !option.undone:
 			o.world.fail("the option %+v is not undone, and its purchase did not commit", *option)
+		case option.renews && !option.told && o.alwaysTells():
+			o.world.fail("the renewal that made the option %+v was dropped", *option)
 		case o.isLive(option) && !option.undoSent && !o.unsure[option.seat] && o.alwaysTells():
 			o.world.fail("the option %+v is left to expire", *option)
 		}
 	}
 }
 
-// outlastOptions has the services that purchases wait for go down, one after another, while the storm lasts.
-func (w *world) outlastOptions() {
+// outlastOptions has a service that purchases wait for go down, or lose its answers, again and again while the storm lasts.
+func (w *world) outlastOptions(name string) {
 	if !w.stormy() {
 		return
 	}
-	s := w.services[pick(w.dice, "email", "email", "carrier")]
-	s.outages++
-	w.broken++
-	w.after(nil, w.upTo(2*w.plan.Holds.Lifetime), func() {
-		s.outages--
-		w.broken--
-		w.after(nil, w.upTo(w.plan.Holds.Lifetime/2), w.outlastOptions)
+	faults, longest := &w.services[name].outages, 2*w.plan.Holds.Lifetime
+	if name == "carrier" && w.chance(0.6) {
+		faults, longest = &w.services[name].mutings, w.plan.Holds.Lifetime/2
+	}
+	w.after(nil, w.upTo(w.plan.Holds.Lifetime/2), func() {
+		*faults++
+		w.broken++
+		w.after(nil, w.upTo(longest), func() {
+			*faults--
+			w.broken--
+			w.outlastOptions(name)
+		})
 	})
 }

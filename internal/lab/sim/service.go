@@ -23,6 +23,7 @@ type service struct {
 	servicePlan
 	world    *world
 	outages  int
+	mutings  int                   // it serves requests, and all its answers are lost
 	answers  map[string]remembered // by key
 	void     map[string]bool       // keys that an operator has had it refuse from now on
 	versions [leaves]uint64        // of the accounts
@@ -54,7 +55,7 @@ func (c caller) request(ctx context.Context, deadline time.Time, repeatable bool
 		if c.outages == 0 {
 			served = serve()
 		}
-		if !c.flake("service: an answer was lost") {
+		if c.mutings == 0 && !c.flake("service: an answer was lost") {
 			w.after(waiter.owner, c.delay(), func() {
 				answer = cmp.Or(answer, &served)
 				w.wake(waiter)
@@ -154,7 +155,9 @@ func (c caller) Send(ctx context.Context, deadline time.Time, sent *driver.Call)
 	w, sentAt := c.world, c.world.now
 	w.promises.releasing(sent)
 	w.options.sending(sent)
-	answer := c.request(ctx, deadline, c.Dedupe == catalog.DedupeKey && c.RemembersRefusals, func() driver.Answer {
+	// The outbox undoes a hold on the word that its purchase had no effect. A second copy of the request could make that sign false.
+	repeatable := c.Dedupe == catalog.DedupeKey && c.RemembersRefusals && !isOption(sent.Tool) && !needsOption(sent.Tool)
+	answer := c.request(ctx, deadline, repeatable, func() driver.Answer {
 		first, known := c.recall(sent.Key, sentAt)
 		switch {
 		case sent.Tool.Tier == catalog.Read:
@@ -177,6 +180,7 @@ func (c caller) Send(ctx context.Context, deadline time.Time, sent *driver.Call)
 		}
 		return answer
 	})
+	w.options.answered(sent, answer)
 	if sent.Tool.Decides && answer.Kind == driver.Refused {
 		var deciding call
 		must(json.Unmarshal(sent.Arguments, &deciding))

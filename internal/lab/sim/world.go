@@ -218,7 +218,8 @@ func (w *world) startStorm() {
 		w.moveMoney()
 	}
 	if w.plan.Holds.Lifetime > 0 {
-		w.outlastOptions()
+		w.outlastOptions("email")
+		w.outlastOptions("carrier")
 	}
 	if w.plan.ReconfigureEvery > 0 {
 		w.reconfigure()

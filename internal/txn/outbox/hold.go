@@ -15,7 +15,7 @@ import "sluice/internal/transport/wire"
 //   - A service may refuse that, because the old hold has the seat. The purchase then keeps the old hold. When that
 //     expires it is undone, and at once made again.
 //   - A hold that the purchase may have used is never undone. Its service may keep it for longer than the log counts on, so a
-//     refusal proves nothing until then, and the new hold is asked for again.
+//     refusal proves nothing until then, and the new hold is asked for again. The same goes for a hold whose undo has failed.
 //   - If that is refused too, the hold is tried once more at the purchase's turn. Only then is the purchase parked.
 //
 // The purchase keeps its key throughout, so it is never made twice.
@@ -185,6 +185,7 @@ func (o *Outbox) expiryOfNew(e, r *wire.Effect) int64 {
 // takeHold gives a purchase the hold that a renewal has made, and undoes its old one.
 func (o *Outbox) takeHold(e, r *wire.Effect, result []byte) {
 	e.HoldExpiresWallMs, e.RenewedHold = o.expiryOfNew(e, r), append([]byte{}, result...)
+	e.Links.HoldLingers = false
 	o.watchHold(e)
 	if mayUndoHold(e) {
 		undo := o.newRenewal(e, true)
@@ -239,6 +240,7 @@ func (o *Outbox) finishRenewal(r *wire.Effect, result *wire.Result) {
 		o.resume(e)
 		o.renewAt(e, o.owner.ClockUs())
 	case r.Undo:
+		e.Links.HoldLingers = e.Links.HoldLingers || result.Kind != wire.Result_DONE
 		o.addRenewal(e, false)
 		return
 	case result.Kind == wire.Result_DONE && e.Grants > 0 && o.expiryOfNew(e, r)-o.owner.WallMs() < lifetimeMs(e)/10:
@@ -253,7 +255,7 @@ func (o *Outbox) finishRenewal(r *wire.Effect, result *wire.Result) {
 	case mayUndoHold(e): // it expired meanwhile, and has not been undone
 		o.addRenewal(e, true)
 		return
-	case result.Kind == wire.Result_REFUSED && e.Links.Hold.Result != nil && overdueUs < min(lifetimeMs(e)*1000, maxLingerUs):
+	case result.Kind == wire.Result_REFUSED && (e.Links.Hold.Result != nil || e.Links.HoldLingers) && overdueUs < min(lifetimeMs(e)*1000, maxLingerUs):
 		again := o.newRenewal(e, false)
 		again.Detach()
 		o.postpone(again, &wire.Postponement{PauseUs: max(expiryMarginUs, overdueUs/8, -overdueUs/8), Failing: &wire.Failing{}})
