@@ -232,7 +232,9 @@ func (a *agent) startCallWith(tool, arguments string) pending[string] {
 		}
 		made.Tag = answer.Tag
 		if len(answer.Receipt) > 0 {
+			a.mu.Lock() // calls end side by side
 			a.request.Receipts = append(a.request.Receipts, answer.Receipt)
+			a.mu.Unlock()
 		}
 		switch answer.Kind {
 		case api.Answer_OK:
