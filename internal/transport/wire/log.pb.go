@@ -6783,6 +6783,7 @@ type Links struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Inherited         bool                   `protobuf:"varint,310,opt,name=inherited,proto3" json:"inherited,omitempty"`                             // it was owed at a restore, and no operator has let it go since
 	HoldWaived        bool                   `protobuf:"varint,844,opt,name=hold_waived,json=holdWaived,proto3" json:"hold_waived,omitempty"`         // an operator has said that it may go without a good hold
+	HoldLingers       bool                   `protobuf:"varint,861,opt,name=hold_lingers,json=holdLingers,proto3" json:"hold_lingers,omitempty"`      // the undo of its last hold failed, so that may be in the way of the next
 	Loose             bool                   `protobuf:"varint,845,opt,name=loose,proto3" json:"loose,omitempty"`                                     // it is a renewal that its purchase does not wait for
 	HoldLastsUs       int64                  `protobuf:"varint,846,opt,name=hold_lasts_us,json=holdLastsUs,proto3" json:"hold_lasts_us,omitempty"`    // unless 0, until when a renewed hold lasts if its last request made it
 	FirstClockUs      int64                  `protobuf:"varint,843,opt,name=first_clock_us,json=firstClockUs,proto3" json:"first_clock_us,omitempty"` // unless 0, first_wall_ms by this log's clock
@@ -6867,6 +6868,13 @@ func (x *Links) GetInherited() bool {
 func (x *Links) GetHoldWaived() bool {
 	if x != nil {
 		return x.HoldWaived
+	}
+	return false
+}
+
+func (x *Links) GetHoldLingers() bool {
+	if x != nil {
+		return x.HoldLingers
 	}
 	return false
 }
@@ -8604,12 +8612,13 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05steps\x18\x82\x01 \x01(\fR\x05steps\x12\x16\n" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
-	"\r_renewed_hold\"\xc0\n" +
+	"\r_renewed_hold\"\xe4\n" +
 	"\n" +
 	"\x05Links\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12 \n" +
 	"\vhold_waived\x18\xcc\x06 \x01(\bR\n" +
-	"holdWaived\x12\x15\n" +
+	"holdWaived\x12\"\n" +
+	"\fhold_lingers\x18\xdd\x06 \x01(\bR\vholdLingers\x12\x15\n" +
 	"\x05loose\x18\xcd\x06 \x01(\bR\x05loose\x12#\n" +
 	"\rhold_lasts_us\x18\xce\x06 \x01(\x03R\vholdLastsUs\x12%\n" +
 	"\x0efirst_clock_us\x18\xcb\x06 \x01(\x03R\ffirstClockUs\x12\x1e\n" +

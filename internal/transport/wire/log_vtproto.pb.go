@@ -7238,6 +7238,18 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HoldLingers {
+		i--
+		if m.HoldLingers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Overdue {
 		i--
 		if m.Overdue {
@@ -11624,6 +11636,9 @@ func (m *Links) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldLastsUs))
 	}
 	if m.Overdue {
+		n += 3
+	}
+	if m.HoldLingers {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -29672,6 +29687,26 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Overdue = bool(v != 0)
+		case 861:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldLingers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldLingers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
