@@ -7,14 +7,16 @@ A process that was only a replica, with a limit of 128 files and 161 tables, exi
 ## Cause
 
 The limit reached the checkpoint's table cache only if the process was also a gateway.
+And Pebble leaves the tables that it evicts to goroutines that close them, up to a hundred for each. On a busy machine those fell behind.
 
 ## Fix
 
 A replica that is given no share takes the limit of its process as its share.
+A table waits to be opened while a quarter more are open than the cache keeps (`internal/replica/store/files.go`). It waits for 250 ms at most, since the others may all be in use.
 
 ## Tests
 
-`TestOpenFiles` in `internal/lab/repro`.
+`TestOpenFiles` in `internal/lab/repro`, and `TestTablesThatWaitToBeClosedCountAsOpen` in `internal/replica/store`.
 
 ## Cost
 
@@ -22,4 +24,4 @@ Such a replica accepts connections up to a quarter of its limit, as one beside a
 
 ## The attempt to break it
 
-It was read, and not run with new cases. Nothing was found, and the original case is unchanged.
+The original case, which is unchanged, was run on three busy cores, and still failed with `too many open files`. That found the second cause. Without its fix, the new test has 232 tables open for a cache of 64.

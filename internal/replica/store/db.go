@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -45,13 +46,14 @@ type database struct {
 
 func openDatabase(cfg Config, path string) (*database, error) {
 	db := &database{logger: cfg.Logger, failed: make(chan struct{})}
+	tables := max(leastOpenTables, min(maxOpenTables, cmp.Or(cfg.MaxOpenTables, maxOpenTables)))
 	options := &pebble.Options{
-		FS:                 cfg.FS,
+		FS:                 boundOpenTables(cfg.FS, tables),
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		// The Raft log is the write-ahead log. A checkpoint is durable once flushed.
 		DisableWAL:                 true,
 		CacheSize:                  cfg.CacheBytes,
-		MaxOpenFiles:               min(maxOpenTables, cmp.Or(cfg.MaxOpenTables, maxOpenTables)),
+		MaxOpenFiles:               tables,
 		MemTableSize:               16 << 20,
 		L0CompactionThreshold:      4,
 		L0StopWritesThreshold:      64,
@@ -62,6 +64,7 @@ func openDatabase(cfg Config, path string) (*database, error) {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { db.fail(info.Details) },
 		},
 	}
+	options.Experimental.FileCacheShards = min(runtime.GOMAXPROCS(0), tables/leastOpenTables) // each rounds its share up
 	for i := range options.Levels {
 		options.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
 		options.TargetFileSizes[i] = tableBytes
