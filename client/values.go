@@ -96,20 +96,52 @@ func documentOf(data []byte) (document any) {
 // A worker with a newer type has written them.
 func withUnknownMembers[T any](stored, next []byte, path string) ([]byte, error) {
 	var value T
-	strict := json.NewDecoder(bytes.NewReader(stored))
-	strict.DisallowUnknownFields()
-	if strict.Decode(new(T)) == nil || decode(stored, &value) != nil {
+	if fitsWhole[T](stored) || decode(stored, &value) != nil {
 		return next, nil
 	}
 	known, err := json.Marshal(value)
 	if err != nil {
 		return nil, err
 	}
-	document, err := keepUnknown(documentOf(stored), documentOf(known), documentOf(next), path, true)
+	storedDocument, knownDocument := documentOf(stored), documentOf(known)
+	dropOmitted(storedDocument, knownDocument, func(part any) bool {
+		data, err := json.Marshal(part)
+		return err == nil && fitsWhole[T](data)
+	})
+	document, err := keepUnknown(storedDocument, knownDocument, documentOf(next), path, true)
 	if err != nil {
 		return nil, err
 	}
 	return json.Marshal(document)
+}
+
+// fitsWhole reports whether T has a field for every member of some JSON.
+func fitsWhole[T any](data []byte) bool {
+	strict := json.NewDecoder(bytes.NewReader(data))
+	strict.DisallowUnknownFields()
+	return strict.Decode(new(T)) == nil
+}
+
+// dropOmitted deletes from stored the members that known lacks only because of omitempty or omitzero.
+// fits reports whether the type has a field for all of a value, if that is put in stored's place.
+func dropOmitted(stored, known any, fits func(part any) bool) {
+	switch stored := stored.(type) {
+	case map[string]any:
+		known, _ := known.(map[string]any)
+		for name, member := range stored {
+			fitsHere := func(part any) bool { return fits(map[string]any{name: part}) }
+			if knows(known, name) {
+				dropOmitted(member, known[name], fitsHere)
+			} else if fitsHere(member) && !fits(map[string]any{"\x00": nil}) { // a type that unmarshals itself may take any name
+				delete(stored, name)
+			}
+		}
+	case []any:
+		known, _ := known.([]any)
+		for i := range min(len(stored), len(known)) {
+			dropOmitted(stored[i], known[i], func(part any) bool { return fits([]any{part}) })
+		}
+	}
 }
 
 // keepUnknown adds to next the members that stored has and known lacks. If a nested object with such a member has

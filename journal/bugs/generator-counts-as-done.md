@@ -23,3 +23,5 @@ None.
 ## The attempt to break it
 
 The code was read for generators as workflows, steps and results of wrappers. Each is refused, here or as a value that has no JSON.
+
+Other lazy values were then run as an undo's result. In Python a `map`, a `contextmanager` and a list of coroutines counted as done, and each is now an error. TypeScript did not wait for a list of promises, as from `seats.map(release)`, and now does. `test_values.py` and `records.test.ts` show these, and that an object with an async `__call__` now works as an undo.

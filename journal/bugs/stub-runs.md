@@ -22,4 +22,4 @@ In a program with no source file, a workflow whose body is `pass` or `return Non
 
 ## The attempt to break it
 
-The code was read for stubs with a docstring, with a decorator, and with `async`. Each is taken for a stub.
+Stubs with a docstring, a decorator, `async`, an enclosing function and `self` were run. Each is taken for a stub.

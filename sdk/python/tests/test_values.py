@@ -1,5 +1,7 @@
 """A value comes back as it was written, or is refused. So do the parts of a record that another worker wrote."""
 
+import asyncio
+import contextlib
 import dataclasses
 import datetime
 import enum
@@ -16,6 +18,8 @@ from test_agent_functions import app  # noqa: F401
 from test_functions import new_app
 
 import sluice
+from sluice import sluice_pb2 as pb
+from sluice._functions import HostedTool
 from sluice._signature import Codec
 
 # ruff: noqa: F811
@@ -263,3 +267,27 @@ def test_a_change_beside_a_nested_unknown_member_is_refused(change):
     for edit in [lambda order: setattr(order.to, "city", "Bergen"), lambda order: order.stops.insert(0, Place("Son"))]:
         with pytest.raises(ValueError, match="this change would lose them"):
             change(edit)
+
+
+@contextlib.contextmanager
+def releasing(_):
+    yield
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+@pytest.mark.parametrize("undo", [lambda _: map(print, "ab"), releasing, lambda _: [asyncio.sleep(0)]])
+def test_an_undo_that_returns_its_work_undone_is_not_done(undo):
+    tool = HostedTool(new_app(), lambda: None, "reversible", undo, {})
+    with pytest.raises(TypeError, match="or its undo returned"):
+        tool.serve(pb.Invocation(undo=True, arguments_json="{}", result_json="null"))
+
+
+def test_an_object_can_be_an_async_undo():
+    class Release(list):
+        async def __call__(self, result):
+            self.append(result)
+
+    release = Release([0])
+    tool = HostedTool(new_app(), lambda: 1, "reversible", release, {})
+    asyncio.run(tool.serve_async(pb.Invocation(undo=True, arguments_json="{}", result_json="1")))
+    assert release == [0, 1]

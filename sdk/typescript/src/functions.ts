@@ -130,7 +130,8 @@ export function addFunction(app: App, tier: Tier, name: string, schema: Schema<a
       return resultOf(tier, finished(await fn(input), tool));
     }
     if (!invocation.resultJson) throw new Refused(`the undo of ${tool} needs the call's result, which was lost`);
-    finished(await options.undo!(decodeReturned(invocation.resultJson), input), `the undo of ${tool}`);
+    const undone = finished(await options.undo!(decodeReturned(invocation.resultJson), input), `the undo of ${tool}`);
+    if (Array.isArray(undone)) await Promise.all(undone); // as from seats.map(release), any of which may yet fail
     return "null";
   };
   app.declare({ kind: { case: "tool", value: { name, version, description, tier: options.decides ? "deciding" : tier, schemaJson, ...termsOf(options) } } }, tool, serve);

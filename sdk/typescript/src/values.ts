@@ -94,6 +94,6 @@ export function refuseGenerator(fn: unknown, what: string): void {
 
 /** Is refuseGenerator for what a function has returned. */
 export function finished<T>(value: T, what: string): T {
-  if (/Generator/.test(Object.prototype.toString.call(value))) throw new TypeError(`${what} returned a generator, whose code has not run`);
+  if (/Generator|Iterator Helper/.test(Object.prototype.toString.call(value))) throw new TypeError(`${what} returned a generator, whose code has not run`);
   return value;
 }

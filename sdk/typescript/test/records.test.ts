@@ -44,6 +44,9 @@ for (const [name, [schema]] of Object.entries(dependOnToday)) {
 }
 const Late = z.object({ day: z.string().transform((name) => name.length).default(() => today.length) });
 app.reversible("late", Late, () => {}, { undo: () => {}, dedupe: "key", resources: [] });
+let releases = 0;
+const release = async () => (++releases === 1 ? Promise.reject(new Error("it is busy")) : undone.emit("seat"));
+const seats = app.reversible("seats", z.array(z.string()), () => {}, { undo: (_, all) => all.map(release), dedupe: "key", resources: [] });
 const runs: string[] = [];
 const runTwice = (input: { day: string }) => {
   today = "Tuesday";
@@ -239,6 +242,12 @@ test("a generator is not taken for a function", async () => {
   assert.throws(() => new App().transactional("lazy", z.void(), lazy), /is a generator/);
   assert.throws(() => new App().reversible("lazy", z.object({}), () => null, { undo: lazy, dedupe: "key", resources: [] }), /is a generator/);
   await assert.rejects(app.run(app.transactional("wrapped", z.void(), () => lazy())), /returned a generator/);
+});
+
+test("an undo that returns a list of promises is done only when they all are", async () => {
+  const released = once(undone, "seat");
+  await assert.rejects(app.run(() => seats(["1a"]).then(() => Promise.reject(new RangeError()))), RangeError);
+  await released;
 });
 
 test("errors say what to do", async () => {

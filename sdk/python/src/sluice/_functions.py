@@ -1,5 +1,6 @@
 """The decorators that make tools of functions."""
 
+import contextlib
 import functools
 import inspect
 from collections.abc import Callable, Sequence
@@ -138,6 +139,8 @@ class HostedTool:
     ):
         if inspect.isgeneratorfunction(function) or inspect.isasyncgenfunction(function):
             raise TypeError(f"{function.__name__} is a generator, but a tool has one result")
+        if undo is not None and inspect.iscoroutinefunction(call := type(undo).__call__):
+            undo = functools.partial(call, undo)
         self._app, self._function, self._undo, self._repeat = app, function, undo, o.get("repeat", False)
         self._signature = Signature(function)
         self.declaration = pb.ToolDeclaration(
@@ -258,9 +261,10 @@ class HostedTool:
                 )
 
     def _result_of(self, invocation: pb.Invocation, value: Any) -> str:
-        if inspect.isawaitable(value):  # so its work has not been done
+        parts = value if invocation.undo and isinstance(value, list | tuple) else [value]
+        if any(map(inspect.iscoroutine, parts)) or inspect.isawaitable(value):  # so its work has not been done
             raise TypeError(f"{self.name} or its undo returned something to await: define it with async def")
-        if inspect.isgenerator(value) or inspect.isasyncgen(value):
+        if _is_lazy(value):
             raise TypeError(f"{self.name} or its undo returned a generator, whose code has not run")
         if invocation.undo:
             return "null"
@@ -271,6 +275,13 @@ class HostedTool:
         except Exception as error:
             for_the_undo = self._signature.result.dump_for_an_undo(value) if self._undo else ""
             raise ResultLost(f"its result is not JSON: {error}", for_the_undo) from error
+
+
+def _is_lazy(value: Any) -> bool:
+    """Not every iterator is: a database's cursor has done its work. `contextmanager` keeps its generator as `gen`."""
+    if isinstance(value, contextlib.ContextDecorator | contextlib.AsyncContextDecorator):
+        value = getattr(value, "gen", None)
+    return inspect.isgenerator(value) or inspect.isasyncgen(value) or isinstance(value, map | filter)
 
 
 def _check(options: Any, allowed: type) -> None:
