@@ -62,7 +62,7 @@ const FirstSeedWithHomes = 1_000_000_000_000
 // FirstSeedWithFunctions is likewise the first that may have what a user's own functions bring, such as queued reads.
 const FirstSeedWithFunctions = 2_000_000_000_000
 
-// FreshSeed draws a seed that may have anything that the simulator can do.
+// FreshSeed draws a seed that may have anything that the simulator can do, except holds that expire.
 func FreshSeed() uint64 {
 	switch rand.IntN(5) {
 	case 0:
