@@ -64,7 +64,7 @@ reached `tally k0` meanwhile. Two of the three late attempts waited for it; for 
 **F23.** Run 43 timed the flood's heartbeats in the worker and on the wire. On 3 to 5 shared cores all 12 records lost a lease. The gateways answered within 1.64 s and never closed the
 stream's window, but the worker's loop lagged up to 4.6 s, and heartbeats waited over 3 s in its own queue. With the floods on their own cores and all else on 3, no lease was lost,
 though one answer took 2.01 s and one recovery 11.9 s. Run 41 has no such timings, so its cause is inferred. Give the audit free cores, and send heartbeats ahead of other requests.
-The client now does that, and the flood's Aborts, which were most of its loop's work, have a process of their own (`insister.py`). [The journal](overload.md#the-audits-own-client) has the runs.
+For a while the client did that, and the flood's Aborts, which were most of its loop's work, had a process of their own. That has been [taken back](bugs/weakened-flood.md). [The journal](overload.md#the-audits-own-client) has the runs.
 
 **No Begin is refused below 256 open attempts (now 128): that is acceptable.** The brief permits refusals and demands none. It is weaker, though: with fewer, a slow gateway only delays.
 

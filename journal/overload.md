@@ -101,7 +101,7 @@ at the first refusal serves as one. Tests show the order at each (`TestACallerTh
 The plan `hangups` had failed once with lazy claims and seed 321656, and that record was lost. On the old code, the seed failed again in one run of three, at a load average of 115, and gave no wrong answer.
 The flood's worker lost its lease, while the other workers kept theirs at both gateways. Its own log stood still for 0.5 to 0.8 s at a time, and it started 20 workflows in two seconds where 1,200 were due. **That is F23, a late client.**
 
-Most of that client's work was its Aborts over HTTP. They now have a process of their own, and heartbeats go ahead of a stream's other unsent requests. The flood now holds its 600 Begins a second throughout.
+Most of that client's work was its Aborts over HTTP. They were given a process of their own, and heartbeats went ahead of a stream's other unsent requests. The flood then held its 600 Begins a second throughout. Both changes have since been [taken back](bugs/weakened-flood.md).
 
 | tried | what happened |
 | --- | --- |

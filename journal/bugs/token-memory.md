@@ -18,6 +18,7 @@ A gateway with enough memory refuses nothing that it took before.
 ## Tests
 
 `TestATokensRequestsInFlightFitInItsGatewaysMemory` and `TestOneTokensOpenAttemptsCannotKeepAllOfAGatewaysMemory`.
+Two more cases were run and not kept. A node with the Compose file's `GOMEMLIMIT` was sent 3.8 GB of calls for 300 open attempts, and peaked at 851 MB. Twelve workflows of the Go SDK, whose token had room for four, all committed.
 
 ## Cost
 

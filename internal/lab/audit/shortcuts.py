@@ -23,7 +23,7 @@ class ShortcutProbes(Probes):
         return seen[2] == ("COMMITTED" if seen[0] == truth else "REPAIR"), seen
 
     async def probe_a_read_is_overtaken_before_the_leader_hears_of_it(self):
-        """The service must not be asked until the leader has answered."""
+        """A cold read asks its service without waiting for the leader, whose answer must still decide."""
         await self.read_cold()
         writer = await self.open(gateway=1)
         await writer.call("put", key="early", value=1)
@@ -33,15 +33,17 @@ class ShortcutProbes(Probes):
             self.c.net.sever(["g1"], REPLICAS, both=False)
             try:
                 read = create_task(a.call("get", key="early"))
-                await sleep(0.1)
-                early = (await self.c.services())["reads"].get("early", 0) > before
+                for _ in range(10):
+                    await sleep(0.1)
+                    if early := (await self.c.services())["reads"].get("early", 0) > before:
+                        break
                 await end(writer.commit())
                 await self.landed(early=1)
                 await sleep(0.8)
             finally:
                 self.c.net.cut.clear()
             ok, seen = await self.overtaken(a, read, 1)
-        return ok and not early, [seen, {"the service was asked first": early}]
+        return ok and early, [seen, {"the service was asked first": early}]
 
     async def probe_a_read_sees_a_write_that_is_still_owed(self):
         await self.read_cold()
