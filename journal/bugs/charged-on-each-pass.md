@@ -21,7 +21,7 @@ The rest still abort each time, with the growing pause:
 
 ## Tests
 
-`TestASubmissionDoesNotChargeOnEachPassOfAnOutage` in `internal/node`, `TestAnAttemptThatMeetsAnOutageKeepsItsCallsFromTheThirdTime` and `TestAnAttemptWithAScopeIsNotKeptOverAnOutage` in `internal/txn`,
+`TestASubmissionDoesNotChargeOnEachPassOfAnOutage` in `internal/node` and its counterparts in Python and TypeScript, `TestAnAttemptThatMeetsAnOutageKeepsItsCallsFromTheThirdTime` and `TestAnAttemptWithAScopeIsNotKeptOverAnOutage` in `internal/txn`,
 and the script `submission_keeps_its_calls_over_an_outage`. The simulator's gateway now passes a submitted workflow's abort to its attempt, as the real one does.
 
 ## Cost

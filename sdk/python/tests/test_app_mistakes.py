@@ -344,6 +344,29 @@ def test_a_workflow_whose_question_is_new_each_time_is_parked():
         assert "changed after each of 8 answers" in handle.status(MAX_WAIT_SECONDS).reason
 
 
+def test_a_workflow_does_not_charge_on_each_pass_of_an_outage():
+    name, worker, charges, refunds, tries = "w" + uuid.uuid4().hex, make_app(), [], [], []
+
+    @worker.reversible(name=name + "charge", undo=lambda _: refunds.append(1), dedupe="key", resources=[])
+    def charge() -> None:
+        charges.append(1)
+
+    @worker.read(name=name + "track")
+    def track() -> None:
+        if len(tries) < 7:
+            raise ConnectionError("the tracker is down")
+
+    @worker.workflow(name=name)
+    def ship() -> None:
+        tries.append(1)
+        charge()
+        track()
+
+    with worker:
+        ship.start().result(MAX_WAIT_SECONDS)
+    assert (len(charges), len(refunds)) == (3, 2)
+
+
 def test_an_index_on_a_list_is_refused():
     @dataclass
     class Post:

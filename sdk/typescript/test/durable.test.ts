@@ -51,6 +51,20 @@ test("a workflow whose question is new each time is parked", async (t) => {
   assert.match((await handle.status(maxWaitMs)).reason, /changed after each of 8 answers/);
 });
 
+test("a workflow does not charge on each pass of an outage", async (t) => {
+  const [app, count] = [makeApp(), { charges: 0, refunds: 0, tries: 0 }];
+  t.after(() => app.stop());
+  const charge = app.reversible(unique(), z.object({}), () => ++count.charges, { undo: () => void count.refunds++, dedupe: "key", resources: [] });
+  const track = app.read(unique(), z.object({}), () => (count.tries < 7 ? Promise.reject(new Error("the tracker is down")) : null));
+  const ship = app.workflow(unique(), z.void(), async () => {
+    count.tries++;
+    await charge({});
+    await track({});
+  });
+  await (await ship.start()).result();
+  assert.ok(count.charges <= 4 && count.refunds === count.charges - 1, JSON.stringify(count)); // a busy machine may cost it a lease
+});
+
 test("a child starts after its parent, which cannot wait for it", async (t) => {
   const app = makeApp();
   t.after(() => app.stop());
