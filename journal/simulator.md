@@ -214,3 +214,10 @@ We first took the nine for the known lateness of expiring approvals. That guess 
 
 Of the seeds from 4097819511848 on, five failed. Four were repaired in vain, and one did not settle. None lost data or gave a wrong answer.
 Their causes were [repairs-wrongly-counted](bugs/repairs-wrongly-counted.md), [refresh-falls-behind](bugs/refresh-falls-behind.md) and [refusal-asks-again](bugs/refusal-asks-again.md).
+
+## 47,500 fresh seeds after those fixes to repairs
+
+They were run on four successive builds, and 14,800 of them were from 4·10^12 on. None was repaired in vain, and two failed.
+Seed 4551643131188 found that [changes of configuration crowded out heartbeats](bugs/configurations-crowd-out-heartbeats.md).
+Seed 4551643131637 did not settle, because its workflow needs [approval on a busy record](bugs/approved-on-a-busy-record.md).
+The plans of the four seeds that had been repaired in vain were also played with 60 other dice each, and all passed.
