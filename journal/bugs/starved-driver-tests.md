@@ -20,6 +20,9 @@ Seven copies at once showed four more assumptions. `deadlock` had to see its int
 `readLocks` could look between an intent's first attempt and its long one, and now waits for the long one. `lockedRow` allows one more wait for each second that its batch takes,
 since the driver forgets a lock that nobody meets for that long. `slowIntents` allows for a first attempt that runs out of time before its statement, and still demands that the waiting intents are not tried.
 
+The `slowStream` of `TestPostgreSQL` also counted the slow workflows that were applied while the clients were still starting, and after the quick one had been applied. It keeps its limit, and counts only from the quick one's seal, or just before, until it is applied.
+A lane that took over 3 s to get going also had the quick one refused as `OVERLOADED`, as documented, so that test now has a longer `repair_queue`.
+
 ## Tests
 
 The package was run under `-race` with four and with seven copies at once on three cores.

@@ -215,27 +215,34 @@ func lostSessions(s *shop) {
 }
 
 // The slow workflows need 6 s of the lane in all. Most of them must be passed by one that comes after them.
+// No workflow seals until all have made their calls, and only the naps before the quick one is applied count, however slow the clients are.
 func slowStream(s *shop) {
 	s.db.Run(s, "CREATE SEQUENCE naps")
-	s.config += "\n[tools.nap]\nservice = 's'\nrequest.sql = \"SELECT nextval('naps'), pg_sleep(0.2)\""
-	c := s.start()
+	s.config += "\n[tools.nap]\nservice = 's'\nrequest.sql = " +
+		`"SELECT CASE WHEN qty = 100 THEN nextval('naps') END, pg_sleep(0.2) FROM stock WHERE sku = 1"`
+	c := startCluster(s.T, s.config, "repair_queue = '1m'") // a lane that is slow to connect would have the quick one refused as new work
 	ctx, cancel := context.WithCancel(s.Context())
 	var workers, called sync.WaitGroup
 	defer workers.Wait()
 	defer cancel()
+	called.Add(31)
+	quickCalled := sync.OnceFunc(called.Done)
+	defer quickCalled()
 	for i := range 30 {
-		called.Add(1)
 		done := sync.OnceFunc(called.Done)
 		workers.Go(func() {
 			defer done()
 			_, _ = client.Run(ctx, c.Client, client.Workflow{ID: fmt.Sprint("slow", i)}, func(ctx context.Context, tx *client.Tx) (any, error) {
+				defer called.Wait()
 				defer done()
 				return client.Call[any](ctx, tx, "nap", client.Args{})
 			})
 		})
 	}
-	called.Wait()
-	s.db.Run(s, "DO $$ BEGIN WHILE (SELECT last_value FROM naps) < 2 LOOP PERFORM pg_sleep(0.01); END LOOP; END $$")
-	c.commit(on("take", 1))
+	must(s.T, c.run([]call{on("take", 1)}, func() error {
+		quickCalled()
+		_, err := s.db.Exec(ctx, "DO $$ BEGIN WHILE (SELECT last_value FROM naps) < 2 LOOP PERFORM pg_sleep(0.01); END LOOP; END $$")
+		return err
+	}))
 	s.want("SELECT last_value < 25 FROM naps", "t")
 }
