@@ -1,0 +1,22 @@
+# Tests that failed now and then
+
+CI runs every package at once under the race detector. To find what that can break, test binaries were run again and again, five at a time on six cores.
+That leaves each a quarter or less of what it has in CI. A failure that was a bug of the system has its own file in [bugs](bugs/).
+
+## Tests that were wrong
+
+| test | cause | change |
+| --- | --- | --- |
+| `TestAProxys503IsNoProofForAServiceWithoutKeys`, and others in `internal/lab/stub` | The services had the benchmark's time-out, which came to 501 ms. A busy machine outlasted it, and the call was rightly parked for that and not for the 503 | The time-out is a minute. Tests that wait for it to pass ask for the old one with `briefTimeout` |
+| `TestLargeQuotedResultsDoNotStopAGateway` | Under the race detector its 140 MB take 32 s of one core, and one wait of a minute covered half of them | It waits for each booking in turn. A gateway that stops still fails it |
+| `TestDeclaredFunctionsAreBoundedAndCanBeForgottenTogether` | Its worker was a bare stream with no heartbeats, whose offers lapse after a second | The function that must stay is offered by a real worker |
+| `TestARepairDoesNotUndoACallBeneathOneThatIsInFlight` | A sleep of 50 ms was all that ordered two calls. This was found by reading | It checks both calls' answers, and takes either serial order |
+| The scripts in `internal/lab/repro` | They asked the kernel for a port and gave it back, so another socket, or their own next request, could get it. This was found by reading | `ports.py` reserves a port as the Go tests do |
+
+## Tests that need their share of a machine
+
+These failed only with about one core for the whole package. They are fault tests, so their limits are unchanged.
+
+- The tests of homes in `internal/node` run up to twelve replicas each. Under the race detector such a test takes about half a core,
+  and with less its groups keep no leader. Six of them pass together on three cores.
+- `TestTypeScriptVercelAI/kills` saw a request to the model that it did not expect. Its worker's lease is 3 s, and a lost lease would explain that. The cause was not established.
