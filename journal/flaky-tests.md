@@ -19,4 +19,7 @@ These failed only with about one core for the whole package. They are fault test
 
 - The tests of homes in `internal/node` run up to twelve replicas each. Under the race detector such a test takes about half a core,
   and with less its groups keep no leader. Six of them pass together on three cores.
+- `TestHostileCollectingManyResultsWhileTheLeaderFailsDoesNotWedgeAGateway` has its 4,000 results within about 10 s on a few cores. With one core for three nodes and the worker,
+  it has about half of them after 45 s. The worker then changes its gateway every 3 s and asks again for all that it lacks, so most of the nodes' work is wasted.
+  Results keep coming and the lease is kept, but this waste is a weakness of the system, and it has not been removed.
 - `TestTypeScriptVercelAI/kills` saw a request to the model that it did not expect. Its worker's lease is 3 s, and a lost lease would explain that. The cause was not established.
