@@ -1,7 +1,7 @@
 # Tests that failed now and then
 
 CI runs every package at once under the race detector. To find what that can break, test binaries were run again and again, five at a time on six cores.
-That leaves each a quarter or less of what it has in CI. A failure that was a bug of the system has its own file in [bugs](bugs/).
+That leaves each a quarter or less of what it has in CI. The failure that was a bug of the system has its own file: [refusal-taken-for-unknown-call](bugs/refusal-taken-for-unknown-call.md).
 
 ## Tests that were wrong
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"strings"
 	"testing"
 
 	"sluice/api"
@@ -69,6 +70,29 @@ func TestNoUndoPassesACallThatALostGatewayHasUnderWay(t *testing.T) {
 			line.result()
 			r.want("the commit", a.commit(), "COMMITTED")
 			r.want("the requests after it", r.requests[2:], []string{"undo add_line x 2", "undo add_line x 1", "add_line x 3"})
+		})
+	}
+}
+
+// The gateway has heard the refusal, but its report is lost, as in a change of leader. The attempt was begun only once.
+func TestARefusedDebitWhoseReportIsLostIsNoUnknownCall(t *testing.T) {
+	for decline, want := range map[string]string{"": "COMMITTED", "too little is left": "ABORTED REQUESTED"} {
+		onRigWith(t, strings.Replace(companyConfig, "account = true", "account = true, sole_writer = true", 1), func(r *rig) {
+			r.move("ann", 20)
+			a, rival := r.begin("a"), r.begin("rival")
+			rival.call("charge", "ann", 13)
+			release := r.holdBack("charge ann 11")
+			charge := a.startCall("charge", "ann", 11)
+			r.want("the charge waits", charge.waits(), true)
+			r.want("the rival", rival.commit(), "COMMITTED")
+			r.losesReports.Store(true)
+			release()
+			r.want("the charge", charge.result(), "REFUSED")
+			end := a.startEnd(&api.CommitRequest{Decline: decline})
+			end.waits()
+			r.losesReports.Store(false)
+			r.want("the end", end.result(), want)
+			r.want("the balance", r.balances["ann"], 7)
 		})
 	}
 }

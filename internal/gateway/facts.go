@@ -279,6 +279,7 @@ func (t *Attempt) logCallAs(ctx context.Context, c *Call, name callName) error {
 	}
 	t.pendingCalls.remove(func(old *wire.PendingCall) bool { return bytes.Equal(old.Name, p.Name) })
 	if p.Account && doubtful(c, made) && forWantOfFunds(c.Op, made.Result) {
+		t.pendingCalls.doubted = append(t.pendingCalls.doubted, made.Effect)
 		return t.loadBalance(ctx, c) // the refusal may be due to debits that will never commit
 	}
 	t.pendingCalls.add(made)

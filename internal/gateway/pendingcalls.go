@@ -12,6 +12,9 @@ import (
 type pendingCalls struct {
 	list   []*wire.PendingCall // oldest first
 	byName map[callName]*wire.PendingCall
+	// doubted is the debits that were refused and are not in list, since the balance was loaded instead.
+	// The log may not have their results yet, so a seal must say that its gateway has heard of them.
+	doubted []uint64
 }
 
 func (ps *pendingCalls) add(made ...*wire.PendingCall) {
@@ -129,6 +132,7 @@ func (t *Attempt) listDropped(seal *wire.Seal) {
 	if seal.ListsDropped = t.gateway.atLevel(3); !seal.ListsDropped {
 		return
 	}
+	seal.Dropped = append(seal.Dropped, t.pendingCalls.doubted...)
 	for _, p := range t.pendingCalls.list {
 		if !slices.Contains(seal.PendingCalls, p.Effect) && !slices.Contains(seal.Refusals, p.Effect) {
 			seal.Dropped = append(seal.Dropped, p.Effect)
