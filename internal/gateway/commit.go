@@ -222,9 +222,6 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 				return err
 			}
 		}
-		if err := t.undoBeforeRepair(ctx, seal); err != nil {
-			return err
-		}
 		if reply.Stale.Yes != 0 {
 			t.approved = seal.Ask.GetDigest()
 		}
@@ -244,6 +241,9 @@ func (t *Attempt) review(ctx context.Context) (repair *api.Repair, err error) {
 	for fetches := -1; fetches != t.fetches; {
 		fetches = t.fetches
 		if repair, err = t.answerAgain(ctx, told); err != nil {
+			return nil, err
+		}
+		if err := t.undoBeforeRepair(ctx, repair.Changes); err != nil {
 			return nil, err
 		}
 	}

@@ -1,11 +1,11 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"slices"
 
+	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/record"
 )
@@ -17,20 +17,22 @@ import (
 //
 // So when that has happened once, the run's calls are undone before its repair, and the balances are read after that.
 
-// undoBeforeRepair takes a stale seal, once the attempt has the fresh balances.
-func (t *Attempt) undoBeforeRepair(ctx context.Context, seal *wire.Seal) error {
-	if !t.gateway.atLevel(3) || !slices.ContainsFunc(seal.Records, t.mayBeStaleByOwnFee) {
+// undoBeforeRepair follows a pass of the review, and has it make another. No seal need have shown the new balance,
+// since a refused entry has it loaded too.
+func (t *Attempt) undoBeforeRepair(ctx context.Context, changes []*api.Change) error {
+	byOwnFee := func(change *api.Change) bool { return t.mayBeStaleByOwnFee(t.calls[change.Index]) }
+	if t.remaking || !t.futileRepairs.lostFees || !slices.ContainsFunc(changes, byOwnFee) {
 		return nil
 	}
 	err := t.withdraw(ctx, nil, func(*wire.PendingCall) bool { return true })
 	maps.DeleteFunc(t.bases, func(resource string, _ *base) bool { return slices.Contains(t.undoneAccounts, resource) })
-	t.undoneAccounts, t.futileRepairs.lostFees = nil, true
+	t.undoneAccounts = nil
+	t.fetches++
 	return err
 }
 
-func (t *Attempt) mayBeStaleByOwnFee(a *wire.Access) bool {
-	fresh := t.bases[a.Base.Resource]
-	return t.mayHaveLostAFee(a.Base.Resource) && record.Exact(a.Ops) && fresh != nil && !bytes.Equal(fresh.Value, a.Base.Value)
+func (t *Attempt) mayBeStaleByOwnFee(c *Call) bool {
+	return c.invalid == nil && c.Op != nil && t.mayHaveLostAFee(c.Resources[0]) && record.Exact(t.opsOn(c.Resources[0])) && t.gateway.atLevel(3)
 }
 
 func (t *Attempt) mayHaveLostAFee(account string) bool {

@@ -12,6 +12,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/gateway/driver"
+	"sluice/internal/lab/knownbug"
 )
 
 // journaling is a service at which no two answers are the same: a call gets a new id, and a read shows how many
@@ -206,6 +207,49 @@ func TestADeclineEndsThoughEachUndoKeepsAFee(t *testing.T) {
 				end = a.decline()
 			}
 			r.want("the end", end, story.want)
+		})
+	}
+}
+
+// The refused debit has the balance loaded, so it is the review that finds the fee, and no seal is ever stale.
+func TestARepairEndsThoughARefusalShowsTheFeeBeforeAnySeal(t *testing.T) {
+	onRigWith(t, strings.Replace(companyConfig, "fee = 0", "fee = 1", 1), func(r *rig) {
+		r.fee, r.dailyLimit = 1, 500
+		r.move("ann", 10000)
+		a, end := r.begin("a"), "REPAIR"
+		for end == "REPAIR" && a.run < 20 {
+			a.call("get", "price", 0)
+			a.call("balance", "ann", 0)
+			a.callFresh("charge", "ann", 5)
+			a.callFresh("charge", "ann", 600)
+			if a.run == 1 {
+				r.committed("rival", "put", "price", 20)
+			}
+			end = a.commit()
+		}
+		r.want("the end", fmt.Sprint(end, " in run ", a.run), "COMMITTED in run 3")
+	})
+}
+
+// Nobody else is at work. But to ask the read again, the gateway must undo the call that follows it, which changes an answer.
+func TestADeclineIsValidatedThoughItsOwnUndosChangeItsAnswers(t *testing.T) {
+	if knownbug.Open(t, "decline-sees-its-own-undos") {
+		return
+	}
+	for name, script := range map[string][]scriptedCall{
+		"a read that counts them": {{"statement", "ann", "constant"}, {"charge", "bob", "fresh"}, {"swap", "ann", "fresh"}},
+		"a fee that is kept":      {{"balance", "ann", "constant"}, {"entries", "ann", "constant"}, {"charge", "ann", "quoted"}},
+	} {
+		onRigWith(t, strings.Replace(companyConfig, "fee = 0", "fee = 1", 1)+journalingTools, func(r *rig) {
+			r.gateway.Relay.Reconfigure(r.gateway.Catalog(), map[string]driver.Driver{"company": journaling{r.company}})
+			r.fee = 1
+			r.move("ann", 100)
+			p, end := &replayer{agent: r.begin("a")}, "REPAIR"
+			for end == "REPAIR" {
+				p.play(script)
+				end = p.end(true)
+			}
+			r.want(name, end, "ABORTED REQUESTED")
 		})
 	}
 }

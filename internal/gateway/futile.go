@@ -55,6 +55,7 @@ func (t *Attempt) noteChange(c *Call, answer *api.Answer) {
 		return
 	}
 	f := &t.futileRepairs
+	f.lostFees = f.lostFees || t.mayBeStaleByOwnFee(c)
 	if c.Search != nil || c.Op != nil && !(f.lostFees && c.Tool.Records.Account) {
 		f.disturbed = true
 	}

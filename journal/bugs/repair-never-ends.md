@@ -31,6 +31,6 @@ A repair that differs from its last run pays a round trip to the gateway for eac
 We ran 20,000 random functions of up to 11 calls against a real gateway and log, each with one stale read, and with a client that follows the rules of `Repair`.
 They had fresh ids, ids that a service had returned, holds, and reads that show undone calls. All 15,000 that commit did so by their fourth run. `TestFunctionsWithFreshIDsEndSoonAfterOneStaleRead` keeps 300.
 Every decline ended by its tenth run. But one whose read counts the attempt's own undone calls never gets the same answer twice, and so ends with `OVERLOADED`, as one that reads the time does.
-So does one whose balance falls by a fee each time that its entry is undone for a read of that account.
+So does one whose balance falls by a fee each time that its entry is undone for a read of that account. Both are [still open](decline-sees-its-own-undos.md).
 
 With a ledger that keeps its fees, [some repairs did not end](repair-pays-its-own-fee.md). The bound had two more holes, both [now closed](repairs-wrongly-counted.md): it counted some repairs that others had caused, and it missed a loop in which a read showed the attempt's own undone hold.

@@ -12,12 +12,15 @@ The [bound on repairs](repair-never-ends.md) took the new balance for another's 
 
 ## Fix
 
-If a seal comes back with another balance, and the attempt has undone an entry with a fee on that account, the gateway undoes all of the attempt's calls before it sends the repair (`gateway/fee.go`).
+If the review finds another balance, and the attempt has undone an entry with a fee on that account, the gateway undoes all of the attempt's calls before it sends the repair (`gateway/fee.go`).
 The next run reads the balance after those undos, and has nothing to replace. Such a repair counts towards the bound. It applies from level 3.
+
+The first fix looked only at seals that came back stale. A reviewer's random functions found the hole: a debit that is refused has the balance loaded, so the review finds the fee before any seal is sent.
+Four of 12,000 functions were still being repaired after 40 runs. Now all of them end. Some declines end with `OVERLOADED`, which is [decline-sees-its-own-undos](decline-sees-its-own-undos.md).
 
 ## Tests
 
-`TestARepairEndsThoughEachUndoKeepsAFeeAndTheRunReadsTheBalance`, `TestADeclineEndsThoughEachUndoKeepsAFee` and `TestFunctionsWithFreshIDsEndSoonAfterOneStaleRead` in `internal/gateway`.
+`TestARepairEndsThoughEachUndoKeepsAFeeAndTheRunReadsTheBalance`, `TestARepairEndsThoughARefusalShowsTheFeeBeforeAnySeal`, `TestADeclineEndsThoughEachUndoKeepsAFee` and `TestFunctionsWithFreshIDsEndSoonAfterOneStaleRead` in `internal/gateway`.
 
 ## Cost
 
