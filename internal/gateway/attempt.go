@@ -51,6 +51,7 @@ type Attempt struct {
 	seals           uint32
 	verdicts        verdicts
 	rechecks        rechecks
+	balancesFirst   bool // another program's entry has spoilt a decline whose decider went first
 	lostRace        lostRace
 	sealed          bool
 	submissions     []*wire.Submit // those of the run that is being committed

@@ -123,7 +123,7 @@ func (t *Attempt) addRehearsal(seal *wire.Seal) []*Call {
 // A decider goes before those services, so that its records are not claimed while they answer: see txn/decline.go.
 func (t *Attempt) submitWithBalances(ctx context.Context, seal *wire.Seal) (*wire.Reply, error) {
 	accounts := t.balancesToConfirm(seal)
-	if len(accounts) > 0 && seal.Decider != nil && !seal.WantsClaims && t.gateway.atLevel(3) {
+	if len(accounts) > 0 && seal.Decider != nil && !seal.WantsClaims && !t.balancesFirst && t.gateway.atLevel(3) {
 		seal.BeforeBalances = true
 		reply, err := t.submit(ctx, seal)
 		if err != nil || !reply.Stale.GetOnlyBalancesLeft() {
@@ -131,14 +131,16 @@ func (t *Attempt) submitWithBalances(ctx context.Context, seal *wire.Seal) (*wir
 		}
 		t.seals++
 		seal = seal.OnlyAccounts()
-		seal.Number = t.seals
+		seal.Number, seal.ValidAt = t.seals, reply.Stale.ValidAt
 	}
 	for _, c := range accounts {
 		if _, err := t.readBalance(ctx, c, true); err != nil {
 			return nil, err
 		}
 	}
-	return t.submit(ctx, seal)
+	reply, err := t.submit(ctx, seal)
+	t.balancesFirst = t.balancesFirst || reply.GetStale().GetBalancesMoved()
+	return reply, err
 }
 
 // balancesToConfirm returns a call on each account about which the service must be asked again.

@@ -23,6 +23,10 @@ import (
 
 // decline aborts an attempt whose declining run is valid, and otherwise sends it back for repair.
 func (m *Machine) decline(t *attempts.Attempt, seal *wire.Seal) (*wire.Reply, *claims.Blocker) {
+	if m.balancesMoved(seal) {
+		t.NextSeal = seal.Number + 1
+		return &wire.Reply{Stale: &wire.Stale{BalancesMoved: true}, ConfigurationVersion: m.configurationVersion()}, nil
+	}
 	if !sawOnlyItsSnapshot(t, seal) && !m.heldAtLastBalance(t, seal) {
 		if o := m.unsettled(t, seal); o != nil {
 			return nil, o
@@ -46,7 +50,7 @@ func (m *Machine) claimForRecheck(t *attempts.Attempt, seal *wire.Seal) *wire.Re
 }
 
 // askForBalances answers a decline that its decider has found valid, and whose gateway has yet to confirm its balances.
-// The gateway then seals the accounts alone. Every answer is confirmed after the last one was given, so all held at that moment.
+// The gateway then seals the accounts alone. If no entry from outside has shown by then, the log knew the balances when the decider answered.
 //
 // The attempt keeps only its claims on accounts. If the balances were confirmed first, a repair would have to keep
 // a busy record for as long as their service takes, and a few declines in a hundred would make a queue of seconds on it.
@@ -58,7 +62,17 @@ func (m *Machine) askForBalances(t *attempts.Attempt, seal *wire.Seal) {
 	}
 	t.NextSeal, t.ActiveUs = seal.Number+1, m.log.ClockUs
 	m.takeSnapshot(t) // an earlier one is older than what the decider has confirmed
-	m.endWaits(t, &wire.Reply{Stale: &wire.Stale{OnlyBalancesLeft: true}, ConfigurationVersion: m.configurationVersion()})
+	m.endWaits(t, &wire.Reply{Stale: &wire.Stale{OnlyBalancesLeft: true, ValidAt: seal.ValidAt}, ConfigurationVersion: m.configurationVersion()})
+}
+
+// balancesMoved reports whether the second seal of a decline comes too late to say what the balances were at the first.
+// Its gateway then starts again, with the balances first. To compare the balances would not do:
+//
+//	the run reads 10. Another program pays 100 in, and marks an invoice as paid     the run reads that, and the decider confirms it
+//	the invoice is opened again, and a workflow spends the 100                      the service says 10, as if "paid, and only 10" had been true
+func (m *Machine) balancesMoved(seal *wire.Seal) bool {
+	moved := func(a *wire.Access) bool { return m.accounts.MovedSince(a.GetBase().GetResource(), seal.ValidAt) }
+	return seal.ValidAt != 0 && m.log.Level() >= 3 && slices.ContainsFunc(seal.Records, moved)
 }
 
 func (m *Machine) acceptDecline(t *attempts.Attempt, seal *wire.Seal) {

@@ -26,6 +26,9 @@ func (m *Machine) intend(t *attempts.Attempt, gateway uint64, seal *wire.Seal) *
 		}
 	}
 	m.intents.Start(t)
+	if seal.BeforeBalances && m.log.Level() >= 3 {
+		seal.ValidAt = m.log.Next()
+	}
 	switch seal.Decider.Kind {
 	case wire.Decider_STORE:
 		e := m.intents.Effect(t)

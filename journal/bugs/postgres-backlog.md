@@ -15,7 +15,7 @@ It has also charged an account, so since db10f78 its gateway asked the ledger ag
 ## Fix
 
 From protocol level 3 the decider checks a decline first. If it finds the run valid, the log drops the attempt's claims on everything but its accounts. The gateway then asks the ledgers, and seals the accounts alone.
-Every answer is still confirmed after the last one was given, so all were true at that moment. See `txn/decline.go`.
+If another program's entry shows between the two seals, [the ledgers go first after all](decline-between-two-seals.md). See `txn/decline.go`.
 
 ### An earlier attempt
 

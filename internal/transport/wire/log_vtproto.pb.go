@@ -3569,6 +3569,15 @@ func (m *Seal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ValidAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValidAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb5
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.BeforeBalances {
 		i--
 		if m.BeforeBalances {
@@ -4405,6 +4414,29 @@ func (m *Stale) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BalancesMoved {
+		i--
+		if m.BalancesMoved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb5
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.ValidAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValidAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb5
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.OnlyBalancesLeft {
 		i--
@@ -10158,6 +10190,9 @@ func (m *Seal) SizeVT() (n int) {
 	if m.BeforeBalances {
 		n += 4
 	}
+	if m.ValidAt != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.ValidAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10414,6 +10449,12 @@ func (m *Stale) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.OnlyBalancesLeft {
+		n += 4
+	}
+	if m.ValidAt != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.ValidAt))
+	}
+	if m.BalancesMoved {
 		n += 4
 	}
 	n += len(m.unknownFields)
@@ -20444,6 +20485,25 @@ func (m *Seal) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BeforeBalances = bool(v != 0)
+		case 2901:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValidAt", wireType)
+			}
+			m.ValidAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValidAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22175,6 +22235,45 @@ func (m *Stale) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyBalancesLeft = bool(v != 0)
+		case 2901:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValidAt", wireType)
+			}
+			m.ValidAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValidAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2902:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BalancesMoved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BalancesMoved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

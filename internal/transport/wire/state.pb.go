@@ -2653,6 +2653,7 @@ type BalanceTracker struct {
 	AnsweredAt        uint64                 `protobuf:"varint,8,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`       // the last answer, whatever its version
 	VersionAt         uint64                 `protobuf:"varint,220,opt,name=version_at,json=versionAt,proto3" json:"version_at,omitempty"`        // when the newest answer was logged
 	FellAt            uint64                 `protobuf:"varint,221,opt,name=fell_at,json=fellAt,proto3" json:"fell_at,omitempty"`                 // when the committed balance was last found to be lower than Sluice's entries explain
+	MovedAt           uint64                 `protobuf:"varint,2900,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`             // when it was last found to be anything but what they explain. From level 3
 	DistrustedAt      uint64                 `protobuf:"varint,9,opt,name=distrusted_at,json=distrustedAt,proto3" json:"distrusted_at,omitempty"` // answers to requests that were sent before this are not trusted
 	Running           *Reconciliation        `protobuf:"bytes,10,opt,name=running,proto3" json:"running,omitempty"`
 	ReconciledAt      uint64                 `protobuf:"varint,11,opt,name=reconciled_at,json=reconciledAt,proto3" json:"reconciled_at,omitempty"`      // the committed balance allows for every answer up to here
@@ -2764,6 +2765,13 @@ func (x *BalanceTracker) GetVersionAt() uint64 {
 func (x *BalanceTracker) GetFellAt() uint64 {
 	if x != nil {
 		return x.FellAt
+	}
+	return 0
+}
+
+func (x *BalanceTracker) GetMovedAt() uint64 {
+	if x != nil {
+		return x.MovedAt
 	}
 	return 0
 }
@@ -3922,7 +3930,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06effect\x18\x02 \x01(\x04R\x06effect\x12\x12\n" +
 	"\x04home\x18\x03 \x01(\rR\x04home\x12\x10\n" +
-	"\x03old\x18\x04 \x01(\bR\x03old\"\xdf\x05\n" +
+	"\x03old\x18\x04 \x01(\bR\x03old\"\xfb\x05\n" +
 	"\x0eBalanceTracker\x12 \n" +
 	"\vuncommitted\x18\x01 \x01(\x12R\vuncommitted\x12\x1e\n" +
 	"\n" +
@@ -3937,7 +3945,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"answeredAt\x12\x1e\n" +
 	"\n" +
 	"version_at\x18\xdc\x01 \x01(\x04R\tversionAt\x12\x18\n" +
-	"\afell_at\x18\xdd\x01 \x01(\x04R\x06fellAt\x12#\n" +
+	"\afell_at\x18\xdd\x01 \x01(\x04R\x06fellAt\x12\x1a\n" +
+	"\bmoved_at\x18\xd4\x16 \x01(\x04R\amovedAt\x12#\n" +
 	"\rdistrusted_at\x18\t \x01(\x04R\fdistrustedAt\x125\n" +
 	"\arunning\x18\n" +
 	" \x01(\v2\x1b.sluice.wire.ReconciliationR\arunning\x12#\n" +

@@ -2540,6 +2540,15 @@ func (m *BalanceTracker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MovedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovedAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb5
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Ceiling != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.Ceiling)<<1)^uint64((*m.Ceiling>>63))))
 		i--
@@ -4499,6 +4508,9 @@ func (m *BalanceTracker) SizeVT() (n int) {
 	}
 	if m.Ceiling != nil {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(*m.Ceiling))
+	}
+	if m.MovedAt != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.MovedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11657,6 +11669,25 @@ func (m *BalanceTracker) UnmarshalVT(dAtA []byte) error {
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			v2 := int64(v)
 			m.Ceiling = &v2
+		case 2900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedAt", wireType)
+			}
+			m.MovedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MovedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -136,6 +136,9 @@ func (ac *Table) setBalance(r *resources.Row, committed int64) {
 	if r.Known && balanceOf(r) == committed {
 		return
 	}
+	if ac.log.Level() >= 3 {
+		ac.tracker(r).MovedAt = ac.log.Position
+	}
 	if r.Known {
 		ac.resources.Change(r) // another program has made an entry
 		ac.noteOtherWriter(r.Name)
@@ -144,6 +147,12 @@ func (ac *Table) setBalance(r *resources.Row, committed int64) {
 		}
 	}
 	storeBalance(r, committed)
+}
+
+// MovedSince reports whether the log has learnt of an entry from outside, or of the balance itself, since a position.
+func (ac *Table) MovedSince(account string, position uint64) bool {
+	r := ac.resources.Get(account)
+	return r != nil && ac.tracker(r).GetMovedAt() >= position
 }
 
 // credit adds a committed entry.
