@@ -2,7 +2,7 @@
 
 ## How it showed
 
-**Open,** in part. It was found while attacking [approval-loses-history](approval-loses-history.md). A step of a program's own streamed some text through `provisional`. An approval, a pause or a repair retracted the text, and the next run reused the step. The workflow committed, and the text was never shown again.
+It was found while attacking [approval-loses-history](approval-loses-history.md). A step of a program's own streamed some text through `provisional`. An approval, a pause or a repair retracted the text, and the next run reused the step. The workflow committed, and the text was never shown again.
 
 ## Cause
 
@@ -12,14 +12,18 @@ A step's record had its result, and not its events.
 
 In Python and TypeScript a step's events are now recorded ahead of its result, and a run that reuses the step sends them again. It finds their stream by the name of the function `send`, and only if no other stream has that name, so that no text goes to the wrong screen. Go has no streams.
 
-That cannot be done if the step itself opens the stream, since only the step's code knows `send`, or if two streams share a name. Another worker also lacks events that are not JSON. The SDK then warns, and a workflow that was not submitted runs the step again.
+That cannot be done if the step itself opens the stream, since only the step's code knows `send`, or if two streams share a name. Another worker also lacks events that are not JSON.
+A workflow that was not submitted then gets a warning, and runs the step again.
 
-The same was tried for submitted workflows, and dropped. A step drafts a mail, and the workflow asks a person about the draft. After the answer the step would make another draft, so the person would be asked for ever. Such a workflow therefore still reuses the step, and its events are missing. What it commits is right.
+That would not do for a submitted workflow. A step drafts a mail, and the workflow asks a person about the draft. After the answer the step would make another draft, so the person would be asked for ever.
+There the step now fails with `INVALID`, in its first run, and the error says how to write it.
+
+No step is reused without its events any more. If they were too large for a record, or the log had room only for the result, the step runs again. A small mark, recorded first, tells lost events from none.
 
 ## Tests
 
-`TestStreamOfAReusedStep` in internal/lab/repro, and the last tests of `durable.test.ts` and `test_steps.py`. `TestStreamOpenedInAStep` shows the rest, and is expected to fail.
+`TestStreamOfAReusedStep` and `TestStreamOpenedInAStep` in internal/lab/repro, and the last tests of `durable.test.ts`, `test_durable.py` and `test_steps.py`.
 
 ## Cost
 
-A step that streams takes one more record, of the size of its events.
+A step that streams takes two more records, one of the size of its events. A submitted workflow whose step streams in one of those three ways fails, even if it would never have been run again.

@@ -167,9 +167,6 @@ func TestStreamOfAReusedStep(t *testing.T) {
 }
 
 func TestStreamOpenedInAStep(t *testing.T) {
-	if knownbug.Open(t, "stream-opened-in-a-step") {
-		return
-	}
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs step_opens_its_stream_before_an_approval")
 }
 

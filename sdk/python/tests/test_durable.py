@@ -189,3 +189,44 @@ def test_an_error_that_is_raised_from_its_own_group_is_reported(name):
     with app:
         status = job.start().status(wait=MAX_WAIT_SECONDS)
     assert (status.state, status.reason) == ("FAILED", "ValueError: no such crate")
+
+
+@pytest.mark.parametrize(("opened_before", "event"), [(False, "ship"), (True, datetime.date(2027, 1, 1))])
+def test_it_fails_if_a_steps_events_could_not_be_sent_again(name, opened_before, event):
+    app, screen = make_app(), []
+
+    def draft() -> None:
+        sluice.provisional(screen.append)(event)
+
+    @app.workflow(name=name)
+    def chat() -> None:
+        if opened_before:
+            sluice.provisional(screen.append)
+        sluice.step(draft)
+
+    with app, pytest.raises(sluice.SluiceError, match="cannot send the events of step .*draft again: .*before"):
+        chat.start().result()
+
+
+def test_a_step_runs_again_if_there_was_no_room_for_its_events(name):
+    app, screen = make_app(), []
+    sizes = [1_100_000, *range(900_001, 900_006)]  # the first is too large for one record, and the last for all
+
+    def send(event):
+        screen.clear() if isinstance(event, sluice.Retraction) else screen.append(len(event))
+
+    def draft(size: int) -> None:
+        sluice.provisional(send)("x" * size)
+
+    @app.workflow(name=name)
+    def chat() -> None:
+        sluice.provisional(send)
+        for size in sizes:
+            sluice.step(draft, size)
+        sluice.pause("Send it?")
+
+    with app:
+        handle = chat.start()
+        app.answer(paused(handle), "yes")
+        handle.result()
+    assert screen == sizes

@@ -157,9 +157,8 @@ export class Steps {
     const member: Member = { key, pure, found: reusable ? this.#recall(key) : undefined };
     if (reusable && !pure && !member.found) member.follower = this.#recallFollower(key);
     const [streams, recalled] = [namedStreams(run), member.found ?? member.follower?.result];
-    const shown = ((recalled && this.#recall(asShown(key, recalled))?.value) ?? []) as Shown[];
-    const canShow = shown.every(([stream]) => streams.has(stream));
-    if (!canShow && !run.submitted) member.found = member.follower = undefined;
+    const shown = recalled ? this.#recallShown(asShown(key, recalled)) : [];
+    if (!shown?.every(([stream]) => streams.has(stream))) member.found = member.follower = undefined;
     if (member.found || member.follower) this.#reused.add(identity);
     const group = (this.#group ??= new Group());
     group.members.push(member);
@@ -177,7 +176,7 @@ export class Steps {
       group.findResults();
     }
     if (member.found) {
-      for (const [stream, event] of canShow ? shown : []) run.streams.get(streams.get(stream)!)!(copy(event, "an event"));
+      for (const [stream, event] of shown!) run.streams.get(streams.get(stream)!)!(copy(event, "an event"));
       return deliver(member.found, true);
     }
     const activity = recordActivity.getStore();
@@ -206,16 +205,27 @@ export class Steps {
   }
 
   /**
-   * Records what a step has streamed, ahead of its result, and reports whether that result may be recorded. In a submitted workflow it may even
-   * without its events. Otherwise a draft would be made anew after the answer to a question about it, and the person be asked for ever.
+   * Records what a step has streamed, ahead of its result, and reports whether that result may be recorded. In a submitted workflow it must be.
+   * Otherwise a draft would be made anew after the answer to a question about it, and the person be asked for ever.
    */
   #rememberShown(name: string, key: string, { shown, unrepeatable }: Running): boolean {
-    if (!unrepeatable && shown.length > 0) this.#remember(`${name}'s stream`, key, { value: [...shown], token: "" }, resultJsonOf(shown));
-    if (!unrepeatable) return true;
-    const advice = "stream plain data, call provisional before the step, and give each stream's function a name of its own";
-    if (!warned.has(name)) process.emitWarning(`sluice: a later run cannot send the events of step ${name} again: ${advice}`);
-    warned.add(name);
-    return this.run.submitted;
+    const json = resultJsonOf(shown);
+    if (unrepeatable || (this.run.submitted && json === undefined)) {
+      const advice = "stream plain JSON, call provisional before the step, and give each stream's function a name of its own";
+      const message = `a later run cannot send the events of step ${name} again: ${advice}`;
+      if (this.run.submitted) throw new SluiceError("INVALID", message);
+      if (!warned.has(name)) process.emitWarning(`sluice: ${message}`);
+      warned.add(name);
+      return false;
+    }
+    if (shown.length === 0) return true;
+    this.#remember(name, asMark(key), { value: undefined, token: "" }, ""); // the log may have room for the result, and not for the events
+    return this.#remember(`${name}'s stream`, key, { value: [...shown], token: "" }, json);
+  }
+
+  /** Returns undefined if the step has streamed events that were not kept. */
+  #recallShown(key: string): Shown[] | undefined {
+    return (this.#recall(key)?.value as Shown[] | undefined) ?? (this.#recall(asMark(key)) ? undefined : []);
   }
 
   /** Such a record is ["sum",result], or ["sum"] for a result of undefined. */
@@ -275,6 +285,10 @@ function asFollower(key: string): string {
 
 function asShown(key: string, { token }: StepResult): string {
   return `${key} shown ${token}`;
+}
+
+function asMark(shownKey: string): string {
+  return `${shownKey} mark`;
 }
 
 function digestOf(...parts: string[]): bigint {

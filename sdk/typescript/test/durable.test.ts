@@ -243,3 +243,32 @@ test("a repair streams a step's events again, and runs the step if it cannot fin
   });
   assert.deepEqual([repairs, screens, paid], [1, [["first"], [], ["named"]], ["named", "first", "first"]]);
 });
+
+test("a submitted workflow fails if a step's events could not be sent again", async (t) => {
+  const app = makeApp();
+  t.after(() => app.stop());
+  const [toScreen, twins] = [(_: unknown) => {}, [() => {}, () => {}]];
+  const ways = {
+    "opened in the step": () => step("draft", null, () => provisional(toScreen)("ship")),
+    "not JSON": (show = provisional(toScreen)) => step("draft", null, () => show(new Date())),
+    "two of one name": (shows = twins.map((twin) => provisional(twin))) => step("draft", null, () => shows[0]("ship")),
+  };
+  const chat = app.workflow(unique(), z.string(), (way) => ways[way as keyof typeof ways]());
+  for (const way in ways) await assert.rejects((await chat.start(way)).result(), /cannot send the events of step draft again: .*before the step/, way);
+});
+
+test("a step runs again if there was no room for its events", async (t) => {
+  const [app, screen] = [makeApp(), [] as number[]];
+  t.after(() => app.stop());
+  const toScreen = (event: unknown) => void (event instanceof Retraction ? screen.splice(0) : screen.push((event as string).length));
+  const sizes = [1_100_000, 900_001, 900_002, 900_003, 900_004, 900_005]; // the first is too large for one record, and the last for all
+  const chat = app.workflow(unique(), z.void(), async () => {
+    const show = provisional(toScreen);
+    for (const size of sizes) await step("draft", size, () => show("x".repeat(size)));
+    pause("Send it?");
+  });
+  const handle = await chat.start();
+  await app.answer(await paused(handle), "yes");
+  await handle.result();
+  assert.deepEqual(screen, sizes);
+});

@@ -155,41 +155,49 @@ class StepRecord:
         results, _, token = found[1][1:-1].partition(",")
         return int(results.strip('"')), (found[0], token)
 
-    def _events_key(self, token: str) -> StepKey:
-        return f"{self._identity[0]}'s stream", f"{self._key_input} shown {token}", self._occurrence
+    def _events_key(self, token: str, kind: str = "shown") -> StepKey:
+        return f"{self._identity[0]}'s stream", f"{self._key_input} {kind} {token}", self._occurrence
 
     def _recall_events(self) -> list[Any]:
-        """Returns what the recorded result's step streamed, unless this run lacks its stream."""
+        """Returns what the recorded result's step streamed. If this run cannot send that again, the step must run."""
         result = self.found or (self.follower and self.follower[1])
-        recorded = self._recall(self._events_key(result[1]), PLAIN) if result else None
+        if not result:
+            return []
+        recorded = self._recall(self._events_key(result[1]), PLAIN)
         events: list[Any] = recorded[0] if recorded else []
-        if all(stream in self._streams for stream, _ in events):
-            return events
-        if self._state.assignment is None:
+        lost = not recorded and self._recall(self._events_key(result[1], "marked"), PLAIN)
+        if lost or any(stream not in self._streams for stream, _ in events):
             self.found = self.follower = None
-        return []
+        return events
 
     def _remember_events(self, token: str) -> bool:
         """Comes before the result, and reports whether that may be recorded.
 
-        In a submitted workflow it may even without its events. Otherwise a draft would be made anew after the answer
-        to a question about it, and the person be asked for ever.
+        In a submitted workflow it must be. Otherwise a draft would be made anew after the answer to a question about
+        it, and the person be asked for ever.
         """
-        name = self._identity[0]
-        if self._unrepeatable:
+        name, submitted = self._identity[0], self._state.assignment is not None
+        text: str | Exception
+        try:
+            text = PLAIN.dump(self._events)
+        except (TypeError, ValueError) as error:
+            text = error
+        if self._unrepeatable or (submitted and isinstance(text, Exception)):
+            message = (
+                f"a later run cannot send the events of step {name} again: stream plain JSON, "
+                "call provisional before the step, and give each stream's function a name of its own"
+            )
+            if submitted:
+                raise SluiceError(message, Code.INVALID)
             if name not in _warned:
                 _warned.add(name)
-                advice = "call provisional before the step, and give each stream's function a name of its own"
-                log.warning("a later run cannot send the events of step %s again: %s", name, advice)
-            return self._state.assignment is not None
-        if self._events:
-            text: str | Exception
-            try:
-                text = PLAIN.dump(self._events)
-            except (TypeError, ValueError) as error:
-                text = error
-            self._remember(self._events_key(token), list(self._events), text, "")
-        return True
+                log.warning("%s", message)
+            return False
+        if not self._events:
+            return True
+        # The log may have room for the result, and not for the events.
+        self._remember(self._events_key(token, "marked"), 0, "0", "")
+        return self._remember(self._events_key(token), list(self._events), text, "")
 
     def _is_unambiguous(self) -> bool:
         """Steps with one name and input are told apart by their order, which is no use between concurrent branches.
