@@ -51,15 +51,26 @@ type Tool struct {
 	// Only then is a call exactly once.
 	Keyed bool
 	// Unkeyed says that it makes no such promise. A call is then made at most once, and is parked if its outcome is unknown.
+	// Keyed spares an operator such calls; that gain was not measured. Neither is the default, because a false Keyed repeats an effect,
+	// and Unkeyed parks some. Set Keyed if the function honours its key, and else Unkeyed. See journal/bugs/silent-defaults.md.
 	Unkeyed bool
 	// Decides has an irreversible function run just before the commit, which happens only if it does not refuse.
 	// It needs Keyed and RemembersRefusals, and a workflow can make one such call.
+	// That brings a refusal before the commit, so that the rest of the workflow aborts with it. The gain was not measured. It is off
+	// because it needs a service that deduplicates and remembers refusals, and a workflow can make only one such call. Turn it on for a
+	// call that can be refused and has no hold. See journal/deciding-writes.md.
 	Decides bool
 	// NeverRefuses promises that an irreversible function takes every call.
 	NeverRefuses bool
 	// MayRefuse is for one that can refuse and cannot decide. A refusal is parked, and the rest of its workflow stands.
+	// NeverRefuses and MayRefuse let a function do without deciding. The gain was not measured. Both are off because a refusal after
+	// the commit leaves a workflow half done. Turn the first on if it takes every call, and the second only if there is no safe choice
+	// and somebody settles what is parked. See journal/bugs/refusal-after-commit.md.
 	MayRefuse bool
 	// RemembersRefusals promises that a key which has been refused once never takes effect.
+	// That lets a refusal that follows an unanswered request count as final, where it is otherwise parked in doubt. The gain was not
+	// measured. It is off because the first request could still take effect. Turn it on if a key that was refused once never does. See
+	// journal/exactly-once.md.
 	RemembersRefusals bool
 	// KeyLifetime is how long a key is remembered. The default is a day.
 	KeyLifetime time.Duration

@@ -21,6 +21,9 @@ type Collection struct {
 	// Approval is how long a workflow that writes a record may wait for a person to approve it. With 0 it needs no approval.
 	Approval time.Duration
 	// QueueReads has workflows that read one record take turns before their models think, rather than be repaired afterwards.
+	// With it, conversations on shared customers repeated 0.4 to 1.4% of their model steps, against 65%. It is off because it tripled
+	// the time where most only read, and gateways then learn it. Turn it on for records that a model reads and then changes. See
+	// journal/queued-reads.md.
 	QueueReads bool
 }
 

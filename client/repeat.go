@@ -13,6 +13,8 @@ type repeatKey struct{}
 
 // Repeat returns a context for calls that are meant to make a change again. Without it, a second call
 // of a tool with the same arguments aborts the attempt, unless it is a read or the first changed nothing.
+// It allows a change that is meant twice; that gain was not measured. It is off because a retry by mistake would charge twice. Turn it
+// on only where both calls should take effect. See journal/accounting-for-calls.md.
 func Repeat(ctx context.Context) context.Context { return context.WithValue(ctx, repeatKey{}, true) }
 
 // checkRepeat refuses a change that the run has made already.

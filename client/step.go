@@ -36,6 +36,9 @@ func Step[T any](ctx context.Context, tx *Tx, name string, input any, fn func(co
 // PureStep is [Step] for a function that depends on nothing but input. Only the input is compared, so the
 // step is reused after an answer has changed, and whichever goroutine comes to it first.
 // If fn starts a goroutine that runs a step, give that step fn's own context.
+// A pure step is not paid for again after an answer has changed; that gain was not measured. Steps are not pure by default because one
+// that uses anything but its input would commit a stale result. Mark a costly step whose input has all that it uses. See
+// journal/bugs/stale-step.md.
 func PureStep[T any](ctx context.Context, tx *Tx, name string, input any, fn func(context.Context) (T, error)) (T, error) {
 	return runStep(ctx, tx, &stepCall{stepIdentity: stepIdentity{name: name, pure: true}}, input, fn)
 }

@@ -37,6 +37,8 @@ type Workflow struct {
 	// Otherwise a worker whose recent ids were all new starts it while the Begin is on the way. If this id has
 	// committed after all, or Sluice is overloaded, the function is cancelled before any of its calls is sent.
 	// Only a step that it began is wasted, but a model may charge for that.
+	// It saves a model step that a repeated id might pay for in vain; that gain was not measured. It is off because it adds two round
+	// trips to the 17 of a typical workflow. Turn it on if ids often repeat and the first step is costly. See journal/round-trips.md.
 	BeginFirst bool
 	// Timeout limits each attempt. Zero means the cluster's default.
 	Timeout time.Duration

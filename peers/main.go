@@ -74,5 +74,7 @@ func setupFlags(cmd *cobra.Command, setup *bench.Setup, recordModel *bool) {
 	flags.Float64Var(&setup.Scale, "scale", 0.1, "multiplies every rate")
 	flags.DurationVar(&setup.For, "for", 50*time.Second, "cuts the load short, unless it is 0")
 	flags.Uint64Var(&setup.Seed, "seed", 0, "the seed of the first round (default: a new one)")
+	// It shows the peers as they are often used. It is off because they would then do more work than Sluice does. Turn it on to repeat
+	// the earlier comparison. Its cost alone was not measured. See journal/peers.md.
 	flags.BoolVar(recordModel, "record-model", false, "the peers record model steps, which Sluice does not: they then do more work")
 }

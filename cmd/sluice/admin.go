@@ -38,6 +38,7 @@ func workflowsCommand() *cobra.Command {
 		func(ctx context.Context, o *admin.Operator, _ []string) error {
 			return o.Workflows(ctx, waiting, limit)
 		})
+	// It is off so that the list is complete. Turn it on to find what is stuck. No gain was measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&waiting, "waiting", false, "only those that wait for something")
 	cmd.Flags().Uint32Var(&limit, "limit", 100, "the most to list")
 	return cmd
@@ -134,6 +135,8 @@ func adminCommand(use, short string, args int, run func(context.Context, *admin.
 		return nil
 	}}
 	gateway := cmd.Flags().String("gateway", gatewaysFromEnvironment()[0], "a gateway's `address`, or else the first in SLUICE_GATEWAY")
+	// It is off because people read the output. Turn it on in scripts, which can rely on its form. No gain was measured, and it has no
+	// journal entry.
 	asJSON := cmd.Flags().Bool("json", false, "print JSON, as the HTTP API would")
 	timeout := cmd.Flags().Duration("timeout", 10*time.Second, "how long to wait for the cluster")
 	reach := addReachFlags(cmd)

@@ -42,6 +42,8 @@ func benchCommand() *cobra.Command {
 	inventoryFlag(cmd, &options.Inventory)
 	claimsFlag(cmd, &options.Claims)
 	sdkFlag(cmd, &options.SDK)
+	// Each of the next two puts a feature under load. They are off because they add work to what is measured, so turn one on to test it
+	// or to find its cost. They gain no speed. See journal/durable-workflows.md and journal/history.md.
 	flags.BoolVar(&options.Durable, "durable", false, "submit the workflows by name, so that they outlive their workers")
 	flags.BoolVar(&options.Details, "details", false, "record every workflow's details in the history")
 	flags.DurationSliceVar(&rtts, "rtt", nil,
@@ -54,9 +56,15 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&options.LocalGateways, "local-gateways", 0, "put the workers on this many machines, each with a gateway of its own")
 	flags.StringVar(&options.Aged, "aged", "", "start the replicas on the disk that sluice age made in this `directory`, on the run's file system")
 	flags.StringVar(&options.UpgradeFrom, "upgrade-from", "", "start the cluster on this older `binary`, and upgrade it node by node under the load")
+	// Front ends keep the gateways on HTTP/1.1, at half the CPU a request, at rates for which one stub has too few sockets. They are
+	// off because they cost the lab 0.47 ms of CPU a commit. Turn them on for such rates. See journal/lab-at-scale.md.
 	flags.BoolVar(&options.Frontends, "frontends", false, "give each gateway a front end to the stubs, and so use HTTP/1.1 at any rate")
+	// TLS measures a cluster as it is deployed. It is off because the recorded figures are without it, and it adds about 5% to the CPU
+	// and under 1 ms to the wait. Turn it on to size a real cluster. See journal/security.md.
 	flags.BoolVar(&options.TLS, "tls", false, "use mutual TLS between the nodes, and TLS from the workers")
 	flags.StringToStringVar(&options.Pins, "pin", nil, "confine gateways or replicas to some cores with taskset, as in replica=0-1,gateway-1=2")
+	// Profiles show where the CPU goes. They are off because taking them disturbs the run, so turn them on only to explain a figure. No
+	// gain was measured, and it has no journal entry.
 	flags.BoolVar(&options.Profile, "profile", false, "save CPU profiles of the processes, from the middle of the load")
 	return cmd
 }
@@ -98,8 +106,11 @@ func devCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&options.Listen, "listen", defaultGateway, "the first gateway's `address`")
+	// It is off so that a newcomer sees the console. Turn it on in scripts. No gain was measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&options.NoBrowser, "no-browser", false, "do not open the console")
 	cmd.Flags().StringVar(&options.Config, "config", "", "a configuration `file`, for tools that are not functions of a worker")
+	// It gives tools to try at once, and is off because most users bring their own. Turn it on for the examples. No gain was measured,
+	// and it has no journal entry.
 	cmd.Flags().BoolVar(&options.Tidewater, "tidewater", false, "start Tidewater's tools, on stub services")
 	cmd.Flags().StringVar(&options.Records, "records", "", "keep the collections in the PostgreSQL database at this `URL`, and not in the embedded store")
 	cmd.Flags().StringVar(&options.Data, "data", "", "the `directory` that keeps the cluster (default: below "+bench.DefaultDevData+", or a temporary one with --config or --tidewater)")

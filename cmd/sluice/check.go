@@ -40,6 +40,8 @@ func checkCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&reportPath, "report", "", "also write the figures to this `file` as JSON")
+	// The search is a second opinion that does not use the epochs. It is off because it does not scale: it confirmed 9,109 workflows in
+	// 0.4 s, and ran out of 30 s on 22,381. Turn it on for a small run, if you doubt the checker. See journal/checker.md.
 	cmd.Flags().BoolVar(&search, "porcupine", false, "also search for a serial order without the epochs (small runs only)")
 	cmd.Flags().DurationVar(&timeout, "porcupine-timeout", time.Minute, "how long to search")
 	return cmd

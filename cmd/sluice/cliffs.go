@@ -25,6 +25,8 @@ func cliffsCommand() *cobra.Command {
 	flags.Uint64Var(&search.Seeds, "seeds", 1, "how many consecutive seeds to run")
 	flags.Float64Var(&search.Rate, "rate", 1000, "workflows a second; a burst has three times as many")
 	flags.DurationVar(&search.Turn, "turn", 3*time.Millisecond, "how long a repair by code keeps a record to itself")
+	// It gives a file to edit, and is off because nothing is then run. Turn it on to study one case. The gain was not measured. See
+	// journal/cliffs.md.
 	flags.BoolVar(&printOnly, "print", false, "print the workload file, and run nothing")
 	cmd.MarkFlagsMutuallyExclusive("print", "seeds")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {

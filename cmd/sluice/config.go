@@ -51,6 +51,8 @@ Each gateway takes every ${NAME} from its own environment, and stops serving if 
 A file from "sluice config" is refused if the version that it was copied from is no longer in force.
 Any other file, such as one from version control, needs --replaces.
 A file that drops or changes a tool is refused while an effect or an undo is owed through that tool.`
+	// --park-unroutable changes a tool without waiting for what is owed through it. It is off because committed effects then wait for
+	// an operator. Give it if they can never go out as the tool stands. The gain was not measured. See journal/configuration.md.
 	cmd.Flags().BoolVar(&request.ParkUnroutable, "park-unroutable", false, "apply it even so, and park those effects")
 	cmd.Flags().Func("replaces", "the `version` in force, which this file is meant to replace", func(text string) error {
 		version, err := strconv.ParseUint(text, 10, 64)

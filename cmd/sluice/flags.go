@@ -51,6 +51,9 @@ type reachFlags struct {
 
 func addReachFlags(cmd *cobra.Command) *reachFlags {
 	f := &reachFlags{}
+	// TLS hides the token and the answers. It is off because sluice dev serves plain text on loopback. Turn it on for a gateway whose
+	// certificate is from a public authority; --ca is for any other. Its cost was measured only for a whole cluster: see
+	// journal/security.md.
 	cmd.Flags().BoolVar(&f.tls, "tls", false, "reach the gateway over TLS, trusting the system's authorities")
 	authorityFlag(cmd, &f.ca)
 	cmd.Flags().StringVar(&f.tokenFile, "token-file", "", "read the bearer token from this `file` rather than SLUICE_TOKEN")

@@ -52,6 +52,8 @@ func historyCommand() *cobra.Command {
 		func(ctx context.Context, o *admin.Operator, args []string) error {
 			return o.ShowHistory(ctx, args[0], full)
 		})
+	// It is off because one long value would fill the screen. Turn it on to see a value whole. No gain was measured, and it has no
+	// journal entry.
 	show.Flags().BoolVar(&full, "full", false, "do not shorten long values")
 	cmd.AddCommand(show)
 	return cmd

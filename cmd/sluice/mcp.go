@@ -30,8 +30,12 @@ func mcpCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringSliceVar(&f.config.Client.Gateways, "gateway", gatewaysFromEnvironment(), "the gateways' `addresses`, also read from SLUICE_GATEWAY")
 	flags.DurationVar(&f.config.Timeout, "timeout", mcpserver.DefaultTimeout, "how long a workflow may stay open")
+	// --http serves clients that cannot start a process. It is off because stdio opens no port. Turn it on for such a client. The gain
+	// was not measured. See journal/mcp.md.
 	flags.BoolVar(&f.http, "http", false, "serve streamable HTTP instead of stdio")
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7430", "where to serve HTTP; implies --http")
+	// --insecure lets other machines connect. It is off because their tokens and calls then travel as plain text. Turn it on only
+	// behind a proxy that adds TLS. No gain was measured, and it has no journal entry.
 	flags.BoolVar(&f.insecure, "insecure", false, "listen beyond loopback, though it is plain text")
 	flags.StringSliceVar(&f.config.Hosts, "allow-host", nil, "`names` by which HTTP clients reach it, such as a proxy's, besides this machine's own")
 	f.reach = addReachFlags(cmd)

@@ -48,6 +48,8 @@ func collectCommand() *cobra.Command {
 	flags.StringVar(&address, "listen", "", "the `address` to which the parts report; it has no authentication")
 	flags.IntVar(&c.Parts, "parts", 1, "how many processes of workers there are")
 	flags.DurationVar(&c.ClockError, "clock-error", 0, "allow the clocks to differ by this much, even if they were measured to be closer")
+	// It keeps a slow disk or a partial partition from failing a run. It is off because it also hides effects that are truly late. Turn
+	// it on only when you inject such faults. The gain was not measured. See journal/separate-machines.md.
 	flags.BoolVar(&c.UnseenFaults, "unseen-faults", false, "there will be faults that silence no process, so call no effect late")
 	requireFlags(cmd, "listen", "stubs")
 	return cmd
@@ -83,6 +85,8 @@ func (p *part) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&p.Collector, "collector", "", "report to sluice collect at this `address`")
 	flags.StringVar(&p.Machine, "machine", "", "this machine's `name` in the report (default: the host's)")
+	// With it the checker had to allow 2.8 ms between clocks, against 20.6 ms in a longer run whose clocks drifted. It is off because
+	// it changes the machine's clock. Turn it on only on machines that exist for one run. See journal/lab-at-scale.md.
 	flags.BoolVar(&p.SetClock, "set-clock", false, "set this machine's clock to the collector's, and keep it there; it needs root")
 	flags.StringVar(&p.debugListen, "debug-listen", "", "where to serve Go's profiles")
 }
@@ -143,6 +147,8 @@ func workerCommand() *cobra.Command {
 	runFlags(cmd, &setup, &options.Gateways)
 	inventoryFlag(cmd, &setup.Inventory)
 	flags := cmd.Flags()
+	// These two pick the roles of a run with submitted workflows, and are off because workers usually run their own. Turn them on for
+	// such a run on separate machines. They gain no speed. See journal/durable-workflows.md.
 	flags.BoolVar(&options.Durable, "durable", false, "run the workflows that are submitted, until their caller has finished")
 	flags.BoolVar(&options.Caller, "caller", false, "with --durable, submit all the workflows and run none")
 	flags.Float64Var(&start, "start", 0, "when the load starts, in Unix `seconds`, if no collector says so")

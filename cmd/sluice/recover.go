@@ -43,6 +43,8 @@ func recoverCommand() *cobra.Command {
 	cmd.Flags().Uint64Var(&config.ID, "id", 0, "the surviving replica's id")
 	cmd.Flags().StringVar(&config.Dir, "data", "", "its `directory`; the replica must be stopped")
 	cmd.Flags().StringVar(&replicas, "replicas", "", "every replica, as for sluice serve. None may be running with the old data")
+	// --accept-loss brings back a group that has lost its majority. It is off because acknowledged commits may be forgotten. Give it
+	// only once the other replicas' disks are gone for good. The gain was not measured. See journal/cluster-identity.md.
 	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "go on, though commits that only the lost replicas had are forgotten")
 	cmd.Flags().StringVar(&config.Cluster, "cluster", "", "the cluster's `name`, with which to ask its other groups, if it has homes")
 	homeFlags(cmd, &config.Home, &homeReplicas)

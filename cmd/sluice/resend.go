@@ -27,6 +27,9 @@ that wait behind a parked one. Each is resent under its old key, looked up, or p
 A retry has a new key, so the old key does not protect an effect that an operator retried in the history that
 was lost. The old gateways logged each such decision as "resolved a parked effect". Settle those effects first,
 with "sluice resolve". On a copy for testing, do not run this while the configuration names the original's services.`
+	// --none-resolved lets a whole backlog go, which an operator would otherwise settle one effect at a time. It is off because an
+	// effect that was retried in the lost history would appear twice. Give it once those are settled. The gain was not measured. See
+	// journal/restore.md.
 	cmd.Flags().BoolVar(&noneResolved, "none-resolved", false,
 		"your word that nothing still owed to the service was retried or given up in the history that was lost")
 	byFlag(cmd, &by)

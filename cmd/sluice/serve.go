@@ -52,18 +52,36 @@ func serveCommand() *cobra.Command {
 	flags.Uint64Var(&f.replica.ID, "id", 0, "be the replica with this id")
 	flags.StringVar(&f.replica.Dir, "data", "", "the replica's directory")
 	flags.StringVar(&f.replica.Listen, "peer-listen", "", "where the replica listens (default: its entry in --replicas)")
+	// --found saves a step, sluice found. It is off because replicas that kept it and lost their disks founded a second cluster, which
+	// repeated effects. Turn it on only for a cluster that you will throw away. The gain was not measured. See
+	// journal/bugs/found-again.md.
 	flags.BoolVar(&f.replica.Found, "found", false, "for a throwaway cluster on loopback: found one whenever all the replicas are empty. Otherwise use sluice found")
+	// --trust-disk ends a restarted replica's wait for a dead one. It is off because an old disk then loses what only the dead replica
+	// had. Turn it on for one start, if that replica will not return and this disk is surely no old copy. The gain was not measured.
+	// See journal/returning-replicas.md.
 	flags.BoolVar(&f.replica.TrustDisk, "trust-disk", false, "start while another replica is dead, on your word that this disk is not an old copy")
 	flags.Uint32Var(&f.cacheMiB, "cache-mib", replica.DefaultCacheBytes>>20, "memory for reading the replica's data")
 	flags.Uint32Var(&f.copyMiB, "copy-mib", replica.DefaultCopyRate>>20, "how much a second the replica may send to a blank one, or to a backup")
 	flags.StringVar(&f.config, "config", "", "be a gateway, and give a new cluster the tools in this file; to change them, see sluice config")
+	// --gateway picks a role, and is off so that a replica serves no workers unasked. Give it to each gateway that has no --config. The
+	// gain was not measured. See journal/configuration.md.
 	flags.BoolVar(&f.isGateway, "gateway", false, "be a gateway, with the cluster's configuration. A new cluster starts with an empty one")
+	// Details show each workflow's calls, steps and deliveries afterwards; that gain was not measured. They are off because they keep
+	// arguments and results on disk, and cost 3.17 to 3.35 ms of CPU a commit against 2.97 to 3.01, at a fifth of tidewater.toml's
+	// rate. Turn them on for the workflows that you must be able to explain. See journal/history.md.
 	flags.BoolVar(&f.gateway.DetailsByDefault, "details", false, "record every workflow's calls, steps and deliveries, unless the configuration has history.details")
+	// --local cuts a typical workflow's round trips from 17 to 11, and its median wait by 4 to 33%. It is off because it takes 1.7
+	// times the CPU, puts every service's credentials on the workers' machines, and did not keep up with 200 such gateways. Turn it on
+	// for a few dozen trusted machines whose round trips are slow. See journal/local-gateways.md.
 	flags.BoolVar(&f.gateway.Local, "local", false, "be the gateway of the workers on this machine, and leave deliveries to the central gateways")
 	flags.StringVar(&f.listen, "listen", defaultGateway, "where the gateway serves workers, gRPC and HTTP/JSON")
+	// Profiles show where a node spends its CPU and memory. They are off because their port asks for no token. Turn them on, on
+	// loopback, while you look into a slow node. No gain was measured, and it has no journal entry.
 	flags.StringVar(&f.debugListen, "debug-listen", "", "where to serve Go's profiles")
 	certsFlag(cmd, &f.certs)
 	flags.StringVar(&f.tokens, "tokens", "", "serve only the callers in this `file`, which sluice token writes. It is read again when it changes")
+	// --insecure saves making certificates and tokens, and TLS costs about 5% more CPU and under 1 ms of wait. It is off because anyone
+	// who can connect can then do anything. Turn it on only in a closed test network. See journal/security.md.
 	flags.BoolVar(&f.insecure, "insecure", false, "listen beyond loopback without --certs and --tokens, where anyone who can connect can do anything")
 	flags.DurationVar(&f.gateway.Drain, "drain", 30*time.Second, "after SIGTERM, the longest that the gateway takes to hand its work on")
 	requireFlags(cmd, "cluster", "replicas")

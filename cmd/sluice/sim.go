@@ -32,6 +32,8 @@ func simCommand() *cobra.Command {
 	flags.Uint64Var(&seed, "seed", 0, "the seed to run, or the first of them (default: a fresh one)")
 	flags.IntVar(&seeds, "seeds", 1, "how many consecutive seeds to run")
 	flags.IntVar(&parallel, "parallel", runtime.GOMAXPROCS(0), "how many to run at once")
+	// It shows why a seed failed, and is off because it prints every event. Turn it on to debug one seed. The gain was not measured.
+	// See journal/simulator.md.
 	flags.BoolVar(&trace, "trace", false, "print all that happens in one seed")
 	flags.StringVar(&failures, "failures", "sim-failures.txt", "the file to which each failure is appended as it is found")
 	cmd.MarkFlagsMutuallyExclusive("trace", "seeds")

@@ -107,6 +107,8 @@ func checkToolsCommand() *cobra.Command {
 			return errors.Join(mistakes...)
 		},
 	}
+	// It needs no service, and is off because it then misses what only a service can show. Turn it on where none can be reached. No
+	// gain was measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&offline, "offline", false, "only read the file")
 	return cmd
 }

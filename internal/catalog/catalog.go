@@ -82,6 +82,9 @@ type Service struct {
 	KeyLifetime time.Duration // how long it remembers a key, or a reference for a lookup
 	ClockError  time.Duration // the most that two clocks may differ
 	// RemembersRefusals says that a key which was refused once never takes effect.
+	// That lets a refusal that follows an unanswered request count as final, where it is otherwise parked in doubt. The gain was not
+	// measured. It is off because the first request could still take effect. Turn it on if a key that was refused once never does. See
+	// journal/exactly-once.md.
 	RemembersRefusals bool
 
 	HTTP     HTTP // also of an MCP server that has a URL

@@ -29,6 +29,9 @@ func (t *Tool) neverRefused() bool {
 // parseDecides reads whether a held tool decides. Its answer must be one that can be had again after
 // a crash, a refusal too: a commit that rested on a lost answer could be neither made nor aborted.
 func (t *Tool) parseDecides(in *table) {
+	// The switch brings a refusal before the commit, so that the rest of the workflow aborts with it. The gain was not measured. It is
+	// off because it needs a service that has a lookup or remembers refusals, and a workflow can make only one such call. Turn it on
+	// for a call that can be refused and has no hold. See journal/deciding-writes.md.
 	t.Decides = in.flag("decides")
 	switch {
 	case !t.Decides:

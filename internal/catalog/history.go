@@ -34,11 +34,14 @@ func parseHistory(t *table) History {
 	const patterns = `a list of names, in which * stands for any text`
 	h := History{
 		detailsAreSet: t.has("details"),
-		details:       anyOf("", list[string](t, "details", nil, patterns+`, such as ["*"] for all workflows`)),
-		Retention:     t.duration("retention", day, time.Second, 365*day),
-		MaxBytes:      int64(t.integer("max_megabytes", 1024, 1, 1<<20)) << 20,
-		Redact:        anyOf("(?i)", list[string](t, "redact", nil, patterns)),
-		RedactText:    parseExpressions(t, "redact_text"),
+		// Details show each workflow's calls, steps and deliveries afterwards; that gain was not measured. They are off because they
+		// keep arguments and results on disk, and cost 3.17 to 3.35 ms of CPU a commit against 2.97 to 3.01, at a fifth of
+		// tidewater.toml's rate. Turn them on for the workflows that you must be able to explain. See journal/history.md.
+		details:    anyOf("", list[string](t, "details", nil, patterns+`, such as ["*"] for all workflows`)),
+		Retention:  t.duration("retention", day, time.Second, 365*day),
+		MaxBytes:   int64(t.integer("max_megabytes", 1024, 1, 1<<20)) << 20,
+		Redact:     anyOf("(?i)", list[string](t, "redact", nil, patterns)),
+		RedactText: parseExpressions(t, "redact_text"),
 	}
 	if h.RedactText != nil {
 		parsed, err := syntax.Parse(h.RedactText.String(), syntax.Perl)

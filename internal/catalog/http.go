@@ -56,7 +56,10 @@ func parseHTTP(t *table, service *Service) {
 	service.HTTP = HTTP{
 		URL:     parseURL(t, service, "http", "https"),
 		Headers: parseHeaders(t.table("headers"), service),
-		HTTP2:   t.flag("http2"),
+		// HTTP/2 needs 64 sockets, and not one for each request in flight. It is off because a request cost 105 to 127 µs of CPU,
+		// against 47. Turn it on if the gateway may not open enough files, or the service speaks nothing else. See
+		// journal/http-client.md.
+		HTTP2: t.flag("http2"),
 		// 409 is in neither list: under a key it means "the first is still running". Nor is
 		// 503, which a proxy also sends when it loses the service after passing a request on.
 		// Nor are 403, 404, 405 and 410, which an ingress sends for every request while it has no route to the service.

@@ -72,6 +72,9 @@ func ParseWith(name string, data []byte, declarations []*api.Declaration) (_ *Ca
 func parseRuntime(t *table) Runtime {
 	defer t.finish()
 	runtime := Runtime{
+		// With "begin", conflicting workflows take effect in the order in which they began. It is off because all then wait for the
+		// slowest: on tidewater.toml the median wait was 9.2 to 20.8 s, against 44 to 60 ms with "lazy". Turn it on only if that order
+		// matters and the rate is low. It gains no speed. See journal/race.md.
 		Claims:         t.choice("claims", "lazy", "begin", "lazy"),
 		Timeout:        t.duration("timeout", 5*time.Minute, time.Millisecond, 30*day),
 		MaxTimeout:     t.duration("max_timeout", time.Hour, time.Millisecond, 30*day),
@@ -156,6 +159,9 @@ func parseDedupe(t *table, service *Service) Dedupe {
 	return dedupe
 }
 
+// parseQueueReads reads a switch that saves model steps: with it, conversations on shared customers repeated 0.4 to 1.4% of theirs,
+// against 65%. It is not on by default because queueing tripled the time where most conversations only read, so each gateway learns it.
+// Turn it on for records that a model reads and then changes. See journal/queued-reads.md.
 func parseQueueReads(t *table) *bool {
 	if !t.has("queue_reads") {
 		return nil
@@ -184,7 +190,14 @@ func (c *Catalog) parseRecords(name string, t *table) *Records {
 		if records.QueueReads != nil {
 			t.failf("queue_reads", "cannot be set for accounts, because nobody overwrites a balance")
 		}
+		// With sole_writer a known balance is given at once: exact reads of a busy account waited 11 ms at the median, against 4.6 s
+		// (one run each, the first at half the rate). It is off because another program's entry would then be missed. Turn it on if
+		// only Sluice moves money on these accounts. See journal/accounts.md.
 		records.ValuePath, records.SoleWriter = t.text("balance_path", "balance"), t.flag("sole_writer")
+		// With never_refuses_undo or exact_bounds, debits and credits on one account run side by side, where they otherwise take turns.
+		// The gain was not measured. Both are off because a bound that Sluice does not know of can refuse an undo. Turn the first on if
+		// the service takes every reversal, and the second if the tools' min and max are its only bounds. See
+		// journal/bugs/false-max.md.
 		records.undoRefusal, records.exactBounds = parseRefusal(t, "never_refuses_undo"), t.flag("exact_bounds")
 		if records.Service.Dedupe != DedupeKey || !records.Service.RemembersRefusals {
 			t.failf("account", `needs a service with dedupe = "key" and remembers_refusals = true`)

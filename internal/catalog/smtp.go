@@ -47,6 +47,8 @@ type Message struct {
 
 func parseSMTP(t *table, service *Service) {
 	service.Dedupe = Dedupe(t.choice("dedupe", string(DedupeNone), string(DedupeNone)))
+	// plaintext reaches a server that has no STARTTLS. It is off because the mail can then be read on its way. Turn it on only for a
+	// relay on the same machine, or for a test. No gain was measured, and it has no journal entry.
 	service.SMTP = SMTP{URL: parseURL(t, service, "smtp", "smtps"), Plaintext: t.flag("plaintext")}
 	if path := t.text("ca_file", ""); path != "" {
 		service.SMTP.Roots = x509.NewCertPool()

@@ -32,6 +32,9 @@ const (
 
 // parseRefusal reads a pair of keys that exclude each other. The other one is may_refuse.
 func parseRefusal(t *table, neverKey string) refusal {
+	// Both let a held call do without a hold or a deciding call. The gain was not measured. Both are off because a refusal after the
+	// commit leaves a workflow half done. Turn the first on if the service takes every call, and the second only if there is no safe
+	// choice and somebody settles what is parked. See journal/bugs/refusal-after-commit.md.
 	switch never, may := t.flag(neverKey), t.flag("may_refuse"); {
 	case never && may:
 		t.failf("may_refuse", "contradicts %s; remove one of them", neverKey)

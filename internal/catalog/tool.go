@@ -61,9 +61,12 @@ func (t *Tool) mayCommute() bool { return t.Tier != Reversible || t.undoCommutes
 
 func (c *Catalog) parseTool(name string, t *table) *Tool {
 	tool := &Tool{
-		Name:         name,
-		unversioned:  name,
-		Description:  t.text("description", ""),
+		Name:        name,
+		unversioned: name,
+		Description: t.text("description", ""),
+		// Retiring stops new calls while what is owed goes out, so that the tool can then be removed with nothing parked. It is off
+		// because a retired tool cannot be called. Turn it on before you remove or change a busy tool. The gain was not measured. See
+		// journal/security.md.
 		Retired:      t.flag("retired"),
 		schema:       parseSchema(t),
 		maxArguments: c.Runtime.MaxArguments,
@@ -117,6 +120,9 @@ func (c *Catalog) parseOpaqueTool(tool *Tool, t *table) {
 		tool.Lifetime = parseLifetime(t)
 		tool.declaresLifetime = t.has("lifetime")
 		parseReversible(tool, t, "@arguments", "@key")
+		// With both, reversible calls that commute share a resource before their workflows have ended. The gain was not measured. They
+		// are off because a false one gives a wrong answer, or undoes another workflow's call. Turn them on if neither the undo nor the
+		// result depends on those calls. They have no entry of their own; journal/bugs.md says why calls take turns by default.
 		tool.undoCommutes, tool.answerCommutes = t.flag("undo_commutes"), t.flag("answer_commutes")
 		return
 	}
@@ -223,6 +229,8 @@ func (c *Catalog) relate(tool *Tool, t *table) {
 			tool.checkHoldLifetime(t)
 		}
 	}
+	// commutes_with lets held calls on one resource go out side by side. The gain was not measured. It is empty by default because
+	// calls that were taken to commute went out in the wrong order. Name the tools whose order does not matter. See journal/bugs.md.
 	for _, name := range list[string](t, "commutes_with", nil, "a list of tools") {
 		other := c.Tools[name]
 		if other == nil || other.Records != nil || other.Tier == Read {

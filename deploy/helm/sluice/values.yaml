@@ -18,6 +18,8 @@ tokensSecret: sluice-tokens # tokens.toml, from `sluice token`
 config: ""
 
 # How many homes there are. It may grow, and must never shrink.
+# Homes take work from the orderer. There are none by default because each is three more replicas. Add them when the
+# orderer's thread is the limit. journal/homes.md and journal/scale-out.md have the figures.
 homes: 0
 
 # For the three replicas of the orderer, and the three of each home.
@@ -45,5 +47,7 @@ monitoring:
   # A ConfigMap with the label grafana_dashboard, for Grafana's sidecar.
   dashboard: true
   # A Secret with a viewer's token under the key "token". If it is set, the chart has a ServiceMonitor for the Prometheus Operator.
+  # That has Prometheus collect the metrics. It is off because it needs the Operator and a token, so set it if you run
+  # the Operator. No gain was measured, and it has no journal entry.
   tokenSecret: ""
   labels: {} # of the ServiceMonitor

@@ -23,6 +23,8 @@ const flushTimeout = 3 * time.Second
 // Export sends spans by OTLP over HTTP, if OpenTelemetry's usual environment variables
 // name an endpoint. Call it before any attempt begins. A slow collector loses spans, and delays nobody.
 func (r *Recorder) Export(ctx context.Context) (stop func(), err error) {
+	// Traces show where one workflow waited. They are off because they need a collector, so name one if you run one. Neither their gain
+	// nor their cost was measured, and they have no journal entry; journal/watching.md has the metrics.
 	if os.Getenv("OTEL_EXPORTER_OTLP_ENDPOINT")+os.Getenv("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT") == "" {
 		return func() {}, nil
 	}

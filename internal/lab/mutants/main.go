@@ -20,6 +20,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// It saves time, by an amount that was not measured. It is off because it does not show all the suites that notice a break. Turn it on
+// while you work on one mutant. See journal/mutants.md.
 var quick = flag.Bool("quick", false, "stop at the first suite that notices each break, and leave out the bench")
 
 func main() {

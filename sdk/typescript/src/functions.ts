@@ -31,23 +31,34 @@ export interface ChangeOptions extends ReadOptions {
    * Only then is a call exactly once. With "none" it is at most once, and is parked if its outcome is unknown.
    */
   dedupe?: "key" | "none";
+  // It lets a refusal that follows an unanswered request count as final, where it is otherwise parked in doubt. The
+  // gain was not measured. It is off because the first request could still take effect. Turn it on if a key that was
+  // refused once never does. See journal/exactly-once.md.
   /** A key that has been refused once never takes effect. Otherwise a refusal after an unanswered run is in doubt. */
   remembersRefusals?: boolean;
   /** How long a key is remembered; a day by default. */
   keyLifetimeMs?: number;
   /** A workflow that calls it commits only after a person's yes, which may take this long. */
   approvalMs?: number;
+  // It allows a change that is meant twice; that gain was not measured. It is off because a retry by mistake would
+  // charge twice. Turn it on only where both calls should take effect. See journal/accounting-for-calls.md.
   /** One run may call it twice with the same arguments. Otherwise that aborts the attempt, as a likely mistake. */
   repeat?: boolean;
 }
 
 /** An irreversible function must also say how it can be refused, with one of these. */
 export interface IrreversibleOptions extends ChangeOptions {
+  // It brings a refusal before the commit, so that the rest of the workflow aborts with it. The gain was not
+  // measured. It is off because it needs a service that deduplicates and remembers refusals, and a workflow can make
+  // only one such call. Turn it on for a call that can be refused and has no hold. See journal/deciding-writes.md.
   /**
    * It runs just before the commit, which happens only if it does not refuse.
    * That needs dedupe: "key" and remembersRefusals, and a workflow can make one such call.
    */
   decides?: boolean;
+  // The next two let a function do without deciding. The gain was not measured. Both are off because a refusal after
+  // the commit leaves a workflow half done. Turn the first on if it takes every call, and the second only if there is
+  // no safe choice and somebody settles what is parked. See journal/bugs/refusal-after-commit.md.
   /** It promises to take every call. */
   neverRefuses?: boolean;
   /** It can refuse, and cannot decide. A refusal is parked, and the rest of its workflow stands. */

@@ -20,6 +20,9 @@ export interface RecordsOptions<T> {
   index?: (keyof T & string)[];
   /** A workflow that writes a record commits only after a person's yes, which may take this long. */
   approvalMs?: number;
+  // With it, conversations on shared customers repeated 0.4 to 1.4% of their model steps, against 65%. It is off
+  // because it tripled the time where most only read, and gateways then learn it. Turn it on for records that a model
+  // reads and then changes. See journal/queued-reads.md.
   /** Workflows that read one record take turns before their models think, rather than being repaired afterwards. */
   queueReads?: boolean;
 }

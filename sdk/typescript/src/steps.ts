@@ -13,6 +13,9 @@ import type { Run } from "./tx.js";
 
 /** How a step may be reused. */
 export interface StepOptions {
+  // A pure step is not paid for again after an answer has changed; that gain was not measured. Steps are not pure by
+  // default because one that uses anything but its input would commit a stale result. Mark a costly step whose input
+  // has all that it uses. See journal/bugs/stale-step.md.
   /** Promises that the step depends on nothing but its input, so that only the input is compared. */
   pure?: boolean;
 }

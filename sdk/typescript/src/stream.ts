@@ -15,6 +15,9 @@ const maxRequestBytes = maxMessageBytes - 2 * maxBatchBytes;
 
 /** How to prove who is at each end of a connection. */
 export interface Security {
+  // TLS hides the token and the calls, for about 5% more CPU and under 1 ms of wait, as measured with Go workers. It
+  // is off because sluice dev serves plain text on loopback. Turn it on for any other cluster. See
+  // journal/security.md.
   /** true trusts the system's authorities. Without it, the connection is plain text. */
   tls?: boolean | TlsOptions;
   /** Sent as a bearer token. */

@@ -68,6 +68,8 @@ export interface CallOptions {
    * call did. `AbortSignal.timeout(ms)` is the safe way to limit a call's time.
    */
   signal?: AbortSignal;
+  // It allows a change that is meant twice; that gain was not measured. It is off because a retry by mistake would
+  // charge twice. Turn it on only where both calls should take effect. See journal/accounting-for-calls.md.
   /** The run means to make this change again. Without it, the same tool with the same arguments aborts the attempt. */
   repeat?: boolean;
 }

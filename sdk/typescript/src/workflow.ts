@@ -18,6 +18,9 @@ const maxBackoffMs = 5000;
 export interface Options {
   /** Resources or prefixes on which it takes effect before any that begins later. Most workflows need none. */
   scope?: string[];
+  // It saves a model step that a repeated id might pay for in vain; that gain was not measured. It is off because it
+  // adds two round trips to the 17 of a typical workflow. Turn it on if ids often repeat and the first step is
+  // costly. See journal/round-trips.md.
   /**
    * Keeps the function from starting until Sluice has said that the id is new and admitted. Otherwise a worker
    * whose recent ids were all new starts it at once. If this id has committed after all, or Sluice is overloaded,

@@ -45,12 +45,17 @@ class ChangeOptions(ReadOptions, total=False):
     dedupe: Literal["key", "none"]
     """With "key" the function, and its undo, promise to act once for each `idempotency_key()`, however often they run.
     Only then is a call exactly once. With "none" it is at most once, and is parked if its outcome is unknown."""
+    # It lets a refusal that follows an unanswered request count as final, where it is otherwise parked in doubt. The
+    # gain was not measured. It is off because the first request could still take effect. Turn it on if a key that was
+    # refused once never does. See journal/exactly-once.md.
     remembers_refusals: bool
     """A key that has been refused once never takes effect. Otherwise a refusal after an unanswered run is in doubt."""
     key_lifetime: Seconds
     """How long a key is remembered; a day by default."""
     approval: Seconds
     """A workflow that calls it commits only after a person's yes, which may take this long."""
+    # It allows a change that is meant twice; that gain was not measured. It is off because a retry by mistake would
+    # charge twice. Turn it on only where both calls should take effect. See journal/accounting-for-calls.md.
     repeat: bool
     """One run may call it twice with the same arguments. Otherwise that aborts the attempt, as a likely mistake."""
 
@@ -58,9 +63,15 @@ class ChangeOptions(ReadOptions, total=False):
 class IrreversibleOptions(ChangeOptions, total=False):
     """An irreversible function must also say how it can be refused, with one of these."""
 
+    # It brings a refusal before the commit, so that the rest of the workflow aborts with it. The gain was not
+    # measured. It is off because it needs a service that deduplicates and remembers refusals, and a workflow can make
+    # only one such call. Turn it on for a call that can be refused and has no hold. See journal/deciding-writes.md.
     decides: bool
     """It runs just before the commit, which happens only if it does not refuse. That needs `dedupe="key"` and
     `remembers_refusals`, and a workflow can make one such call."""
+    # The next two let a function do without deciding. The gain was not measured. Both are off because a refusal after
+    # the commit leaves a workflow half done. Turn the first on if it takes every call, and the second only if there
+    # is no safe choice and somebody settles what is parked. See journal/bugs/refusal-after-commit.md.
     never_refuses: bool
     """It promises to take every call."""
     may_refuse: bool

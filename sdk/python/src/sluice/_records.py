@@ -188,6 +188,9 @@ class Collections(BaseApp):
         *,
         index: Sequence[str] = (),
         approval: float | timedelta = 0,
+        # With it, conversations on shared customers repeated 0.4 to 1.4% of their model steps, against 65%. It is off
+        # because it tripled the time where most only read, and gateways then learn it. Turn it on for records that a
+        # model reads and then changes. See journal/queued-reads.md.
         queue_reads: bool | None = None,
     ) -> Records[T]:
         """Declares a collection of records of a type, which the cluster keeps.

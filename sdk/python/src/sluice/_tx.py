@@ -249,6 +249,8 @@ class BaseTx:
 class Tx(BaseTx):
     """One run of a workflow's function. Several threads may use it, until the function returns."""
 
+    # `repeat` allows a change that is meant twice; that gain was not measured. It is off because a retry by mistake
+    # would charge twice. Turn it on only where both calls should take effect. See journal/accounting-for-calls.md.
     def call(self, tool: str, arguments: Arguments = None, *, repeat: bool = False) -> Any:
         """Calls a tool and returns its answer, which for a held tool is a `Placeholder`.
 
@@ -264,6 +266,9 @@ class Tx(BaseTx):
         """
         return Call(self._state, self._start(tool, arguments, repeat))
 
+    # A pure step is not paid for again after an answer has changed; that gain was not measured. Steps are not pure by
+    # default because one that uses anything but its input would commit a stale result. Mark a costly step whose input
+    # has all that it uses. See journal/bugs/stale-step.md.
     def step(self, name: str, input: Any, body: Callable[[], T], *, pure: bool = False) -> T:
         """Runs something slow or costly, usually a model call, and remembers its result.
 

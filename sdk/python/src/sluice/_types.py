@@ -120,6 +120,9 @@ class Options(TypedDict, total=False):
 
     scope: Sequence[str]
     """Resources or prefixes on which it takes effect before any workflow that begins later."""
+    # It saves a model step that a repeated id might pay for in vain; that gain was not measured. It is off because it
+    # adds two round trips to the 17 of a typical workflow. Turn it on if ids often repeat and the first step is
+    # costly. See journal/round-trips.md.
     begin_first: bool
     """Keeps the function from starting until Sluice has said that the id is new and admitted. Otherwise a worker
     whose recent ids were all new starts it at once. If this id has committed after all, or Sluice is overloaded,
