@@ -36,7 +36,7 @@ func parseHistory(t *table) History {
 		detailsAreSet: t.has("details"),
 		// Details show each workflow's calls, steps and deliveries afterwards; that gain was not measured. They are off because they
 		// keep arguments and results on disk, and cost 3.17 to 3.35 ms of CPU a commit against 2.97 to 3.01, at a fifth of
-		// tidewater.toml's rate. Turn them on for the workflows that you must be able to explain. See journal/history.md.
+		// the main benchmark's rate. Turn them on for the workflows that you must be able to explain. See journal/history.md.
 		details:    anyOf("", list[string](t, "details", nil, patterns+`, such as ["*"] for all workflows`)),
 		Retention:  t.duration("retention", day, time.Second, 365*day),
 		MaxBytes:   int64(t.integer("max_megabytes", 1024, 1, 1<<20)) << 20,

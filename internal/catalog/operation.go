@@ -59,7 +59,7 @@ func parseOperation(t *table, tool *Tool) *operation {
 			op.parseFee(t, tool)
 		} else {
 			// With always_integer, an unbounded add commits without waiting for its record to load, which took about 705 ms on
-			// tidewater.toml. It is off because an add that then meets no integer is parked after its commit. Turn it on if the field
+			// the main benchmark. It is off because an add that then meets no integer is parked after its commit. Turn it on if the field
 			// is always an integer or absent. See journal/blind-writes.md and journal/bugs/silent-defaults.md.
 			op.alwaysInteger = t.flag("always_integer")
 		}

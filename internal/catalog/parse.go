@@ -73,7 +73,7 @@ func parseRuntime(t *table) Runtime {
 	defer t.finish()
 	runtime := Runtime{
 		// With "begin", conflicting workflows take effect in the order in which they began. It is off because all then wait for the
-		// slowest: on tidewater.toml the median wait was 9.2 to 20.8 s, against 44 to 60 ms with "lazy". Turn it on only if that order
+		// slowest: in the main benchmark the median wait was 9.2 to 20.8 s, against 44 to 60 ms with "lazy". Turn it on only if that order
 		// matters and the rate is low. It gains no speed. See journal/race.md.
 		Claims:         t.choice("claims", "lazy", "begin", "lazy"),
 		Timeout:        t.duration("timeout", 5*time.Minute, time.Millisecond, 30*day),
