@@ -136,5 +136,5 @@ func (t *Attempt) result(c *Call) *wire.Result {
 	if doubtful(c, p) {
 		return nil
 	}
-	return t.toldResult(c, p)
+	return p.GetResult()
 }

@@ -41,7 +41,6 @@ type Attempt struct {
 	opaqueReads     map[callName]*opaqueRead
 	buriedReads     map[callName]*wire.BuriedRead // from before it was adopted, until the run makes them
 	refusedBefore   map[callName]bool             // the calls whose refusals were dropped when it was adopted
-	buriedRefusals  map[callName]*buriedRefusal   // those of them that are to be repeated in place
 	listings        map[listingName]*listing
 	pendingCalls    pendingCalls
 	approvalRequest string // the digest of the approval request that was open when the attempt came here, until its first commit
@@ -58,7 +57,7 @@ type Attempt struct {
 	approved        string         // the digest of the last seal that was sent back after a yes
 	declining       bool           // the run that is being reviewed
 	adopted         bool           // it has waited for a person with no worker, and this gateway has none of its earlier facts
-	repeatsInPlace  bool           // it has wasted an answer: see refusals.go
+	foundCalls      bool           // from level 3, it had pending calls when it came to this gateway
 	remaking        bool           // the review may make the run's reversible calls again: see remake.go
 	repair          *api.Repair    // set from the end of a stale run to the start of the next
 	outcome         *api.Outcome
@@ -126,6 +125,7 @@ func (g *Gateway) Begin(ctx context.Context, r *api.BeginRequest, permits func(t
 		return nil, nil, err
 	}
 	t.pendingCalls.add(reply.PendingCalls...)
+	t.foundCalls = len(reply.PendingCalls) > 0 && g.atLevel(3)
 	t.approvalRequest = reply.ApprovalRequest
 	t.takeWhatWasKept(reply)
 	t.takeName(reply.WorkflowName)
@@ -225,7 +225,7 @@ var inputDecoders = sync.Pool{New: func() any {
 
 // Abort ends the attempt. See Gateway.Abort.
 func (t *Attempt) Abort(ctx context.Context, r *api.AbortRequest) (*api.Outcome, error) {
-	if abort := t.abortInOutage(ctx, r); abort != nil {
+	if abort := t.abortInOutage(r); abort != nil {
 		return t.gateway.abort(ctx, t.id, abort)
 	}
 	return t.AbortFor(ctx, requested(r))

@@ -31,6 +31,8 @@ type Call struct {
 	done    chan struct{} // nil from then on
 	waits   []*api.ServiceWait
 	failure *api.Error // if its answer could not be had
+	// metOutage says that its latest read failed for a reason that may pass, which includes a submitted workflow's read that raised.
+	metOutage bool
 	// askedAt and answeredAt are Attempt.answers at the start and at the end of Answer. They are 0 if the client
 	// answered.
 	askedAt, answeredAt int

@@ -134,7 +134,7 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 	}
 	t.declining = r.Decline != ""
 	defer func() { t.declining = false }()
-	for onlyForRefusal := false; ; {
+	for {
 		version, err := t.rebindToLatest(ctx)
 		if err != nil {
 			return err
@@ -145,7 +145,6 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 			return err
 		}
 		if t.repair != nil {
-			t.noteWastedYes(onlyForRefusal)
 			return t.countRepair()
 		}
 		next := sealDecline
@@ -172,7 +171,6 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 		if err := t.addReadDigests(ctx, seal); err != nil {
 			return err
 		}
-		t.keepRefusalsOverApproval(ctx, seal)
 		if r.NeedsWorker {
 			t.returnAfterYes(seal)
 		}
@@ -225,8 +223,7 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 		if reply.Stale.Yes != 0 {
 			t.approved = seal.Ask.GetDigest()
 		}
-		onlyForRefusal = !reply.Stale.Undone && t.refusalHasAged(seal, reply.Stale)
-		t.remaking = reply.Stale.Undone || onlyForRefusal
+		t.remaking = reply.Stale.Undone || t.refusalHasAged(seal, reply.Stale)
 	}
 }
 

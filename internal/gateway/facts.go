@@ -139,12 +139,14 @@ func (t *Attempt) callService(ctx context.Context, c *Call, request func() ([]*a
 	if ctx.Err() != nil {
 		return unavailable(ctx.Err())
 	}
-	if c.waits = append(c.waits, waits...); failure == nil {
+	c.waits, c.metOutage = append(c.waits, waits...), false
+	if failure == nil {
 		return nil
 	}
 	// Nothing tells a read's bug from an outage behind it, and only a submitted workflow's failure is for good. Any other
 	// declines, and so is repaired if the read raised because of a stale answer.
 	failure.Retryable = failure.Retryable || failure.GetRaised() && t.id.Grant != 0
+	c.metOutage = failure.Retryable
 	return failure
 }
 
@@ -166,6 +168,7 @@ func (t *Attempt) opaqueRead(ctx context.Context, c *Call) (err error) {
 		return err
 	}
 	t.keepOpaqueRead(t.name(c), l)
+	t.rechecks.noteRead(t.name(c))
 	return nil
 }
 
@@ -213,14 +216,9 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 	if completion := t.completionOf(c); completion != nil {
 		return t.fillDefaults(ctx, c, completion)
 	}
-	name, err := t.makeRoom(ctx, c)
-	if err != nil {
+	if err := t.undoConflicting(ctx, c); err != nil {
 		return err
 	}
-	return t.logCallAs(ctx, c, name)
-}
-
-func (t *Attempt) logCallAs(ctx context.Context, c *Call, name callName) error {
 	refused := t.pendingCall(c)
 	exclusive := doubtful(c, refused)
 	if exclusive {
@@ -235,26 +233,17 @@ func (t *Attempt) logCallAs(ctx context.Context, c *Call, name callName) error {
 	if nonIdempotent && t.gateway.leaving.Load() {
 		return t.awaitMove(ctx)
 	}
-	p := newPendingCall(c, name)
-	inPlace := name != t.name(c)
-	p.Exclusive = exclusive || inPlace && c.sharesResources() // or its refusal would be doubted
+	p := newPendingCall(c, t.name(c))
+	p.Exclusive = exclusive
 	if t.gateway.atLevel(3) {
 		p.Origin = t.origin
 	}
 	logCall := &wire.Command{Body: &wire.Command_LogCall{LogCall: &wire.LogCall{PendingCall: p, Informed: t.informed(p)}}}
-	logCall.GetLogCall().InPlace = inPlace && refused == nil // before the wait, its refusal still keeps others out
 	reply, err := t.log(t.gateway.life, logCall)
 	if err != nil {
 		return err
 	}
-	if reply.Stale != nil {
-		delete(t.buriedRefusals, t.name(c))
-		return nil
-	}
 	if len(reply.Bases) > 0 {
-		if inPlace {
-			delete(t.buriedRefusals, t.name(c)) // the balance may be short only by the run's later debits
-		}
 		return t.takeShortBalance(ctx, c, reply.Bases[0])
 	}
 	made := &wire.PendingCall{

@@ -37,10 +37,7 @@ func (ps *pendingCalls) remove(chosen func(*wire.PendingCall) bool) {
 
 // pendingCall returns the pending call of a reversible call, or nil if the call has not been made.
 func (t *Attempt) pendingCall(c *Call) *wire.PendingCall {
-	if p := t.pendingCalls.byName[t.name(c)]; p != nil {
-		return p
-	}
-	return t.refusedInPlace(c)
+	return t.pendingCalls.byName[t.name(c)]
 }
 
 // wanted returns the pending calls of the run's first calls. An entry that

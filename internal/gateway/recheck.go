@@ -20,6 +20,9 @@ import (
 //
 // The first time, a repair makes the reversible calls again. But a function may put a fresh request id in each, and
 // then no call of its new run has been made twice. So from the second time on the gateway makes them again itself.
+// After a wait it does so from the first, since a new run would put its questions again if they quote those calls' ids.
+//
+// One answer need not come twice, if it came after all the others and before their second pass. They were all true at that moment.
 
 // maxRechecks ends an attempt whose answers differ on every pass although its claims keep other workflows out,
 // as when another program keeps writing, or a read shows the time.
@@ -37,6 +40,7 @@ type rechecks struct {
 	passes  int                    // not counting those that other workflows may have spoiled, apart from the latest
 	claimed bool                   // the log has given the attempt claims for its next pass
 	answers map[outsideAnswer]bool // that the run had when the last pass began
+	reads   map[callName]bool      // that have gone to their services since then
 }
 
 // recheckStep is what a declining run must do next.
@@ -71,7 +75,7 @@ func (t *Attempt) recheck(ctx context.Context, reason string) (recheckStep, erro
 		}
 		answers[answer], outside = true, append(outside, c)
 	}
-	repeat = slices.DeleteFunc(repeat, func(c *Call) bool { return t.answeredLast(c, outside) })
+	repeat = slices.DeleteFunc(repeat, func(c *Call) bool { return t.answeredLast(c, outside) || t.readLast(c, answers) })
 	if len(answers) < 2 || len(repeat) == 0 || t.rechecks.cover(answers) {
 		return sealDecline, nil
 	}
@@ -80,10 +84,11 @@ func (t *Attempt) recheck(ctx context.Context, reason string) (recheckStep, erro
 	}
 	if t.rechecks.passes == maxRechecks {
 		return 0, recurring{api.Errorf(api.Error_OVERLOADED, "workflow %q gave up for a reason that could not be validated, because its services' "+
-			"answers changed each of the %d times that they were asked again: %.256s", t.id.Workflow, maxRechecks, reason)}
+			"answers changed each of the %d times that they were asked again. Keep request ids and the time out of what reads return "+
+			"and out of their refusals. The reason was: %.256s", t.id.Workflow, maxRechecks, reason)}
 	}
-	t.remaking = t.rechecks.passes > 0
-	t.rechecks = rechecks{passes: t.rechecks.passes + 1, answers: answers}
+	t.remaking = t.rechecks.passes > 0 || t.remakesAtOnce()
+	t.rechecks = rechecks{passes: t.rechecks.passes + 1, answers: answers, reads: map[callName]bool{}}
 	refusals := map[*wire.PendingCall]bool{}
 	for _, c := range repeat {
 		if c.reversible != nil {
@@ -101,6 +106,9 @@ func (t *Attempt) recheck(ctx context.Context, reason string) (recheckStep, erro
 	return reviewAgain, t.withdraw(ctx, nil, func(p *wire.PendingCall) bool { return refusals[p] })
 }
 
+// remakesAtOnce reports whether even the first pass leaves the reversible calls to the gateway.
+func (t *Attempt) remakesAtOnce() bool { return t.adopted && t.gateway.atLevel(3) }
+
 // answeredAlike reports whether the gateway has made a reversible call of a declining run again, and got the same yes or no.
 // The rest of the answer may differ, as when it holds an id that the service gives each request. The first answer
 // was still true when the pass began, since the call then had its resources, and the decline rests on that moment.
@@ -108,7 +116,10 @@ func (t *Attempt) recheck(ctx context.Context, reason string) (recheckStep, erro
 // Once an earlier call has got another id, a yes may even become a no. The gateway has
 // cancelled order 1 and opened order 2, but the call that it repeats adds its line to order 1.
 func (t *Attempt) answeredAlike(c *Call, told tag, answer *api.Answer, afterAnotherID bool) bool {
-	if remade := t.declining && t.remaking && t.rechecks.passes > 1 && c.reversible != nil; !remade || answer == nil {
+	if remade := t.declining && t.remaking && c.reversible != nil; !remade || answer == nil {
+		return false
+	}
+	if t.rechecks.passes <= 1 && (!t.remakesAtOnce() || told.kind() == refusedTag) {
 		return false
 	}
 	kind := tag(answer.Tag).kind()
@@ -122,6 +133,9 @@ func (t *Attempt) readStands(ctx context.Context, c *Call) (bool, error) {
 	if first == nil || slices.Contains(t.shadowedReads(), c) {
 		return false, nil
 	}
+	if t.buried(c) && t.gateway.atLevel(3) {
+		return false, nil // an earlier run's call stands on it, and could hide a change
+	}
 	second, err := t.readAgain(ctx, c)
 	if err == nil && t.gateway.atLevel(3) {
 		return sameResult(first.result, second), nil // a workflow may act on a refusal's reason too
@@ -130,10 +144,28 @@ func (t *Attempt) readStands(ctx context.Context, c *Call) (bool, error) {
 }
 
 // answeredLast reports whether c went to its service after all the other calls had their answers. It then lies
-// between their two passes, and need not be repeated. A later run or incarnation may answer a call from an older fact.
+// between their two passes, and need not be repeated. A later run or incarnation may answer a call from an older fact,
+// and so may a run that finds calls made already:
+//
+//	a run reads "not paid", adds a fee, and pauses      another program has marked the invoice as paid, and then ships
+//	the next run reads "shipped", and last "not paid"   that read was kept from before, and the two were never true together
 func (t *Attempt) answeredLast(c *Call, calls []*Call) bool {
 	later := func(other *Call) bool { return other != c && (other.answeredAt == 0 || other.answeredAt > c.askedAt) }
-	return t.run == 1 && t.id.Incarnation == 0 && c.answeredAt != 0 && !slices.ContainsFunc(calls, later)
+	return t.run == 1 && t.id.Incarnation == 0 && !t.foundCalls && c.answeredAt != 0 && !slices.ContainsFunc(calls, later)
+}
+
+// readLast is answeredLast for a later pass. It reports whether c is a read that was made since the last pass began, and the
+// run had all its other answers before that. So one read may differ each time, as when its refusal has a request id.
+func (t *Attempt) readLast(c *Call, answers map[outsideAnswer]bool) bool {
+	if !t.rechecks.reads[t.name(c)] || !t.gateway.atLevel(3) {
+		return false
+	}
+	for answer := range answers {
+		if answer.name != t.name(c) && !t.rechecks.answers[answer] {
+			return false
+		}
+	}
+	return true
 }
 
 // revalidatedByService reports whether a call's answer depends on a decider or an account that other programs write too.
@@ -150,6 +182,12 @@ func (r *rechecks) gotClaims(stale *wire.Stale) {
 	r.claimed = true
 	if !stale.HadClaims {
 		r.passes = 1
+	}
+}
+
+func (r rechecks) noteRead(name callName) {
+	if r.reads != nil {
+		r.reads[name] = true
 	}
 }
 

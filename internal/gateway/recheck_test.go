@@ -1,8 +1,13 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"testing"
+	"time"
+
+	"sluice/internal/gateway/driver"
+	"sluice/internal/lab/knownbug"
 )
 
 func TestADeclineDoesNotRestOnAnOpaqueReadThatAnotherProgramHasChanged(t *testing.T) {
@@ -59,6 +64,7 @@ func TestADeclineWhoseReadsNeverSettleSaysThatItWasNotValidated(t *testing.T) {
 		a := r.begin("a")
 		decline := func() string {
 			a.call("profile", "ann", 0)
+			a.call("profile", "bob", 0)
 			a.call("balance", "ann", 0)
 			r.profile++
 			return a.decline()
@@ -87,5 +93,124 @@ func TestOtherWorkflowsCannotKeepSpoilingADeclinesSecondPass(t *testing.T) {
 			r.want("a rival", b.commit(), "COMMITTED")
 			r.want("a spoiled decline", a.decline(), "REPAIR")
 		}
+	})
+}
+
+const invoiceTools = `
+shipped = { service = "company", tier = "read", resources = ["parcel/{key}"], request = { path = "/" } }
+paid = { service = "company", tier = "read", resources = ["invoice/{key}"], request = { path = "/" } }
+customer = { service = "company", tier = "read", resources = ["customer/{key}"], request = { path = "/" } }
+refund = { service = "company", tier = "reversible", resources = ["invoice/{key}"], request = { path = "/" }, undo = { path = "/" } }
+add_fee = { service = "company", tier = "reversible", resources = ["invoice/{key}"], request = { path = "/" }, undo = { path = "/" } }
+`
+
+// invoice is a service at which another program marks an invoice as paid, and only then ships. It knows no customer.
+type invoice struct {
+	*company
+	paid, shipped  bool
+	requests, fees int
+}
+
+func (r *rig) serveInvoice() *invoice {
+	v := &invoice{company: r.company}
+	r.gateway.Relay.Reconfigure(r.gateway.Catalog(), map[string]driver.Driver{"company": v})
+	return v
+}
+
+func (v *invoice) Send(ctx context.Context, deadline time.Time, c *driver.Call) driver.Answer {
+	answer := v.company.Send(ctx, deadline, c)
+	v.lock.Lock()
+	defer v.lock.Unlock()
+	switch v.requests++; c.Tool.Name {
+	case "shipped":
+		answer.Value = fmt.Append(nil, v.shipped)
+	case "paid":
+		answer.Value = fmt.Append(nil, v.paid)
+	case "add_fee":
+		answer.Value = fmt.Append(nil, v.requests)
+		v.fees += map[bool]int{false: 1, true: -1}[c.Undo]
+	case "customer":
+		return driver.Answer{Kind: driver.Refused, Reason: fmt.Sprintf("no such customer (request %d)", v.requests)}
+	case "refund":
+		if !v.paid || v.fees > 0 {
+			return driver.Answer{Kind: driver.Refused, Reason: "it is not paid in full"}
+		}
+	}
+	return answer
+}
+
+// The workflow gives up if a parcel was shipped and not paid for, which is never so. It learns of the payment from a read or from a refusal.
+func TestAnAdoptedRunDoesNotDeclineOnAnAnswerFromBeforeItsWait(t *testing.T) {
+	for tool, unpaid := range map[string]string{"paid": "false", "refund": "REFUSED"} {
+		onRig(t, invoiceTools, func(r *rig) {
+			v := r.serveInvoice()
+			for pause := range 3 {
+				a := r.take()
+				a.call("shipped", "ann", 0)
+				a.call(tool, "ann", 0)
+				a.call("add_fee", "ann", 0)
+				v.paid, v.shipped = pause == 2, pause == 2
+				r.must(a.ask(pause, func() {}))
+			}
+			a := r.take()
+			for a.call("shipped", "ann", 0) == "true" && a.call(tool, "ann", 0) == unpaid {
+				r.want("the decline on "+tool, a.decline(), "REPAIR")
+			}
+			r.want("the end", a.commit(), "COMMITTED")
+		})
+	}
+}
+
+// The check undoes the fee in order to repeat the read. A new run would ask about the new fee's id.
+func TestAPersonWhoseAnswerEndsAWorkflowIsNotAskedAgain(t *testing.T) {
+	onRig(t, invoiceTools, func(r *rig) {
+		r.serveInvoice()
+		run := func() (*agent, string) {
+			a := r.take()
+			a.call("shipped", "ann", 0)
+			a.call("paid", "ann", 0)
+			return a, a.call("add_fee", "ann", 0)
+		}
+		a, fee := run()
+		r.must(a.ask(fee, func() {}))
+		a, kept := run()
+		r.want("the fee", kept, fee)
+		r.want("the decline", a.decline(), "ABORTED REQUESTED")
+	})
+}
+
+// declineOnCustomers plays a workflow that is refused each customer, with a new request id each time, and then reads a parcel.
+func (r *rig) declineOnCustomers(meanwhile func(), names ...string) (end, shipped string) {
+	a := r.begin("a")
+	for end = "REPAIR"; end == "REPAIR"; end = a.decline() {
+		for _, name := range names {
+			r.want("the customer", a.call("customer", name, 0), "REFUSED")
+		}
+		if shipped = a.call("shipped", "ann", 0); a.run == 1 {
+			meanwhile()
+		}
+	}
+	return end, shipped
+}
+
+// The refusal is made anew after the parcel was read, so it is the parcel that must be read again.
+func TestAWorkflowMayDeclineOnARefusedReadThatHasARequestID(t *testing.T) {
+	for _, ships := range []bool{false, true} {
+		onRig(t, invoiceTools, func(r *rig) {
+			v := r.serveInvoice()
+			end, shipped := r.declineOnCustomers(func() { v.shipped = ships }, "ann")
+			r.want("the end, and what the last run read", []any{end, shipped}, []any{"ABORTED REQUESTED", ships})
+		})
+	}
+}
+
+func TestAWorkflowMayDeclineOnTwoRefusedReadsThatHaveRequestIDs(t *testing.T) {
+	if knownbug.Open(t, "numbered-reads-never-decline") {
+		return
+	}
+	onRig(t, invoiceTools, func(r *rig) {
+		r.serveInvoice()
+		end, _ := r.declineOnCustomers(func() {}, "ann", "bob")
+		r.want("the end", end, "ABORTED REQUESTED")
 	})
 }

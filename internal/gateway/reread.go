@@ -67,7 +67,7 @@ func (t *Attempt) readsToKeepOverPause(ctx context.Context) []*wire.BuriedRead {
 		return nil
 	}
 	reads, _ := t.bury(ctx, maxBuriedBytes)
-	return t.buryRefusals(ctx, reads, maxBuriedBytes)
+	return reads
 }
 
 // bury repeats each of the run's buried reads that fits in a number of bytes, and returns those that it has repeated.
@@ -130,9 +130,6 @@ func (t *Attempt) readInPlace(ctx context.Context, c *Call) (result *wire.Result
 func (t *Attempt) takeWhatWasKept(reply *wire.Reply) {
 	t.takeRefusals(reply)
 	for _, read := range reply.BuriedReads {
-		if read.Refusal != nil {
-			continue
-		}
 		if t.buriedReads == nil {
 			t.buriedReads = map[callName]*wire.BuriedRead{}
 		}

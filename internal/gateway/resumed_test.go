@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -199,7 +201,7 @@ func TestASubmissionWhoseEffectsChangeAfterEveryYesIsParked(t *testing.T) {
 
 // Nothing changes while a person thinks, and each question quotes all that the run has been told. Whatever the run has read,
 // been refused and opened before its questions, it must commit, with two wasted answers for each question at most. The second is
-// because the profile counts an order that was undone.
+// because the profile counts an order that was undone. Only a run that quotes an order which follows a refusal may be parked instead.
 func TestEveryMixOfCallsAndQuestionsCommitsIfNothingChanges(t *testing.T) {
 	steps := []struct {
 		tool, key string
@@ -207,11 +209,12 @@ func TestEveryMixOfCallsAndQuestionsCommitsIfNothingChanges(t *testing.T) {
 	}{{"profile", "ann", 0}, {"open_order", "ann", 0}, {"pin", "full", 0}, {"charge", "ann", 1}, {"charge", "ann", 1e6}, {"charge", "ann", 50}, {tool: "pause"}}
 	pins := []string{`["customer/ann/orders"]`, `["customer/ann/orders"], commutes_with = ["pin"], undo_commutes = true, answer_commutes = true`}
 	const length = 4
+	ordersAfterRefusal := regexp.MustCompile("REFUSED.*open_order").MatchString
 	for mix := range int(math.Pow(float64(len(steps)), length)) {
 		onRig(t, strings.Replace(resumedTools, `["board/{key}"]`, pins[mix%2], 1), func(r *rig) {
 			r.lines["full"], r.dailyLimit, r.balances["ann"], r.versions["ann"] = 2, 10, 100, 1
-			answered, story := map[string]bool{}, []string{}
-			for len(answered) <= 3*(length+1) {
+			answered, story, parked := map[string]bool{}, []string{}, false
+			for len(answered) <= 8*length && !parked {
 				a, told, number := r.take(), "", uint32(0)
 				pauses := func() bool {
 					number++
@@ -224,7 +227,9 @@ func TestEveryMixOfCallsAndQuestionsCommitsIfNothingChanges(t *testing.T) {
 					r.must(r.gateway.Release(r.Context(), &api.Release{Workflow: "a", Grant: a.request.Grant, Kind: api.Release_PAUSE,
 						Question: &api.Question{Key: key[:16], ValueJson: "1"}, QuestionNumber: number}, a.attempt))
 					_, err := r.gateway.Steer(r.Context(), &api.SteerRequest{Workflow: "a", Action: api.SteerRequest_ANSWER, Key: key[:16], AnswerJson: "1"})
-					if err != nil {
+					status, _ := r.gateway.Submission(r.Context(), &api.GetSubmissionRequest{Workflow: "a"})
+					parked = status.GetState() == api.Submission_PARKED && slices.ContainsFunc(story, ordersAfterRefusal)
+					if err != nil && !parked {
 						r.Fatalf("mix %d, after %q: %v", mix, story, err)
 					}
 					return true
@@ -245,7 +250,9 @@ func TestEveryMixOfCallsAndQuestionsCommitsIfNothingChanges(t *testing.T) {
 				}
 				return
 			}
-			t.Errorf("mix %d does not end: %q", mix, story)
+			if !parked {
+				t.Errorf("mix %d does not end: %q", mix, story)
+			}
 		})
 	}
 }

@@ -339,6 +339,7 @@ type company struct {
 	refuseRefunds  bool
 	numbersNoes    bool // each refusal of an entry has a request id
 	down           bool // the profile tool is
+	raises         bool // as its function does in an outage
 	hotel          *hotel
 	slow           map[string]chan struct{} // by request: it takes effect at once, and is answered when this closes
 
@@ -417,8 +418,10 @@ func (f *company) serve(c *driver.Call, key string) driver.Answer {
 	switch name := c.Tool.Name; {
 	case c.Account != "":
 		return f.enter(c)
-	case f.hotel != nil && name == "book":
+	case f.hotel != nil && (name == "book" || name == "vacancies"):
 		return f.hotel.serve(c)
+	case name == "profile" && f.raises:
+		return driver.Answer{Kind: driver.Failed, Raised: true, Reason: "the connection was refused"}
 	case name == "profile" && f.down:
 		return driver.Answer{Kind: driver.Retry, Reason: "it is down"}
 	case name == "profile":

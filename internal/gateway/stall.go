@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"context"
-	"slices"
 	"time"
 
 	"sluice/api"
@@ -62,11 +60,15 @@ func (t *Attempt) excuseIfFailed(c *Call) {
 		return
 	}
 	for _, call := range t.calls {
-		if call != nil && (c == nil || call.index == c.index) && len(call.waits) > 0 && !call.waits[len(call.waits)-1].Answered {
+		if call != nil && (c == nil || call.index == c.index) && call.failedByService() {
 			t.excuse()
 			return
 		}
 	}
+}
+
+func (c *Call) failedByService() bool {
+	return c.metOutage || len(c.waits) > 0 && !c.waits[len(c.waits)-1].Answered
 }
 
 // outOfTime reports whether the attempt has ended, or is about to.
@@ -77,38 +79,31 @@ func (t *Attempt) excuse() {
 }
 
 // abortInOutage returns the abort of a submitted workflow's run that has met an outage, or nil for any other run.
-// The log may keep its attempt for the next worker: see txn/outage.go.
-func (t *Attempt) abortInOutage(ctx context.Context, r *api.AbortRequest) *wire.Abort {
+// The log may keep its attempt for the next worker, but none of its reads: see txn/outage.go.
+func (t *Attempt) abortInOutage(r *api.AbortRequest) *wire.Abort {
 	t.mu.Lock()
-	abort := &wire.Abort{Reason: requested(r), Tools: t.tools()}
-	var down string
-	abort.Outage, down = t.outage()
-	readsThere := func(c *Call) bool { return c != nil && c.opaqueRead() && c.Tool.Service.Name == down }
-	mayBury := down != "" && !slices.ContainsFunc(t.calls, readsThere) // or the abort would wait for that service
-	t.mu.Unlock()
-	if abort.Outage == nil {
+	defer t.mu.Unlock()
+	outage := t.outage()
+	if outage == nil {
 		return nil
 	}
-	if mayBury {
-		abort.BuriedReads = t.readsToKeepOverPause(ctx)
-	}
-	return abort
+	return &wire.Abort{Reason: requested(r), Tools: t.tools(), Outage: outage}
 }
 
-// outage returns the passing failure of a call that has left nothing at its service, and that service. For a stall it names none.
-func (t *Attempt) outage() (failure *api.Error, service string) {
+// outage returns the passing failure of a call that has left nothing at its service, or that of a stall.
+func (t *Attempt) outage() *api.Error {
 	switch {
 	case t.id.Grant == 0 || !t.gateway.atLevel(3):
-		return nil, ""
+		return nil
 	case t.stalls > 0:
-		return api.Errorf(api.Error_DEADLINE, "it ran out of time, while it waited for a service or another workflow"), ""
+		return api.Errorf(api.Error_DEADLINE, "it ran out of time, while it waited for a service or another workflow")
 	case t.Overdue():
-		return nil, "" // it may have caught the failure, and then hung
+		return nil // it may have caught the failure, and then hung
 	}
 	for _, c := range t.calls {
 		if c != nil && c.invalid == nil && c.failure.GetRetryable() && (c.reversible == nil || t.pendingCall(c) == nil) {
-			return c.failure, c.Tool.Service.Name
+			return c.failure
 		}
 	}
-	return nil, ""
+	return nil
 }

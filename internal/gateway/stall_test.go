@@ -11,19 +11,20 @@ import (
 // The call has just begun when its attempt runs out of time. Only what becomes of it afterwards tells an outage from a slow workflow.
 func TestACallThatOutlastsItsAttemptExcusesItOnlyIfItMetAnOutage(t *testing.T) {
 	for name, story := range map[string]struct {
-		fails bool
-		takes time.Duration
-		lost  int
+		fails, raises bool
+		takes         time.Duration
+		lost          int
 	}{
-		"its service is up":     {false, 2 * time.Second, 1},
-		"its service is silent": {false, time.Hour, 0},
-		"its service fails it":  {true, 2 * time.Second, 0},
+		"its service is up":     {takes: 2 * time.Second, lost: 1},
+		"its service is silent": {takes: time.Hour},
+		"its service fails it":  {fails: true, takes: 2 * time.Second},
+		"its function raises":   {raises: true, takes: 2 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := strings.NewReplacer("[runtime]", "[runtime]\ntimeout = \"60s\"", "[records]", "retry_timeout = \"1s\"\n[records]").Replace(companyConfig)
 			onRigWith(t, config, func(r *rig) {
 				a, answered := r.take(), make(chan struct{})
-				r.down, r.slow["profile ann 0"] = story.fails, answered
+				r.down, r.raises, r.slow["profile ann 0"] = story.fails, story.raises, answered
 				c, err := a.attempt.Accept(&api.CallRequest{Run: 1, Tool: "profile", ArgumentsJson: arguments("ann", 0)})
 				r.must(err)
 				call := start(r, func() error {

@@ -37,7 +37,7 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 	}
 	m.adopt(t, command.Attempt)
 	t.Id.Detailed = t.Id.Detailed || command.Attempt.Detailed
-	if abort := command.GetAbort(); m.keepOverOutage(t, abort.GetOutage(), abort.GetBuriedReads()) {
+	if m.keepOverOutage(t, command.GetAbort().GetOutage()) {
 		return suspended(t.Id)
 	}
 	if abort := command.GetAbort(); abort != nil || reason != nil {
@@ -282,7 +282,7 @@ func (m *Machine) expire(t *attempts.Attempt) {
 	if row := m.awaitsApproval(t); row != nil && m.fail(row, api.Errorf(api.Error_FAILED, "%s", m.tooLate(t).Message)) {
 		return
 	}
-	if row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant); row.GetStalled() && m.keepOverOutage(t, m.tooLate(t), nil) {
+	if row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant); row.GetStalled() && m.keepOverOutage(t, m.tooLate(t)) {
 		return
 	}
 	var retryState *wire.RetryState

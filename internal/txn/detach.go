@@ -2,7 +2,6 @@ package txn
 
 import (
 	"bytes"
-	"slices"
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
@@ -80,33 +79,19 @@ func (m *Machine) adopt(t *attempts.Attempt, id *wire.Attempt) {
 // A call that is refused later, but was sent before now, is left to validation: see approvals.Stale.
 func (m *Machine) forgetRefusals(t *attempts.Attempt) {
 	refused := func(c *attempts.Call) bool { return c.Result != nil && c.Result.Kind != wire.Result_DONE }
-	earlier, wasted := t.RefusedBefore, m.submissions.Get(t.Id.Workflow).WastedAnswers > 0 || m.approvals.NearlyOutrun(t)
 	t.RefusedBefore = nil
 	for _, c := range t.PendingCalls {
 		if refused(c) {
 			t.RefusedBefore = append(t.RefusedBefore, bytes.Clone(c.Name))
-			if wasted && slices.ContainsFunc(earlier, func(name []byte) bool { return bytes.Equal(name, c.Name) }) {
-				t.RepeatsInPlace = true
-			}
 		}
 	}
 	m.undo(t, refused)
-}
-
-// changedSinceWait reports whether a call's resources may have changed since its attempt's wait ended. Up to then
-// its refusal kept other workflows out. A repeat in place could hide what one of them has committed since:
-//
-//	five are refused, so A takes three, and waits     A is adopted, and its refused call is dropped
-//	B gives two back, which commutes with A's three   A's repeat is refused as before, though five would now fit
-func (m *Machine) changedSinceWait(t *attempts.Attempt, p *wire.PendingCall) bool {
-	return slices.ContainsFunc(p.Resources, func(resource string) bool { return m.resources.LastChange(resource) > t.ResumedAt })
 }
 
 // withWhatWasKept adds to the reply to a Begin what an adopted run needs in order to leave the attempt's calls standing.
 func (m *Machine) withWhatWasKept(t *attempts.Attempt, reply *wire.Reply) *wire.Reply {
 	if row := m.submissions.Get(t.Id.Workflow); row != nil && row.Attempt == t.Id.Attempt && m.log.Level() >= 3 {
 		reply.BuriedReads, reply.RefusedBefore, reply.ApprovedAt = m.submissions.BuriedReads(row), t.RefusedBefore, m.approvals.ApprovedAt(t)
-		reply.RepeatsInPlace = t.RepeatsInPlace
 	}
 	return reply
 }

@@ -19,7 +19,7 @@ func (m *Machine) submitSeal(t *attempts.Attempt, w *wire.Wait, seal *wire.Seal)
 		return reply
 	}
 	if reason := m.inadmissible(t, seal); reason != nil {
-		if reason.Code == api.Error_OVERLOADED && m.keepOverOutage(t, reason, nil) { // as when an outage has filled a backlog
+		if reason.Code == api.Error_OVERLOADED && m.keepOverOutage(t, reason) { // as when an outage has filled a backlog
 			return suspended(t.Id)
 		}
 		return &wire.Reply{Outcome: m.abort(t, reason)}

@@ -15,6 +15,8 @@ import (
 //
 // So once that has happened twice, an attempt that meets an outage is detached, as for a pause, and does not abort (W8).
 // The next worker adopts it, and finds the charge made already. It blocks nobody meanwhile, since its calls yield.
+//
+// No answer is kept. The adopted run makes its reads and its refused calls anew, and undoes the calls on top of them for that.
 
 const (
 	keepAfterCompensated = 2
@@ -24,8 +26,7 @@ const (
 )
 
 // keepOverOutage detaches an attempt in place of an abort, and has its submission tried again, or else reports false.
-// buried is as in pause.
-func (m *Machine) keepOverOutage(t *attempts.Attempt, outage *api.Error, buried []*wire.BuriedRead) bool {
+func (m *Machine) keepOverOutage(t *attempts.Attempt, outage *api.Error) bool {
 	row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant)
 	if outage == nil || row.GetCompensated() < keepAfterCompensated || !m.mayKeep(t) {
 		return false
@@ -36,10 +37,7 @@ func (m *Machine) keepOverOutage(t *attempts.Attempt, outage *api.Error, buried 
 	}
 	m.detachWithoutSeal(t)
 	m.submissions.RetryWith(row, t.Id.Attempt, outage.Message, int64(outage.RetryAfterMs))
-	if len(buried) > 0 {
-		m.submissions.KeepBuriedReads(row, buried)
-		m.approvals.NoteBuriedReads(t, buried)
-	}
+	m.submissions.KeepBuriedReads(row, nil)
 	return true
 }
 

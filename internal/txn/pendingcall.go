@@ -98,9 +98,6 @@ func (m *Machine) admitCall(t *attempts.Attempt, logCall *wire.LogCall, waited b
 	if o := m.admit(t, p); o != nil {
 		return nil, o
 	}
-	if logCall.InPlace && m.changedSinceWait(t, p) {
-		return &wire.Reply{Stale: &wire.Stale{}}, nil
-	}
 	if reply := m.accounts.RefuseDebit(t, logCall); reply != nil {
 		return reply, nil
 	}

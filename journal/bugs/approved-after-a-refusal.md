@@ -1,5 +1,7 @@
 # An effect that quoted the call after a refusal was never approved for good
 
+**The fix below has been removed,** because [it could give wrong answers](repeat-in-place-hides-changes.md). The bug is now a part of [asked-again-after-a-refusal](asked-again-after-a-refusal.md), which is open.
+
 ## How it showed
 
 Ten rooms were refused, so a workflow booked three, and asked for approval of an effect that quoted that booking. After each yes the booking had a new id, and after four the attempt aborted.

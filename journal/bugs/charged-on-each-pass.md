@@ -4,6 +4,8 @@
 
 A submitted workflow charged a card, and then found another service down. Each attempt was refunded, and the next charged again: about 70 times in the first day. It is what remained of [compensated-for-ever](compensated-for-ever.md).
 
+**Open** for a workflow that reads the card before it charges, or has a refused call there.
+
 ## Cause
 
 Every retry was a new attempt, and an attempt that ends must undo its calls.
@@ -18,12 +20,14 @@ The rest still abort each time, with the growing pause:
 - A retryable error of the function's own. It may follow from a kept call's answer, as in "the booking is pending, so try again", and would then never pass. An outage can too, so no call is kept for over an hour.
 - An attempt with a scope, since a detached attempt has no claims.
 - An attempt that has undone a call, as one with fresh request ids does in every run.
+- So too an attempt with a read or a refusal beneath its call, since the adopted run undoes the call in order to ask anew. To keep that read was tried, and [gave old answers](decline-on-a-buried-read.md).
+  No request shows what the read would return without the call. Where that matters, keep the value in a record or an account, whose reads need no undo.
 
 ## Tests
 
 `TestASubmissionDoesNotChargeOnEachPassOfAnOutage` in `internal/node` and its counterparts in Python and TypeScript, `TestAnAttemptThatMeetsAnOutageKeepsItsCallsFromTheThirdTime` and `TestAnAttemptWithAScopeIsNotKeptOverAnOutage` in `internal/txn`,
-and the script `submission_keeps_its_calls_over_an_outage`. The simulator's gateway now passes a submitted workflow's abort to its attempt, as the real one does.
+and the script `submission_keeps_its_calls_over_an_outage`. The first one's case with a read beneath the charge is expected to fail. The simulator's gateway now passes a submitted workflow's abort to its attempt, as the real one does.
 
 ## Cost
 
-A charge stands while the outage lasts, and is refunded and made again about once an hour. `Abort` has two new fields.
+A charge stands while the outage lasts, and is refunded and made again about once an hour. `Abort` has a new field.

@@ -1,5 +1,7 @@
 # A paused workflow was parked if its refusal was never the same twice
 
+**The fix below has been removed,** because [it could give wrong answers](repeat-in-place-hides-changes.md). The bug is now a part of [asked-again-after-a-refusal](asked-again-after-a-refusal.md), which is open.
+
 ## How it showed
 
 A booking was refused with a request id. The workflow made a smaller one, and asked a person about that booking's id. After each answer it was asked about a new id, and

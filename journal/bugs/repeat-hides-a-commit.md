@@ -1,5 +1,7 @@
 # A refused call's repeat in place could hide another workflow's commit
 
+**No call is repeated in place [any longer](repeat-in-place-hides-changes.md),** so the fix below has gone too. Its test is now `TestARefusedCallThatIsMadeAgainSeesAnotherWorkflowsCommit`.
+
 ## How it showed
 
 It was found by reading, and then run. Ten rooms were refused, so a workflow booked three and paused, and wasted an answer. Just after its next adoption, another workflow gave two rooms back, with a call that commutes.

@@ -15,7 +15,6 @@ func init() {
 		one("other-input-ends-a-submission", "internal/txn/attempt.go", "if m.submittedWithOtherInput(id) {", "if false {"),
 		one("resumed-before-its-refund", submit, "row.OwedUndos == 0 &&", ""),
 		one("refusal-outlives-a-pause", detach, "\tm.forgetRefusals(t)\n", ""),
-		one("refusal-always-undoes-later-calls", detach, "t.RepeatsInPlace = true", "t.RepeatsInPlace = false"),
 		one("late-outage-is-a-loss", table+"states.go", "row.TimedOut = grant", "_ = grant"),
 		one("outage-always-aborts", "internal/txn/outage.go", "if outage == nil ||", "if true ||"),
 		one("unanswered-never-stand-back", "internal/txn/standback.go", "asksForTurn && m.mustStandBack(t)", "asksForTurn && false"),

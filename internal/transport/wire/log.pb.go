@@ -1477,14 +1477,13 @@ type Reply struct {
 	PendingCalls         []*PendingCall               `protobuf:"bytes,7,rep,name=pending_calls,json=pendingCalls,proto3" json:"pending_calls,omitempty"`
 	Jobs                 []*Job                       `protobuf:"bytes,8,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	Stale                *Stale                       `protobuf:"bytes,9,opt,name=stale,proto3" json:"stale,omitempty"`
-	ApprovalRequest      string                       `protobuf:"bytes,60,opt,name=approval_request,json=approvalRequest,proto3" json:"approval_request,omitempty"`  // to a Begin, the digest of the attempt's open approval request
-	WorkflowName         string                       `protobuf:"bytes,700,opt,name=workflow_name,json=workflowName,proto3" json:"workflow_name,omitempty"`          // to a Begin or a peek of a submitted workflow
-	BuriedReads          []*BuriedRead                `protobuf:"bytes,410,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`             // to a Begin under a grant, as are the next three
-	RefusedBefore        [][]byte                     `protobuf:"bytes,411,rep,name=refused_before,json=refusedBefore,proto3" json:"refused_before,omitempty"`       // as in AttemptRow
-	RepeatsInPlace       bool                         `protobuf:"varint,413,opt,name=repeats_in_place,json=repeatsInPlace,proto3" json:"repeats_in_place,omitempty"` // as in AttemptRow
-	ApprovedAt           uint64                       `protobuf:"varint,412,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`               // the position of the attempt's latest yes
-	HasCalls             bool                         `protobuf:"varint,810,opt,name=has_calls,json=hasCalls,proto3" json:"has_calls,omitempty"`                     // to a peek: the attempt has pending calls or compensations, of which only a Begin tells
-	Undoing              bool                         `protobuf:"varint,130,opt,name=undoing,proto3" json:"undoing,omitempty"`                                       // to a Begin: some of the attempt's compensations are not delivered yet
+	ApprovalRequest      string                       `protobuf:"bytes,60,opt,name=approval_request,json=approvalRequest,proto3" json:"approval_request,omitempty"` // to a Begin, the digest of the attempt's open approval request
+	WorkflowName         string                       `protobuf:"bytes,700,opt,name=workflow_name,json=workflowName,proto3" json:"workflow_name,omitempty"`         // to a Begin or a peek of a submitted workflow
+	BuriedReads          []*BuriedRead                `protobuf:"bytes,410,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`            // to a Begin under a grant, as are the next two
+	RefusedBefore        [][]byte                     `protobuf:"bytes,411,rep,name=refused_before,json=refusedBefore,proto3" json:"refused_before,omitempty"`      // as in AttemptRow
+	ApprovedAt           uint64                       `protobuf:"varint,412,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`              // the position of the attempt's latest yes
+	HasCalls             bool                         `protobuf:"varint,810,opt,name=has_calls,json=hasCalls,proto3" json:"has_calls,omitempty"`                    // to a peek: the attempt has pending calls or compensations, of which only a Begin tells
+	Undoing              bool                         `protobuf:"varint,130,opt,name=undoing,proto3" json:"undoing,omitempty"`                                      // to a Begin: some of the attempt's compensations are not delivered yet
 	LostLeases           []uint64                     `protobuf:"varint,10,rep,packed,name=lost_leases,json=lostLeases,proto3" json:"lost_leases,omitempty"`
 	Strangers            []uint32                     `protobuf:"varint,30,rep,packed,name=strangers,proto3" json:"strangers,omitempty"` // the heartbeats of a HeartbeatBatch, by index, that are not from their lease's owner
 	Lease                uint64                       `protobuf:"varint,11,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -1652,13 +1651,6 @@ func (x *Reply) GetRefusedBefore() [][]byte {
 		return x.RefusedBefore
 	}
 	return nil
-}
-
-func (x *Reply) GetRepeatsInPlace() bool {
-	if x != nil {
-		return x.RepeatsInPlace
-	}
-	return false
 }
 
 func (x *Reply) GetApprovedAt() uint64 {
@@ -2985,9 +2977,7 @@ type LogCall struct {
 	PendingCall *PendingCall           `protobuf:"bytes,1,opt,name=pending_call,json=pendingCall,proto3" json:"pending_call,omitempty"`
 	// The sender has the committed balance from the log, as after the service has refused this debit. So the debit waits
 	// while others' pending debits leave too little for it. If the committed balance falls short, the reply has only that.
-	Informed bool `protobuf:"varint,120,opt,name=informed,proto3" json:"informed,omitempty"`
-	// It repeats a refused call after a wait, with later calls in place. The reply has only `stale` if the call must be made anew.
-	InPlace       bool `protobuf:"varint,430,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"`
+	Informed      bool `protobuf:"varint,120,opt,name=informed,proto3" json:"informed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3032,13 +3022,6 @@ func (x *LogCall) GetPendingCall() *PendingCall {
 func (x *LogCall) GetInformed() bool {
 	if x != nil {
 		return x.Informed
-	}
-	return false
-}
-
-func (x *LogCall) GetInPlace() bool {
-	if x != nil {
-		return x.InPlace
 	}
 	return false
 }
@@ -4256,9 +4239,8 @@ type Abort struct {
 	Reason   *api.Error             `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
 	Tools    []byte                 `protobuf:"bytes,2,opt,name=tools,proto3" json:"tools,omitempty"`                          // as in Seal
 	MayRecur bool                   `protobuf:"varint,810,opt,name=may_recur,json=mayRecur,proto3" json:"may_recur,omitempty"` // every attempt may end in this way, so a submission counts it as lost
-	// Under a grant, the outage that the run has met, if any. The attempt may then be kept, with these reads: see txn/outage.go.
-	Outage        *api.Error    `protobuf:"bytes,430,opt,name=outage,proto3" json:"outage,omitempty"`
-	BuriedReads   []*BuriedRead `protobuf:"bytes,431,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`
+	// Under a grant, the outage that the run has met, if any. The attempt may then be kept: see txn/outage.go.
+	Outage        *api.Error `protobuf:"bytes,430,opt,name=outage,proto3" json:"outage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4317,13 +4299,6 @@ func (x *Abort) GetMayRecur() bool {
 func (x *Abort) GetOutage() *api.Error {
 	if x != nil {
 		return x.Outage
-	}
-	return nil
-}
-
-func (x *Abort) GetBuriedReads() []*BuriedRead {
-	if x != nil {
-		return x.BuriedReads
 	}
 	return nil
 }
@@ -4490,13 +4465,11 @@ func (x *PauseWithReads) GetReads() []*BuriedRead {
 // BuriedRead is an opaque read on whose resources its run has since made a reversible call. The log keeps it for the
 // gateway that adopts the attempt: see gateway/reread.go.
 type BuriedRead struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Name       []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	OpaqueRead *OpaqueRead            `protobuf:"bytes,2,opt,name=opaque_read,json=opaqueRead,proto3" json:"opaque_read,omitempty"`
-	Digest     []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"` // of what it returned just before the wait, and of the calls that stood then
-	Result     *Result                `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"` // what the run was told, unless that is the same
-	// If set, it is a refused call and no read, and this is what a repeat in place should get: see gateway/refusals.go.
-	Refusal       *Result `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	OpaqueRead    *OpaqueRead            `protobuf:"bytes,2,opt,name=opaque_read,json=opaqueRead,proto3" json:"opaque_read,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"` // of what it returned just before the wait, and of the calls that stood then
+	Result        *Result                `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"` // what the run was told, unless that is the same
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4555,13 +4528,6 @@ func (x *BuriedRead) GetDigest() []byte {
 func (x *BuriedRead) GetResult() *Result {
 	if x != nil {
 		return x.Result
-	}
-	return nil
-}
-
-func (x *BuriedRead) GetRefusal() *Result {
-	if x != nil {
-		return x.Refusal
 	}
 	return nil
 }
@@ -8129,7 +8095,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\x81\x10\n" +
+	"\x04body\"\xd6\x0f\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -8145,8 +8111,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x10approval_request\x18< \x01(\tR\x0fapprovalRequest\x12$\n" +
 	"\rworkflow_name\x18\xbc\x05 \x01(\tR\fworkflowName\x12;\n" +
 	"\fburied_reads\x18\x9a\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\x12&\n" +
-	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x12)\n" +
-	"\x10repeats_in_place\x18\x9d\x03 \x01(\bR\x0erepeatsInPlace\x12 \n" +
+	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x12 \n" +
 	"\vapproved_at\x18\x9c\x03 \x01(\x04R\n" +
 	"approvedAt\x12\x1c\n" +
 	"\thas_calls\x18\xaa\x06 \x01(\bR\bhasCalls\x12\x19\n" +
@@ -8275,11 +8240,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tresources\x18\x01 \x03(\tR\tresources\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12.\n" +
 	"\aattempt\x18\x03 \x01(\v2\x14.sluice.wire.AttemptR\aattempt\x12\x1d\n" +
-	"\trechecked\x18\x82\x01 \x01(\bR\trechecked\"~\n" +
+	"\trechecked\x18\x82\x01 \x01(\bR\trechecked\"b\n" +
 	"\aLogCall\x12;\n" +
 	"\fpending_call\x18\x01 \x01(\v2\x18.sluice.wire.PendingCallR\vpendingCall\x12\x1a\n" +
-	"\binformed\x18x \x01(\bR\binformed\x12\x1a\n" +
-	"\bin_place\x18\xae\x03 \x01(\bR\ainPlace\"\x94\x05\n" +
+	"\binformed\x18x \x01(\bR\binformed\"\x94\x05\n" +
 	"\vPendingCall\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
 	"\rmade_clock_us\x18\xc8\x06 \x01(\x03R\vmadeClockUs\x12\x17\n" +
@@ -8415,13 +8379,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\">\n" +
 	"\tKeepAlive\x12\x16\n" +
 	"\x06absent\x18\x01 \x01(\bR\x06absent\x12\x19\n" +
-	"\astalled\x18\xaa\x06 \x01(\bR\astalled\"\xcd\x01\n" +
+	"\astalled\x18\xaa\x06 \x01(\bR\astalled\"\x90\x01\n" +
 	"\x05Abort\x12(\n" +
 	"\x06reason\x18\x01 \x01(\v2\x10.sluice.v1.ErrorR\x06reason\x12\x14\n" +
 	"\x05tools\x18\x02 \x01(\fR\x05tools\x12\x1c\n" +
 	"\tmay_recur\x18\xaa\x06 \x01(\bR\bmayRecur\x12)\n" +
-	"\x06outage\x18\xae\x03 \x01(\v2\x10.sluice.v1.ErrorR\x06outage\x12;\n" +
-	"\fburied_reads\x18\xaf\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\"T\n" +
+	"\x06outage\x18\xae\x03 \x01(\v2\x10.sluice.v1.ErrorR\x06outage\"T\n" +
 	"\x06Submit\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.sluice.v1.SubmitRequestR\arequest\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\":\n" +
@@ -8430,15 +8393,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05grant\x18\x02 \x01(\x04R\x05grant\"m\n" +
 	"\x0ePauseWithReads\x12,\n" +
 	"\arelease\x18\x01 \x01(\v2\x12.sluice.v1.ReleaseR\arelease\x12-\n" +
-	"\x05reads\x18\x02 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"\xce\x01\n" +
+	"\x05reads\x18\x02 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"\x9f\x01\n" +
 	"\n" +
 	"BuriedRead\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x128\n" +
 	"\vopaque_read\x18\x02 \x01(\v2\x17.sluice.wire.OpaqueReadR\n" +
 	"opaqueRead\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12+\n" +
-	"\x06result\x18\x04 \x01(\v2\x13.sluice.wire.ResultR\x06result\x12-\n" +
-	"\arefusal\x18\x05 \x01(\v2\x13.sluice.wire.ResultR\arefusal\"f\n" +
+	"\x06result\x18\x04 \x01(\v2\x13.sluice.wire.ResultR\x06result\"f\n" +
 	"\x04Take\x12)\n" +
 	"\arequest\x18\x01 \x01(\v2\x0f.sluice.v1.TakeR\arequest\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1d\n" +
@@ -9023,65 +8985,63 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	51,  // 106: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
 	100, // 107: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
 	100, // 108: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	42,  // 109: sluice.wire.Abort.buried_reads:type_name -> sluice.wire.BuriedRead
-	111, // 110: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	87,  // 111: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	42,  // 112: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	25,  // 113: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	81,  // 114: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	81,  // 115: sluice.wire.BuriedRead.refusal:type_name -> sluice.wire.Result
-	112, // 116: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	2,   // 117: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	46,  // 118: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	51,  // 119: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	50,  // 120: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	33,  // 121: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	81,  // 122: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	3,   // 123: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	52,  // 124: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	60,  // 125: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	59,  // 126: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	113, // 127: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	60,  // 128: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	62,  // 129: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	114, // 130: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	57,  // 131: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	115, // 132: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	115, // 133: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	60,  // 134: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	63,  // 135: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	62,  // 136: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	61,  // 137: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	65,  // 138: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	83,  // 139: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	66,  // 140: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	116, // 141: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	117, // 142: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	78,  // 143: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	77,  // 144: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	73,  // 145: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	74,  // 146: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	81,  // 147: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	80,  // 148: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	72,  // 149: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	33,  // 150: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	27,  // 151: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	71,  // 152: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	45,  // 153: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	67,  // 154: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	81,  // 155: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	79,  // 156: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	80,  // 157: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	4,   // 158: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	51,  // 159: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	22,  // 160: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	25,  // 161: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	81,  // 162: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	163, // [163:163] is the sub-list for method output_type
-	163, // [163:163] is the sub-list for method input_type
-	163, // [163:163] is the sub-list for extension type_name
-	163, // [163:163] is the sub-list for extension extendee
-	0,   // [0:163] is the sub-list for field type_name
+	111, // 109: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	87,  // 110: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	42,  // 111: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	25,  // 112: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	81,  // 113: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	112, // 114: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	2,   // 115: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	46,  // 116: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	51,  // 117: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	50,  // 118: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	33,  // 119: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	81,  // 120: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	3,   // 121: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	52,  // 122: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	60,  // 123: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	59,  // 124: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	113, // 125: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	60,  // 126: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	62,  // 127: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	114, // 128: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	57,  // 129: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	115, // 130: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	115, // 131: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	60,  // 132: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	63,  // 133: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	62,  // 134: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	61,  // 135: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	65,  // 136: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	83,  // 137: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	66,  // 138: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	116, // 139: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	117, // 140: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	78,  // 141: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	77,  // 142: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	73,  // 143: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	74,  // 144: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	81,  // 145: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	80,  // 146: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	72,  // 147: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	33,  // 148: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	27,  // 149: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	71,  // 150: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	45,  // 151: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	67,  // 152: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	81,  // 153: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	79,  // 154: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	80,  // 155: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	4,   // 156: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	51,  // 157: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	22,  // 158: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	25,  // 159: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	81,  // 160: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	161, // [161:161] is the sub-list for method output_type
+	161, // [161:161] is the sub-list for method input_type
+	161, // [161:161] is the sub-list for extension type_name
+	161, // [161:161] is the sub-list for extension extendee
+	0,   // [0:161] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }

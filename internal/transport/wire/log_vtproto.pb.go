@@ -1633,18 +1633,6 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
-	if m.RepeatsInPlace {
-		i--
-		if m.RepeatsInPlace {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x19
-		i--
-		dAtA[i] = 0xe8
-	}
 	if m.ApprovedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApprovedAt))
 		i--
@@ -3259,18 +3247,6 @@ func (m *LogCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.InPlace {
-		i--
-		if m.InPlace {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1a
-		i--
-		dAtA[i] = 0xf0
-	}
 	if m.Informed {
 		i--
 		if m.Informed {
@@ -4715,20 +4691,6 @@ func (m *Abort) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
-	if len(m.BuriedReads) > 0 {
-		for iNdEx := len(m.BuriedReads) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.BuriedReads[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x1a
-			i--
-			dAtA[i] = 0xfa
-		}
-	}
 	if m.Outage != nil {
 		if vtmsg, ok := interface{}(m.Outage).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -4987,16 +4949,6 @@ func (m *BuriedRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Refusal != nil {
-		size, err := m.Refusal.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x2a
 	}
 	if m.Result != nil {
 		size, err := m.Result.MarshalToSizedBufferVT(dAtA[:i])
@@ -9549,9 +9501,6 @@ func (m *Reply) SizeVT() (n int) {
 	if m.ApprovedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ApprovedAt))
 	}
-	if m.RepeatsInPlace {
-		n += 3
-	}
 	l = len(m.WorkflowName)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -9964,9 +9913,6 @@ func (m *LogCall) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Informed {
-		n += 3
-	}
-	if m.InPlace {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -10525,12 +10471,6 @@ func (m *Abort) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.BuriedReads) > 0 {
-		for _, e := range m.BuriedReads {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if m.MayRecur {
 		n += 3
 	}
@@ -10624,10 +10564,6 @@ func (m *BuriedRead) SizeVT() (n int) {
 	}
 	if m.Result != nil {
 		l = m.Result.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Refusal != nil {
-		l = m.Refusal.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -16471,26 +16407,6 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 413:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsInPlace", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RepeatsInPlace = bool(v != 0)
 		case 700:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WorkflowName", wireType)
@@ -18950,26 +18866,6 @@ func (m *LogCall) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Informed = bool(v != 0)
-		case 430:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InPlace", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.InPlace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22653,40 +22549,6 @@ func (m *Abort) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
-		case 431:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BuriedReads", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.BuriedReads = append(m.BuriedReads, &BuriedRead{})
-			if err := m.BuriedReads[len(m.BuriedReads)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 810:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MayRecur", wireType)
@@ -23231,42 +23093,6 @@ func (m *BuriedRead) UnmarshalVT(dAtA []byte) error {
 				m.Result = &Result{}
 			}
 			if err := m.Result.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Refusal", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Refusal == nil {
-				m.Refusal = &Result{}
-			}
-			if err := m.Refusal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -446,7 +446,6 @@ type AttemptRow struct {
 	Contested         string                 `protobuf:"bytes,20,opt,name=contested,proto3" json:"contested,omitempty"`                                                // a resource that it needs to itself, as a deadlock or a run of its id has shown, or empty
 	ResumedAt         uint64                 `protobuf:"varint,410,opt,name=resumed_at,json=resumedAt,proto3" json:"resumed_at,omitempty"`                             // the position at which its last wait for a person ended
 	RefusedBefore     [][]byte               `protobuf:"bytes,411,rep,name=refused_before,json=refusedBefore,proto3" json:"refused_before,omitempty"`                  // the names of the refused calls that were dropped when it was last adopted
-	RepeatsInPlace    bool                   `protobuf:"varint,413,opt,name=repeats_in_place,json=repeatsInPlace,proto3" json:"repeats_in_place,omitempty"`            // an answer was wasted, and a call was refused again: see gateway/refusals.go
 	Yielded           string                 `protobuf:"bytes,430,opt,name=yielded,proto3" json:"yielded,omitempty"`                                                   // the resource for which it, or the attempt before, last had to yield, from level 3
 	StandsBackUntilUs int64                  `protobuf:"varint,431,opt,name=stands_back_until_us,json=standsBackUntilUs,proto3" json:"stands_back_until_us,omitempty"` // 0 once it has taken its place: see txn/standback.go
 	unknownFields     protoimpl.UnknownFields
@@ -635,13 +634,6 @@ func (x *AttemptRow) GetRefusedBefore() [][]byte {
 		return x.RefusedBefore
 	}
 	return nil
-}
-
-func (x *AttemptRow) GetRepeatsInPlace() bool {
-	if x != nil {
-		return x.RepeatsInPlace
-	}
-	return false
 }
 
 func (x *AttemptRow) GetYielded() string {
@@ -3707,7 +3699,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xb1\x06\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\"\x86\x06\n" +
 	"\n" +
 	"AttemptRow\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.sluice.wire.AttemptR\x02id\x12\x12\n" +
@@ -3735,8 +3727,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\tcontested\x18\x14 \x01(\tR\tcontested\x12\x1e\n" +
 	"\n" +
 	"resumed_at\x18\x9a\x03 \x01(\x04R\tresumedAt\x12&\n" +
-	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x12)\n" +
-	"\x10repeats_in_place\x18\x9d\x03 \x01(\bR\x0erepeatsInPlace\x12\x19\n" +
+	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x12\x19\n" +
 	"\ayielded\x18\xae\x03 \x01(\tR\ayielded\x120\n" +
 	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xd3\b\n" +
 	"\rSubmissionRow\x12\x1a\n" +

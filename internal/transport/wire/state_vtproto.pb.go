@@ -444,18 +444,6 @@ func (m *AttemptRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
-	if m.RepeatsInPlace {
-		i--
-		if m.RepeatsInPlace {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x19
-		i--
-		dAtA[i] = 0xe8
-	}
 	if len(m.RefusedBefore) > 0 {
 		for iNdEx := len(m.RefusedBefore) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RefusedBefore[iNdEx])
@@ -3646,9 +3634,6 @@ func (m *AttemptRow) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.RepeatsInPlace {
-		n += 3
-	}
 	l = len(m.Yielded)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6211,26 +6196,6 @@ func (m *AttemptRow) UnmarshalVT(dAtA []byte) error {
 			m.RefusedBefore = append(m.RefusedBefore, make([]byte, postIndex-iNdEx))
 			copy(m.RefusedBefore[len(m.RefusedBefore)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 413:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsInPlace", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RepeatsInPlace = bool(v != 0)
 		case 430:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Yielded", wireType)

@@ -90,11 +90,6 @@ func (ap *Table) ApprovedBy(t *attempts.Attempt, seal *wire.Seal) string {
 // ApprovedAt returns the position of an attempt's latest yes, or 0.
 func (ap *Table) ApprovedAt(t *attempts.Attempt) uint64 { return ap.rows.Get(t.Born).GetApprovedAt() }
 
-// NearlyOutrun reports whether an attempt may ask for only one more yes.
-func (ap *Table) NearlyOutrun(t *attempts.Attempt) bool {
-	return ap.rows.Get(t.Born).GetYesesBeforeRepeats() >= maxSpoiledYeses-1
-}
-
 // Outrun says why an attempt that needs another yes must abort instead, or returns nil. The next attempt may find
 // its records quiet, so the error is retryable.
 func (ap *Table) Outrun(t *attempts.Attempt) *api.Error {
@@ -104,7 +99,8 @@ func (ap *Table) Outrun(t *attempts.Attempt) *api.Error {
 	}
 	return api.Errorf(api.Error_SERVICE_FAILED, "the effects of workflow %q changed after each of %d approvals: they follow from something "+
 		"that changes while a person decides. Keep a busy record's value, the time and request ids out of its effects, "+
-		"or commit the value to a record of its own first, and quote that", t.Id.Workflow, yeses)
+		"or commit the value to a record of its own first, and quote that. A call that follows a refused one gets a new id after each yes: "+
+		"leave that id out too, or ask with a read in place of the call that is refused", t.Id.Workflow, yeses)
 }
 
 // Open records the request of a seal that has just been validated, or says why its attempt must abort instead.
