@@ -17,10 +17,11 @@ type Catalog struct {
 	Declarations []*api.Declaration
 	// DeclaredBy has the owner of each, or is empty: see wire.Configuration.
 	DeclaredBy []string
-	// These three are a cluster's, and zero until At has set them.
+	// These four are a cluster's, and zero until At has set them.
 	Version          uint64
 	termsSince       map[string]uint64
 	earlierLifetimes []*wire.EarlierLifetime
+	earlierSchemas   map[string][]earlierSchema // by tool, the oldest first
 
 	Runtime  Runtime
 	History  History

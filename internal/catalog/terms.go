@@ -16,7 +16,8 @@ import (
 // and how that is resent or undone. An effect is only ever sent on the terms that it was committed under.
 //
 // Every key of a tool's table is among its terms unless it is listed here, so a key that is added
-// later is guarded by default. These decide only whether a call is accepted.
+// later is guarded by default. These decide only whether a call is accepted. Two of them matter again
+// later: an owed effect keeps its schema (see AsCommitted), and a hold that is made again gets the present lifetime.
 var admissionKeys = []string{"description", "retired", "approval", "schema", "lifetime", "never_refuses", "may_refuse", "always_integer"}
 
 // dedupeKeys are a service's part in the terms. Its other keys say where it is and how it
@@ -84,6 +85,7 @@ func (c *Catalog) At(configuration *wire.Configuration) *Catalog {
 		versioned.termsSince[route.Name] = route.Since
 	}
 	versioned.earlierLifetimes, versioned.DeclaredBy = configuration.EarlierLifetimes, configuration.Owners
+	versioned.earlierSchemas = indexEarlierSchemas(configuration.EarlierSchemas)
 	return &versioned
 }
 

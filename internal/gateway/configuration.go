@@ -203,3 +203,25 @@ func (t *Attempt) awaitConfiguration(ctx context.Context, version uint64) (err e
 	}
 	return nil
 }
+
+// AwaitEarlierCommits returns once no workflow can commit under a configuration before a version. A workflow that waits for
+// its decider can, since its request may have taken effect. If that lasts for some seconds, the error names it.
+func (g *Gateway) AwaitEarlierCommits(ctx context.Context, version uint64) error {
+	const patience, every = 5 * time.Second, 50 * time.Millisecond
+	for waited := time.Duration(0); ; waited += every {
+		reply, err := g.Confirm(ctx, &wire.Query{
+			VersionOnly: true, CommittingBefore: version, Body: &wire.Query_Configuration{Configuration: &api.GetConfigurationRequest{}},
+		})
+		if err != nil || len(reply.CommittingBefore) == 0 {
+			return err
+		}
+		if waited >= patience {
+			return api.Errorf(api.Error_SERVICE_FAILED, "version %d is in force, but workflows such as %q had begun to commit under an earlier one, "+
+				"and still may once their deciding service answers or an operator resolves them: apply the same file again to see whether "+
+				"they have ended", version, reply.CommittingBefore)
+		}
+		if err := g.Relay.Sleep(ctx, every); err != nil {
+			return err
+		}
+	}
+}

@@ -203,3 +203,50 @@ func TestTheSecondOfTwoOperatorsRetriesIsRefused(t *testing.T) {
 	c.curl("Resolve", "{'round':1,"+retry+"}").fails(http.StatusNotFound, "NOT_FOUND", "retried")
 	c.curl("Resolve", "{"+retry+"}").fails(http.StatusBadRequest, "INVALID", "round")
 }
+
+func TestAnOwedEffectIsFilledUnderTheSchemaOfItsCommit(t *testing.T) {
+	t.Parallel()
+	c := prepare(t)
+	const tell = "[tools.tell]\n"
+	c.text += "\n" + tell + "service = 'shop'\nnever_refuses = true\nresources = []\nrequest = { path = '/mail' }\n"
+	c.text += "[tools.seat]\nservice = 'shop'\nnever_refuses = true\nresources = []\nrequest = { path = '/sit' }\n"
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	arrived, release := c.shop.stall("/sit")
+	defer release()
+	w := c.begin("w")
+	w.call("seat", "{'key':'7'}")
+	w.call("tell", "{'key':'{{sluice:0.reference}}'}")
+	w.commit().has("outcome.state", "COMMITTED")
+	<-arrived
+	for _, required := range []string{"language", "greeting"} {
+		must(t, c.apply(false, tell, tell+"schema = { type = 'object', required = ['"+required+"'] }\n"))
+	}
+	release()
+	c.await("the mail is sent or parked", func() bool {
+		seen, _ := c.shop.seen()
+		return len(seen) == 2 || c.status().Get("parked").Int() > 0
+	})
+	c.delivered("sit 7", "mail ref-7")
+}
+
+func TestAChangeDoesNotSucceedWhileAWorkflowMayCommitUnderTheEarlierVersion(t *testing.T) {
+	t.Parallel()
+	c := startWithADecidingCall(t)
+	c.shop.fail("/sit", http.StatusTooManyRequests)
+	w := c.begin("undecided")
+	w.call("ship", "{'key':'7'}")
+	var committing sync.WaitGroup
+	defer committing.Wait()
+	committing.Go(func() { w.commit().has("outcome.state", "COMMITTED") })
+	c.await("its deciding call is owed", func() bool { return c.status().Get(`services.#(name=="shop").owed`).Int() > 0 })
+	admin := api.NewAdminClient(c.connect(c.gateways[1]))
+	request := &api.ConfigureRequest{Text: strings.Replace(c.text, "[tools.ship]", "[tools.ship]\napproval = '1h'", 1)}
+	if _, err := admin.Configure(t.Context(), request); err == nil || !strings.Contains(err.Error(), `["undecided"]`) {
+		t.Errorf("while the workflow waits for its decider: %v", err)
+	}
+	c.shop.fail("/sit", 0)
+	committing.Wait()
+	_, err := admin.Configure(t.Context(), request)
+	must(t, err)
+}

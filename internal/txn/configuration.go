@@ -15,7 +15,8 @@ import (
 // The configuration changes at one position of the log, and gateways hear of that later. Three
 // rules make the delay harmless:
 //
-//   - A seal commits only if it names the present version (validate).
+//   - A seal commits only if it names the present version (validate). One that has become an intent cannot
+//     be taken back, so the operator hears of success only once those have ended.
 //   - A reversible call is logged only if its tool's terms are as they were in the version that it names.
 //   - A change of terms is refused while anything is owed under the old ones. If an operator
 //     insists, relays park those effects, each of which names its version.
@@ -25,6 +26,8 @@ const (
 	keptRevisions = cluster.MaxPage
 	// maxScanned bounds the effects that one command reads while every other waits.
 	maxScanned = 200_000
+	// maxEarlierSchemaBytes bounds the schemas that are kept for effects from before a change. The oldest go first.
+	maxEarlierSchemaBytes = 1 << 20
 )
 
 // configuration returns nil until a gateway has brought one.
@@ -50,6 +53,10 @@ func (m *Machine) configure(command uint64, c *wire.Configure) *wire.Reply {
 	if err := cmp.Or(m.checkLanesStay(c), m.checkUnused(changed, r.ParkUnroutable), m.checkNothingMovesIn(changed, c)); err != nil {
 		row.Refused = command
 		return &wire.Reply{Error: err}
+	}
+	if m.log.Level() >= 3 {
+		noteEarlierSchemas(row, c.EarlierSchemas)
+		m.noteRaisedOutcomeMemory(row, c.Settings)
 	}
 	m.replace(row, changed, r.Text, c.Settings, r.By)
 	return &wire.Reply{Configuration: row}
@@ -93,6 +100,29 @@ func (m *Machine) noteRaisedLifetimes(row *wire.Configuration, next *wire.Settin
 			earlier := &wire.EarlierLifetime{Service: old.Name, RaisedIn: row.Version, Ms: old.KeyLifetimeMs}
 			row.EarlierLifetimes = append(row.EarlierLifetimes, earlier)
 		}
+	}
+}
+
+// noteEarlierSchemas keeps the schemas that the next version changes, for the effects that were committed under them.
+func noteEarlierSchemas(row *wire.Configuration, changed []*wire.EarlierSchema) {
+	for _, earlier := range changed {
+		earlier = wire.Copy(earlier)
+		earlier.ChangedIn = row.Version + 1
+		row.EarlierSchemas = append(row.EarlierSchemas, earlier)
+	}
+	size := 0
+	for i, earlier := range slices.Backward(row.EarlierSchemas) {
+		if size += earlier.SizeVT(); size > maxEarlierSchemaBytes {
+			row.EarlierSchemas = row.EarlierSchemas[i+1:]
+			return
+		}
+	}
+}
+
+// noteRaisedOutcomeMemory keeps an outcome_memory that the next settings raise: see mayBeForgotten.
+func (m *Machine) noteRaisedOutcomeMemory(row *wire.Configuration, next *wire.Settings) {
+	if now := m.log.Settings.OutcomeMemoryUs; next.OutcomeMemoryUs > now {
+		row.EarlierOutcomeMemories = append(row.EarlierOutcomeMemories, &wire.EarlierOutcomeMemory{RaisedWallMs: m.log.WallMs, Us: now})
 	}
 }
 

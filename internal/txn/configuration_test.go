@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -29,7 +30,10 @@ func (w *world) configure(a arguments) {
 func (w *world) configureCommand(a arguments) *wire.Command {
 	settings := proto.CloneOf(w.settings)
 	for _, name := range slices.Sorted(maps.Keys(a.named)) {
-		if name != "replaces" {
+		if name == "outcome-memory" {
+			memory, _ := time.ParseDuration(a.named[name])
+			settings.OutcomeMemoryUs = memory.Microseconds()
+		} else if name != "replaces" {
 			service, _, _ := strings.Cut(strings.TrimPrefix(name, "records."), ".")
 			settings.Routes = append(settings.Routes, &wire.Route{Name: name, Service: service, Terms: uint64(w.number(a.named[name]))})
 		}

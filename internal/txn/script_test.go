@@ -151,6 +151,9 @@ func (w *world) stepRelay(verb string, a arguments) bool {
 			if result.Kind != wire.Result_DONE {
 				w.printf("the service answers %s: %s", name, result.Kind)
 			}
+			if lifetime, err := time.ParseDuration(a.named["lifetime"]); err == nil {
+				result.HoldLifetimeMs = lifetime.Milliseconds()
+			}
 			w.report(e, result)
 		}
 	case "refuse", "doubt":
@@ -197,7 +200,13 @@ func (w *world) stepRelay(verb string, a arguments) bool {
 func (w *world) stepOperator(verb string, a arguments) bool {
 	switch verb {
 	case "resolve":
-		w.resolve(w.named(a.words[0]).id, api.ResolveRequest_Action(api.ResolveRequest_Action_value[a.words[1]]))
+		action := api.ResolveRequest_Action(api.ResolveRequest_Action_value[a.words[1]])
+		w.resolveRound(w.named(a.words[0]).id, uint32(w.number(a.named["round"])), action)
+	case "land-first":
+		for _, write := range w.sending(a.words[0]).job.Effects[0].Writes {
+			s := w.stored(write.Resource)
+			s.value, s.version = write.Value, s.version+1
+		}
 	case "show":
 		for _, resource := range a.words {
 			w.printf("the service has %s=%s", resource, shown(w.stored(resource).value))

@@ -39,6 +39,9 @@ func (m *Machine) show(q *wire.Query) *wire.Reply {
 	case *wire.Query_OfferedBy:
 		r.Gateways = m.outbox.OfferedBy(body.OfferedBy)
 	case *wire.Query_Configuration:
+		if q.CommittingBefore != 0 {
+			r.CommittingBefore = m.intents.SealedBefore(q.CommittingBefore)
+		}
 		if q.VersionOnly {
 			r.ConfigurationVersion = m.configurationVersion()
 		} else {

@@ -66,8 +66,16 @@ func (m *Machine) submitWorkflow(submit *wire.Submit, lookup *wire.Lookup) *wire
 //
 //	a step of a long-lived workflow submits an id, which commits     the step's process dies before it records that
 //	the outcome expires                                              the step is retried, and the id commits again
+//
+// To raise outcome_memory brings no outcome back, so an id that may have been tried before that is judged by the earlier setting.
 func (m *Machine) mayBeForgotten(r *api.SubmitRequest) bool {
-	return r.FirstTriedMs != 0 && m.log.WallMs-r.FirstTriedMs > m.log.Settings.OutcomeMemoryUs/1000/2
+	memoryUs := m.log.Settings.OutcomeMemoryUs
+	for _, earlier := range m.configuration().GetEarlierOutcomeMemories() {
+		if r.FirstTriedMs < earlier.RaisedWallMs+earlier.Us/1000/2 {
+			memoryUs = min(memoryUs, earlier.Us)
+		}
+	}
+	return r.FirstTriedMs != 0 && m.log.WallMs-r.FirstTriedMs > memoryUs/1000/2
 }
 
 // unsubmittable says why a seal's submissions cannot be made.

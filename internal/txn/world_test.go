@@ -401,11 +401,14 @@ func (w *world) checkNothingIsLeft() {
 	}
 }
 
-func (w *world) resolve(id uint64, action api.ResolveRequest_Action) {
+func (w *world) resolve(id uint64, action api.ResolveRequest_Action) { w.resolveRound(id, 0, action) }
+
+// resolveRound takes 0 for the round that is listed now.
+func (w *world) resolveRound(id uint64, round uint32, action api.ResolveRequest_Action) {
 	e, _ := w.effect(id)
 	w.tainted, e.result = true, nil
 	listed := cmp.Or(w.machine.outbox.Parked(id), w.machine.outbox.Overdue(id), &wire.Effect{})
-	request := &api.ResolveRequest{Effect: id, Round: listed.Round(), Action: action, ResultJson: "an operator's word"}
+	request := &api.ResolveRequest{Effect: id, Round: cmp.Or(round, listed.Round()), Action: action, ResultJson: "an operator's word"}
 	w.log(1, &wire.Command{Body: &wire.Command_Resolve{Resolve: request}}, func(r *wire.Reply) {
 		if r.Error != nil {
 			w.printf("%s", r.Error.Code)

@@ -48,12 +48,20 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 	}
 	r.Text, r.By = tools.Text, signed(ctx, r.By)
 	configure := &wire.Configure{Request: r, Settings: tools.Settings()}
+	if level >= 3 {
+		before, err := catalog.ParseWith("the present configuration", []byte(present.Text), present.Declarations)
+		if err != nil {
+			return nil, api.Errorf(api.Error_INVALID, "%s", validText(err.Error()))
+		}
+		configure.EarlierSchemas = before.SchemasChangedBy(tools)
+	}
 	reply, err := a.gateway.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Configure{Configure: configure}})
 	if reply.GetError() != nil {
 		return nil, reply.Error
 	}
 	if err == nil {
 		slog.Info("applied a configuration", "version", reply.Configuration.Version, "by", r.By)
+		err = a.gateway.AwaitEarlierCommits(ctx, reply.Configuration.Version)
 	}
 	return typed(describeConfiguration(reply.GetConfiguration()), err)
 }

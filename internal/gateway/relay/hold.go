@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"time"
 
 	"sluice/internal/catalog"
@@ -40,17 +41,17 @@ func parkWithoutHold(mayHaveLanded bool) *wire.Result {
 	return result
 }
 
-// checkRenewal takes the answer to a hold that has been made again. One that no purchase could use counts as no hold,
+// checkRenewal takes the answer to a hold that has been made again. One that its purchase cannot use counts as no hold,
 // and is left to expire. Otherwise a 202 with no id would have the good hold undone, and the purchase parked.
-func (c *Relay) checkRenewal(hold *catalog.Tool, result *wire.Result) *wire.Result {
-	usable, needed := false, false
-	for _, purchase := range c.config.Catalog.Tools {
-		if purchase.Hold == hold {
-			usable, needed = usable || purchase.CheckResults(false, result.Value, nil) == nil, true
+func (c *Relay) checkRenewal(renewal *wire.Effect, hold *catalog.Tool, result *wire.Result) *wire.Result {
+	tools := c.Catalog().Tools
+	var purchase wire.Payload
+	if purchase.UnmarshalVT(renewal.Purchase) == nil && tools[purchase.Tool] != nil {
+		call := catalog.Call{Tool: tools[purchase.Tool], Arguments: purchase.Arguments}
+		if err := call.CheckHold(result.Value); err != nil {
+			return ended(wire.Result_IN_DOUBT, "its hold was made again, but %v", err)
 		}
 	}
-	if needed && !usable {
-		return ended(wire.Result_IN_DOUBT, "its hold was made again, but the answer lacks a value that the purchase needs")
-	}
+	result.HoldLifetimeMs = cmp.Or(tools[hold.Name], hold).Lifetime.Milliseconds()
 	return result
 }

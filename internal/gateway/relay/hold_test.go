@@ -70,12 +70,19 @@ undo = { path = '/release/{@result.id}' }
 service = 's'
 hold = 'act'
 request = { path = '/buy/{@hold.id}' }
+[tools.buy_without_an_id]
+service = 's'
+hold = 'act'
+request = { path = '/buy' }
 [tools.ask]`
-	for value, want := range map[string]wire.Result_Kind{`{"id":"second"}`: wire.Result_DONE, `{}`: wire.Result_IN_DOUBT} {
+	for value, want := range map[string]wire.Result_Kind{
+		`{"id":"second"}`: wire.Result_DONE, `{}`: wire.Result_IN_DOUBT, `{"id":"with/slash"}`: wire.Result_IN_DOUBT,
+	} {
 		w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", tools, 1)))
 		w.job.Effects[0].Id |= wire.RenewalBit
+		w.job.Effects[0].Purchase, _ = (&wire.Payload{Tool: "buy", Arguments: []byte(`{}`)}).MarshalVT()
 		w.answers[Key("c", w.job.Effects[0])] = driver.Answer{Kind: driver.Done, Value: []byte(value)}
-		if result, err := w.deliver(); err != nil || result.Kind != want {
+		if result, err := w.deliver(); err != nil || result.Kind != want || want == wire.Result_DONE && result.HoldLifetimeMs != 60_000 {
 			t.Errorf("%s: got %v, %v", value, result, err)
 		}
 	}

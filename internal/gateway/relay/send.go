@@ -58,7 +58,7 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 		result, err = parkWithoutHold(false), nil
 	}
 	if effect.Id&wire.RenewalBit != 0 && !effect.Undo && err == nil && result.Kind == wire.Result_DONE {
-		result = e.checkRenewal(call.Tool, result)
+		result = e.checkRenewal(effect, call.Tool, result)
 	}
 	if effect.FirstWallMs == wire.BeforeAnyKey && result.GetKind() == wire.Result_IN_DOUBT {
 		result.Reason = "the cluster was restored, and its workflow may have committed, or this been sent, in the history that was lost"
@@ -128,7 +128,7 @@ func (c *Relay) callOf(effect *wire.Effect) (*driver.Call, error) {
 	if tool.Records != nil {
 		call.Account, call.Amount, err = tool.Entry(call.Arguments)
 	} else if tool.Held() {
-		call.Arguments, err = tool.Fill(call.Arguments, effect.References)
+		call.Arguments, err = c.config.Catalog.AsCommitted(tool, effect.ConfigurationVersion).Fill(call.Arguments, effect.References)
 	}
 	return call, err
 }

@@ -324,3 +324,14 @@ func RowsOf(v *wire.Verdict) map[string]*wire.Row {
 func (in *Table) Empty() bool {
 	return in.rows.Len()+len(in.byTimestamp)+len(in.escrow)+len(in.byLaneKey) == 0 && in.locks.Empty()
 }
+
+// SealedBefore names the oldest few workflows whose intents were sealed under a configuration before a version.
+func (in *Table) SealedBefore(version uint64) (workflows []string) {
+	const few = 5
+	for _, t := range slices.SortedFunc(maps.Values(in.byTimestamp), attempts.ByBirth) {
+		if t.Seal().GetConfigurationVersion() < version && len(workflows) < few {
+			workflows = append(workflows, t.Id.Workflow)
+		}
+	}
+	return workflows
+}

@@ -53,6 +53,14 @@ func (o *Outbox) awaitsRenewal(e *wire.Effect) bool {
 	return r != nil && !r.Links.Loose
 }
 
+// purchaseOf returns the payload of the effect for which a renewal makes a hold, and otherwise nil.
+func (o *Outbox) purchaseOf(r *wire.Effect) []byte {
+	if !isRenewal(r.Id) || r.Undo {
+		return nil
+	}
+	return o.get(r.Id &^ renewalBit).GetPayload()
+}
+
 // holdLeftUs goes by whichever clock leaves less. The log's stands still while there is no leader, and the time of day can be put back.
 func (o *Outbox) holdLeftUs(e *wire.Effect) int64 {
 	return min((e.HoldExpiresWallMs-o.owner.WallMs())*1000, e.Links.HoldEndsUs-o.owner.ClockUs())
@@ -227,6 +235,9 @@ func (o *Outbox) renewAtExpiry(e *wire.Effect) {
 
 func (o *Outbox) finishRenewal(r *wire.Effect, result *wire.Result) {
 	e := o.edit(r.Id &^ renewalBit)
+	if now := result.HoldLifetimeMs; e != nil && now > 0 && now < lifetimeMs(e) { // an operator has lowered it since the workflow's own hold
+		e.Links.Hold.FreshForMs = max(1, now/2)
+	}
 	if r.Links.Loose {
 		o.finishLoose(e, r, result)
 		return

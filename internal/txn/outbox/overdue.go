@@ -48,7 +48,6 @@ func (o *Outbox) Overdue(id uint64) *wire.Effect {
 func (o *Outbox) StopResending(id uint64) {
 	e := o.edit(id)
 	o.resume(e)
-	e.Links.Resends++
 	o.Park(e, &wire.Result{Kind: wire.Result_IN_DOUBT, Reason: "it kept failing, and an operator has stopped its resends"})
 }
 

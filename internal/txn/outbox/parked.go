@@ -15,6 +15,9 @@ func (o *Outbox) Park(e *wire.Effect, reason *wire.Result) {
 		return
 	}
 	o.recall(e.Id)
+	if o.overdue.Get(e.Id) != nil {
+		e.Links.Resends++ // an operator may have looked while it was listed and still being resent: see StopResending
+	}
 	o.unlistOverdue(e)
 	e.Detach()
 	e.Parked = wire.Copy(reason)
@@ -115,7 +118,14 @@ func (o *Outbox) Retry(id, configurationVersion uint64) {
 	o.ready(e)
 }
 
-// Settle ends a parked effect's job with an operator's word for its result.
+// Settle ends a parked effect with an operator's word for its result. That word is not for the writes that travelled with it,
+// which the operator has not been shown. They go on as a job that may have been sent, and their versions settle them.
 func (o *Outbox) Settle(id uint64, result *wire.Result) {
-	o.finishJob(o.edit(id), result)
+	e := o.edit(id)
+	if size := e.Links.JobSize; size > 1 && o.owner.Level() >= 3 {
+		next := o.edit(e.Links.Followers[0])
+		e.Links.JobSize, next.Links.JobSize = 1, size-1
+		next.Grants = max(next.Grants, 1)
+	}
+	o.finishJob(e, result)
 }
