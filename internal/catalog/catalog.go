@@ -29,7 +29,8 @@ type Catalog struct {
 	Records  map[string]*Records
 	Tools    map[string]*Tool
 
-	newKeys []string // see CheckKnownAt
+	newKeys       []string          // see CheckKnownAt
+	unstatedTerms map[string]uint64 // by route: see digestTermsOf
 }
 
 // Runtime is the settings that belong to no service.

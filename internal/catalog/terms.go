@@ -26,6 +26,17 @@ var dedupeKeys = []string{"driver", "decide", "key_header", "reference_header", 
 
 // digestTerms is called on a file that has no mistakes.
 func (c *Catalog) digestTerms(file *table) {
+	c.digestTermsOf(file, false)
+	c.unstatedTerms = map[string]uint64{}
+	for _, route := range c.routes() {
+		c.unstatedTerms[route.Name] = route.Terms
+	}
+	c.digestTermsOf(file, true)
+}
+
+// digestTermsOf may leave out the statements that a file of the last release can lack, where they change nothing in what is
+// sent. Otherwise an upgraded cluster, whose next file must have them, could take no change while its tools are busy.
+func (c *Catalog) digestTermsOf(file *table, withStatements bool) {
 	file.each("services", func(name string, t *table) {
 		dedupe := maps.Clone(t.values)
 		maps.DeleteFunc(dedupe, func(key string, _ any) bool { return !slices.Contains(dedupeKeys, key) })
@@ -47,10 +58,19 @@ func (c *Catalog) digestTerms(file *table) {
 		}
 		records.Terms = digest(terms, records.Service.terms)
 	})
-	own := map[*Tool]uint64{}
+	own, holds := map[*Tool]uint64{}, map[*Tool]bool{}
+	for _, tool := range c.Tools {
+		holds[tool.Hold] = true
+	}
 	file.each("tools", func(name string, t *table) {
 		tool, terms := c.Tools[name], maps.Clone(t.values)
 		maps.DeleteFunc(terms, func(key string, _ any) bool { return slices.Contains(admissionKeys, key) })
+		if !withStatements {
+			delete(terms, "dedupe") // tool.Dedupe says the same
+			if len(tool.resources) == 0 && !holds[tool] { // a hold that says nothing has its tool's
+				delete(terms, "resources")
+			}
+		}
 		own[tool] = digest(name, terms, tool.Dedupe, tool.Ordered, tool.Service.terms)
 	})
 	for tool, terms := range own {
@@ -73,6 +93,11 @@ func (c *Catalog) routes() (routes []*wire.Route) {
 	}
 	for _, records := range inOrder(c.Records) {
 		routes = append(routes, &wire.Route{Name: wire.RecordsRoute(records.Name), Service: records.Service.Name, Terms: records.Terms})
+	}
+	for _, route := range routes {
+		if unstated := c.unstatedTerms[route.Name]; unstated != route.Terms {
+			route.UnstatedTerms = unstated
+		}
 	}
 	return routes
 }

@@ -96,6 +96,9 @@ func (g *Gateway) Begin(ctx context.Context, r *api.BeginRequest, permits func(t
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if err := t.startClock(ctx); err != nil {
+		return nil, nil, err
+	}
 	var reply *wire.Reply
 	// The log times a submitted workflow by the default, unless it hears of another deadline.
 	if len(scope) > 0 || r.Incarnation > 0 || r.Adopts || r.Grant != 0 && r.TimeoutMs != 0 {
@@ -132,6 +135,23 @@ func (g *Gateway) Begin(ctx context.Context, r *api.BeginRequest, permits func(t
 	return t, nil, nil
 }
 
+// startClock sets the deadline by the log's clock. The gateway's copy of that stands still while it is cut off or paused, and an
+// attempt would lose as much of its time. So the leader is asked if the copy may be behind by a noticeable part of the time-out.
+func (t *Attempt) startClock(ctx context.Context) error {
+	g := t.gateway
+	age := g.Clock.Now().Sub(*g.clockAskedAt.Load()).Abs()
+	nowUs := g.clockUs.Load()
+	if age > max(t.timeout/20, 500*time.Millisecond) {
+		reply, err := t.ask(ctx, &wire.Query{VersionOnly: true, Body: &wire.Query_Configuration{Configuration: &api.GetConfigurationRequest{}}})
+		if err != nil {
+			return err
+		}
+		nowUs = max(nowUs, reply.ClockUs)
+	}
+	t.id.DeadlineUs = nowUs + t.timeout.Microseconds()
+	return nil
+}
+
 func (g *Gateway) newAttempt(r *api.BeginRequest) (t *Attempt, scope []string, err error) {
 	limits := g.Catalog().Runtime
 	timeout := cmp.Or(time.Duration(r.TimeoutMs)*time.Millisecond, limits.Timeout)
@@ -146,7 +166,7 @@ func (g *Gateway) newAttempt(r *api.BeginRequest) (t *Attempt, scope []string, e
 	}
 	t = &Attempt{gateway: g, timeout: timeout, patient: r.TimeoutMs == 0, bases: map[string]*base{}, id: &wire.Attempt{
 		Workflow: r.Workflow, Attempt: r.Attempt, Incarnation: r.Incarnation, Lease: r.Lease, Grant: r.Grant,
-		DeadlineUs: g.clockUs.Load() + timeout.Microseconds(), Digest: g.inputDigest(r.Workflow, r.Name, r.InputJson),
+		Digest: g.inputDigest(r.Workflow, r.Name, r.InputJson),
 	}}
 	t.origin = g.ID + g.begun.Add(1)
 	t.basesSince, t.id.Detailed = g.Catalog().Version, g.Catalog().History.HasDetails(r.Workflow, g.DetailsByDefault)

@@ -216,7 +216,7 @@ func (g *Gateway) AwaitEarlierCommits(ctx context.Context, version uint64) error
 			return err
 		}
 		if waited >= patience {
-			return api.Errorf(api.Error_SERVICE_FAILED, "version %d is in force, but workflows such as %q had begun to commit under an earlier one, "+
+			return api.Errorf(api.Error_FAILED, "version %d is in force, but workflows such as %q had begun to commit under an earlier one, "+
 				"and still may once their deciding service answers or an operator resolves them: apply the same file again to see whether "+
 				"they have ended", version, reply.CommittingBefore)
 		}

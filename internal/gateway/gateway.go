@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"sluice/api"
 	"sluice/internal/catalog"
@@ -67,7 +68,8 @@ type Gateway struct {
 	// answer under it, whatever becomes of the worker that made the call.
 	life          context.Context
 	clockUs       atomic.Int64
-	begun         atomic.Uint64 // counts the Begins
+	clockAskedAt  atomic.Pointer[time.Time] // when the request was sent whose reply had clockUs
+	begun         atomic.Uint64             // counts the Begins
 	leaving       atomic.Bool
 	nonIdempotent atomic.Int32
 	// answered counts the non-idempotent calls that services have answered, and logged those whose reports the log is
@@ -110,6 +112,7 @@ func Join(life context.Context, config Config) (*Gateway, error) {
 	}
 	g.Relay.HearTime(sent, reply.WallMs)
 	g.clockUs.Store(reply.ClockUs)
+	g.clockAskedAt.Store(&sent)
 	g.status.Store(reply.Status)
 	return g, nil
 }
@@ -145,7 +148,11 @@ func (g *Gateway) HeartbeatBatch(ctx context.Context, heartbeats []*api.Heartbea
 		if err == nil {
 			g.Relay.HearTime(sent, reply.WallMs)
 		}
-		done(g.pulsed(heartbeatBatch, reply, err))
+		renewals := g.pulsed(heartbeatBatch, reply, err)
+		if err == nil {
+			g.clockAskedAt.Store(&sent)
+		}
+		done(renewals)
 	})
 }
 

@@ -250,3 +250,13 @@ func TestAChangeDoesNotSucceedWhileAWorkflowMayCommitUnderTheEarlierVersion(t *t
 	_, err := admin.Configure(t.Context(), request)
 	must(t, err)
 }
+
+func TestAStatementThatChangesNothingMayBeAddedWhileEffectsAreOwed(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	c.shop.fail("/mail", http.StatusTooManyRequests)
+	c.once("mailed", "mail", "{'key':'1'}")
+	must(t, c.apply(false, "[tools.mail]", "[tools.mail]\ndedupe = 'key'"))
+	c.shop.fail("/mail", 0)
+	c.delivered("mail 1")
+}

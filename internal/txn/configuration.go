@@ -79,7 +79,7 @@ func (m *Machine) install(row *wire.Configuration, text string, settings *wire.S
 	row.Text, row.Routes = text, settings.Routes
 	for _, route := range row.Routes {
 		route.Since = row.Version
-		if old := before[route.Name]; old != nil && old.Terms == route.Terms {
+		if old := before[route.Name]; m.sameTerms(old, route) {
 			route.Since = old.Since
 		}
 	}
@@ -139,11 +139,17 @@ func (m *Machine) routes() map[string]*wire.Route {
 func (m *Machine) changedRoutes(next *wire.Settings) map[string]*wire.Route {
 	changed := m.routes()
 	for _, route := range next.Routes {
-		if changed[route.Name].GetTerms() == route.Terms {
+		if m.sameTerms(changed[route.Name], route) {
 			delete(changed, route.Name)
 		}
 	}
 	return changed
+}
+
+// sameTerms lets a file gain the statements that level 3 asks for while effects are owed. old may be nil.
+func (m *Machine) sameTerms(old, next *wire.Route) bool {
+	unstated := func(r *wire.Route) uint64 { return cmp.Or(r.UnstatedTerms, r.Terms) }
+	return old != nil && (old.Terms == next.Terms || m.log.Level() >= 3 && unstated(old) == unstated(next))
 }
 
 // collections returns the names of the collections among some routes.

@@ -85,3 +85,35 @@ func TestARefusedChangeDoesNotTakeEffectWhenItIsResent(t *testing.T) {
 		t.Errorf("a new request left version %d: %s", got, &w.out)
 	}
 }
+
+func TestAResolveThatIsSentAgainGetsItsFirstAnswer(t *testing.T) {
+	w := newWorld(t)
+	for _, line := range []string{"a: hold mail/a", "a: seal", "doubt e1"} {
+		w.step(line)
+	}
+	request := &api.ResolveRequest{Effect: w.named("e1").id, Round: 1, Action: api.ResolveRequest_GIVE_UP}
+	for i, c := range []struct {
+		command uint64
+		refused bool
+	}{{1 << 40, false}, {1 << 40, false}, {1<<40 + 1, true}} {
+		batch := &wire.Batch{Gateway: 1, Commands: []*wire.Command{{Id: c.command, Body: &wire.Command_Resolve{Resolve: request}}}}
+		w.machine.Apply(&wire.Entry{Batches: []*wire.Batch{batch}}, func(_ uint64, r *wire.Reply) {
+			if r.Id == c.command && (r.Error != nil) != c.refused {
+				t.Errorf("command %d got %v", i, r.Error)
+			}
+		})
+	}
+}
+
+func TestGatewaysAreToldOfAHomeThatHasNotHeardOfARestore(t *testing.T) {
+	w := newWorld(t)
+	unaware := func(lines ...string) bool {
+		for _, line := range lines {
+			w.step(line)
+		}
+		return w.machine.dispatch.Placement().Homes[0].UnawareOfRestore
+	}
+	if unaware("add-home") || !unaware("cut-off-home 1", "back-up-orderer", "restore-orderer") || unaware("reconnect-home 1", "tick 100ms") {
+		t.Error("the home must count as unaware from the restore until it has answered")
+	}
+}

@@ -12,6 +12,19 @@ import (
 // keptResolutions is how many of the operators' latest decisions are remembered.
 const keptResolutions = cluster.MaxPage
 
+// resolveOnce gives a command that is sent again the answer of its first copy. The second would be refused,
+// and its operator would believe that a decision which has taken effect had not.
+func (m *Machine) resolveOnce(command uint64, r *api.ResolveRequest) *wire.Reply {
+	if slices.Contains(m.log.ResolveCommands, command) {
+		return &wire.Reply{}
+	}
+	reply := m.resolve(r)
+	if reply.Error == nil && m.log.Level() >= 3 {
+		m.log.ResolveCommands = cluster.KeepLast(m.log.ResolveCommands, command, keptResolutions)
+	}
+	return reply
+}
+
 func (m *Machine) recordResolution(e *wire.Effect, r *api.ResolveRequest) {
 	m.log.Resolutions = cluster.KeepLast(m.log.Resolutions, &api.Resolution{
 		Effect: e.Id, Workflow: e.Workflow, Service: e.Service, Action: r.Action, By: r.By, WallMs: m.log.WallMs,

@@ -103,7 +103,11 @@ func (r *Router) renewLease(h *home) {
 	if r.leaving.Load() {
 		renewal.Body = &wire.Command_Leave{Leave: &wire.Leave{}}
 	} else {
-		renewal.Body = &wire.Command_HeartbeatBatch{HeartbeatBatch: &wire.HeartbeatBatch{Offers: h.offers.Swap(nil), Level: wire.Level}}
+		batch := &wire.HeartbeatBatch{Level: wire.Level, NoRelayLease: r.Placement().Homes[h.number-1].UnawareOfRestore}
+		if !batch.NoRelayLease {
+			batch.Offers = h.offers.Swap(nil)
+		}
+		renewal.Body = &wire.Command_HeartbeatBatch{HeartbeatBatch: batch}
 	}
 	r.config.Go(h.client.Start(context.Background(), renewal, func(reply *wire.Reply, err error) {
 		h.mu.Lock()

@@ -176,3 +176,21 @@ func TestAnAttemptThatMayNotOpenGetsNoLookup(t *testing.T) {
 		}
 	}
 }
+
+func TestNoLeaseIsAskedOfAHomeThatHasNotHeardOfTheOrderersRecovery(t *testing.T) {
+	for _, unaware := range []bool{true, false} {
+		reply := &wire.Reply{Placement: &wire.Placement{InUse: 1, Homes: []*wire.Home{{Number: 1, Group: homeGroup, UnawareOfRestore: unaware}}}}
+		var renewal *wire.HeartbeatBatch
+		orderer := &scripted{answer: func(*wire.Command, *wire.Query) *wire.Reply { return reply }}
+		r, _ := withOneHome(orderer, &scripted{answer: func(c *wire.Command, _ *wire.Query) *wire.Reply {
+			renewal = c.GetHeartbeatBatch()
+			return &wire.Reply{}
+		}})
+		r.config.Go = func(wait func()) { wait() }
+		r.learn(reply)
+		r.Start(t.Context(), &wire.Command{Body: &wire.Command_HeartbeatBatch{HeartbeatBatch: &wire.HeartbeatBatch{}}}, func(*wire.Reply, error) {})()
+		if renewal == nil || renewal.NoRelayLease != unaware {
+			t.Errorf("the home is unaware: %t, and gets %v", unaware, renewal)
+		}
+	}
+}

@@ -126,6 +126,7 @@ func (d *Dispatcher) Placement() *wire.Placement {
 		p.Homes = append(p.Homes, &wire.Home{
 			Number: row.Home.Number, Group: row.Home.Group, Replicas: row.Home.Replicas,
 			FeedBacklog: d.feeds[i].Backlog(), Trouble: d.feeds[i].Trouble(), Answered: d.feeds[i].Acknowledged() > 0,
+			UnawareOfRestore: d.feeds[i].Acknowledged() < row.MustAcknowledge && d.owner.Level() >= 3,
 		})
 	}
 	return p

@@ -109,7 +109,7 @@ func (m *Machine) renewLease(gateway uint64, command *wire.Command) *wire.Reply 
 		return refusal
 	}
 	r := m.blank()
-	if m.awaitsRestored() || command.GetHeartbeatBatch().Outdated(m.state.Settings.Level) {
+	if m.awaitsRestored() || command.GetHeartbeatBatch().GetNoRelayLease() || command.GetHeartbeatBatch().Outdated(m.state.Settings.Level) {
 		return r
 	}
 	m.outbox.Renew(gateway, m.state.ClockUs+m.state.Settings.RelayLeaseUs)

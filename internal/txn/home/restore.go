@@ -14,6 +14,7 @@ import (
 //
 // Only the orderer knows where those end. It feeds a RESTORED there, upon which the home doubts all that it has, as
 // the built-in home does at once (see outbox.Doubt). Until then no gateway has a relay lease here, and so none gets a job.
+// A home that cannot reach the new orderer does not know that it must wait, so gateways then ask it for no lease.
 
 // Recover makes the state of a backup, or of a lone survivor, safe to run. Nothing of the lost history happened before sinceMs.
 func (m *Machine) Recover(sinceMs, nowMs int64) {

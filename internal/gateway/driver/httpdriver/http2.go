@@ -59,7 +59,7 @@ func (t *http2) roundTrip(ctx context.Context, deadline time.Time, r *request) (
 	}
 	incoming, err := t.next().RoundTrip(outgoing)
 	if err != nil {
-		if !connected.Load() {
+		if !connected.Load() || wasNotProcessed(err) {
 			err = errors.Join(errNotSent, err)
 		}
 		return response{}, err
@@ -77,6 +77,14 @@ func (t *http2) roundTrip(ctx context.Context, deadline time.Time, r *request) (
 		got.body, got.head, got.tooLong = nil, got.body, true
 	}
 	return got, err
+}
+
+// wasNotProcessed reports whether the server has said that it did nothing with a request (RFC 9113, section 8.7): by a GOAWAY
+// that names an earlier stream as its last, or by REFUSED_STREAM. net/http tells of both only in its error's text.
+func wasNotProcessed(err error) bool {
+	cause, wouldResend := strings.CutPrefix(err.Error(), "http2: Transport: cannot retry err [")
+	return wouldResend && (strings.HasPrefix(cause, "http2: Transport received Server's graceful shutdown GOAWAY]") ||
+		strings.Contains(cause, "; REFUSED_STREAM"))
 }
 
 // build gives every request a body that cannot be rewound, even an empty one,

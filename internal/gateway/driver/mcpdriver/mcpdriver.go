@@ -42,6 +42,7 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 	if err != nil {
 		return driver.Answer{Kind: driver.Retry, Reason: "cannot connect: " + driver.Describe(err)}
 	}
+	defer d.release(s)
 	if s.suspect.Load() {
 		return driver.Answer{Kind: driver.Retry, Reason: "not sent, as a call has timed out and the server may have hung"}
 	}
@@ -52,15 +53,18 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 		return d.answer(call, result, valueOf(post.raw()))
 	}
 	switch {
-	case errors.Is(ctx.Err(), context.DeadlineExceeded):
+	case post.forgotten.Load():
+		d.drop(s)
+		d.dropFree()
+	case d.shared() && errors.Is(ctx.Err(), context.DeadlineExceeded):
 		d.probe(s)
-	case post.forgotten.Load(), ctx.Err() == nil && replyIn(err) == nil:
+	case replyIn(err) == nil && (ctx.Err() == nil || !d.shared()):
 		d.drop(s)
 	}
 	if reason := post.turnedAway.Load(); reason != nil {
 		return driver.Answer{Kind: driver.Retry, Reason: *reason}
 	}
-	if !post.begun.Load() { // as when another call has just found the session forgotten
+	if !post.begun.Load() { // as when the session has just ended
 		return driver.Answer{Kind: driver.Retry, Reason: "not sent: " + driver.Describe(err)}
 	}
 	return d.failed(call, err)
@@ -175,6 +179,7 @@ func (d *Driver) Tools(ctx context.Context) (tools []*mcp.Tool, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot connect: %s", driver.Describe(err))
 	}
+	defer d.release(s)
 	for tool, err := range s.Tools(ctx, nil) {
 		if err != nil {
 			return nil, fmt.Errorf("cannot list its tools: %s", driver.Describe(err))

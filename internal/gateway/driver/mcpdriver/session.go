@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
+	"net/http/httptrace"
 	"os"
 	"os/exec"
 	"slices"
@@ -24,20 +24,23 @@ const (
 	startTimeout = 2 * time.Minute
 	// wedgeTimeout is how long a call may outlast its deadline, stuck on a server that reads nothing.
 	wedgeTimeout = 5 * time.Second
+	// maxFreeSessions bounds those that are kept for later calls.
+	maxFreeSessions = 64
 )
 
 // inherited is all that a server sees of the gateway's environment, which holds other services' secrets.
 var inherited = []string{"PATH", "HOME", "TMPDIR", "LANG"}
 
-// sessions keeps one session at a time, and opens another when that ends.
+// sessions opens sessions as they are needed. A server on stdio has one, which all calls share. Over HTTP each call in flight has
+// its own, since the library ends a session, and all its calls, when one call gets a bad status or a cut answer.
 type sessions struct {
 	service *catalog.Service
 	life    context.Context
 	end     context.CancelFunc
 	running sync.WaitGroup
 
-	mu      sync.Mutex
-	current *session
+	mu   sync.Mutex
+	free []*session // the last is the next to be used
 }
 
 type session struct {
@@ -48,6 +51,7 @@ type session struct {
 	stop context.CancelFunc // closes it, once its calls have returned
 	kill context.CancelFunc // ends its process
 
+	dropped bool        // guarded by sessions.mu
 	suspect atomic.Bool // a call has timed out, and the server has not answered a ping since
 }
 
@@ -64,25 +68,44 @@ func (p *sessions) Close() {
 	p.running.Wait()
 }
 
+func (p *sessions) shared() bool { return len(p.service.MCP.Command) > 0 }
+
+// session returns one that the caller must release.
 func (p *sessions) session(ctx context.Context) (*session, error) {
 	p.mu.Lock()
 	if err := errors.Join(p.life.Err(), ctx.Err()); err != nil {
 		p.mu.Unlock()
 		return nil, err
 	}
-	if p.current == nil {
-		p.current = p.open()
+	if len(p.free) == 0 {
+		p.free = append(p.free, p.open())
 	}
-	s := p.current
+	s := p.free[len(p.free)-1]
+	if !p.shared() {
+		p.free = p.free[:len(p.free)-1]
+	}
 	p.mu.Unlock()
 	select {
 	case <-s.ready:
 	case <-ctx.Done():
 	}
 	if err := ctx.Err(); err != nil {
+		p.release(s)
 		return nil, err
 	}
 	return s, s.err
+}
+
+func (p *sessions) release(s *session) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case p.shared() || s.dropped:
+	case len(p.free) < maxFreeSessions:
+		p.free = append(p.free, s)
+	default:
+		s.stop()
+	}
 }
 
 func (p *sessions) open() *session {
@@ -114,9 +137,19 @@ func (p *sessions) open() *session {
 func (p *sessions) drop(s *session) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if s.stop(); p.current == s {
-		p.current = nil
+	s.stop()
+	s.dropped = true
+	p.free = slices.DeleteFunc(p.free, func(other *session) bool { return other == s })
+}
+
+// dropFree follows a server's word that it has forgotten a session. It has probably restarted, and each of the others would fail a call.
+func (p *sessions) dropFree() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range p.free {
+		s.stop()
 	}
+	p.free = nil
 }
 
 // probe pings a server on stdio after a call has timed out, and replaces the server unless it replies.
@@ -124,7 +157,7 @@ func (p *sessions) drop(s *session) {
 func (p *sessions) probe(s *session) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.service.MCP.Command) == 0 || p.life.Err() != nil || s.suspect.Swap(true) {
+	if p.life.Err() != nil || s.suspect.Swap(true) {
 		return
 	}
 	p.running.Go(func() {
@@ -206,14 +239,16 @@ func (p *poster) RoundTrip(request *http.Request) (*http.Response, error) {
 		return p.next.RoundTrip(request)
 	}
 	resumed := watched.begun.Swap(true)
-	response, err := p.next.RoundTrip(request)
+	var connected atomic.Bool // which it is only after the TLS handshake
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
+	response, err := p.next.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
 	if err == nil {
 		response.Body = watched.tee(response.Body)
 	}
 	if resumed {
 		return response, err
 	}
-	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
+	if err != nil && !connected.Load() {
 		watched.turnedAway.Store(new("cannot connect: " + driver.Describe(err)))
 	} else if err == nil && isTurnedAway(request, response.StatusCode) {
 		watched.turnedAway.Store(new(fmt.Sprintf("the server answered %d", response.StatusCode)))

@@ -1,0 +1,21 @@
+# One MCP call's failure put all the others in doubt
+
+## How it showed
+
+A tester of the connectors found it, with real processes. One workflow's read got a 403, or an answer that was cut short. Five committed calls that were in flight to the same server were parked, though the server answered them.
+
+## Cause
+
+All calls shared one session, and the MCP library ends a session when one of its requests fails in such a way.
+
+## Fix
+
+Over HTTP each call in flight has a session of its own. A session whose call got no reply is closed, and up to 64 others are kept for later calls.
+
+## Tests
+
+`TestOneMCPCallsFailureCostsNoOtherCallItsAnswer`.
+
+## Cost
+
+A server sees as many sessions as calls in flight, and a call that finds none free waits for a new one's handshake. A server must not keep in a session what a later call needs, which several gateways ruled out before.

@@ -1,0 +1,22 @@
+# An upgraded cluster could take no change while its tools were busy
+
+## How it showed
+
+A tester of the operator's tools found it, with real processes. After the upgrade, a file was refused without `resources = []` on an old tool. With it, the file was refused because effects were owed through that tool.
+
+## Cause
+
+A tool's terms are a digest of its keys, so a key that only states the default changed them.
+
+## Fix
+
+A route also has the digest without `dedupe` and an empty `resources`, whose meaning is in the terms anyway. From level 3, routes that agree in that have the same terms.
+`sole_writer` still changes them, since balances that were remembered before it must not be trusted. `never_refuses_undo` and `may_refuse` do not.
+
+## Tests
+
+`TestAStatementThatChangesNothingMayBeAddedWhileEffectsAreOwed`.
+
+## Cost
+
+A route has a new field.
