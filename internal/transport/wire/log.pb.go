@@ -284,7 +284,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -1059,8 +1059,9 @@ type Query struct {
 	Lookup        *Lookup                `protobuf:"bytes,15,opt,name=lookup,proto3" json:"lookup,omitempty"`                                    // as in Command, for unless_decided
 	// Its asker has something slower to wait for. On a busy connection the query may then leave with the
 	// next command, and its reply with that command's, which spares both ends a write and a wake-up.
-	Patient     bool `protobuf:"varint,16,opt,name=patient,proto3" json:"patient,omitempty"`
-	VersionOnly bool `protobuf:"varint,810,opt,name=version_only,json=versionOnly,proto3" json:"version_only,omitempty"` // for configuration: Reply.configuration_version will do
+	Patient          bool   `protobuf:"varint,16,opt,name=patient,proto3" json:"patient,omitempty"`
+	VersionOnly      bool   `protobuf:"varint,810,opt,name=version_only,json=versionOnly,proto3" json:"version_only,omitempty"`                // for configuration: Reply.configuration_version will do
+	CommittingBefore uint64 `protobuf:"varint,910,opt,name=committing_before,json=committingBefore,proto3" json:"committing_before,omitempty"` // for configuration: fill in Reply.committing_before for this version
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Query_Pull
@@ -1151,6 +1152,13 @@ func (x *Query) GetVersionOnly() bool {
 		return x.VersionOnly
 	}
 	return false
+}
+
+func (x *Query) GetCommittingBefore() uint64 {
+	if x != nil {
+		return x.CommittingBefore
+	}
+	return 0
 }
 
 func (x *Query) GetBody() isQuery_Body {
@@ -1491,6 +1499,7 @@ type Reply struct {
 	Identity             *Identity                    `protobuf:"bytes,12,opt,name=identity,proto3" json:"identity,omitempty"`
 	Configuration        *Configuration               `protobuf:"bytes,100,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	ConfigurationVersion uint64                       `protobuf:"varint,101,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // the present one, for a HeartbeatBatch, a stale Seal and a stopped_intent
+	CommittingBefore     []string                     `protobuf:"bytes,910,rep,name=committing_before,json=committingBefore,proto3" json:"committing_before,omitempty"`              // a few workflows whose intents may yet commit under an earlier version
 	Status               *api.Status                  `protobuf:"bytes,13,opt,name=status,proto3" json:"status,omitempty"`
 	WaitedFor            []*api.HotResource           `protobuf:"bytes,20,rep,name=waited_for,json=waitedFor,proto3" json:"waited_for,omitempty"`
 	Leases               *api.ListLeasesResponse      `protobuf:"bytes,14,opt,name=leases,proto3" json:"leases,omitempty"`
@@ -1721,6 +1730,13 @@ func (x *Reply) GetConfigurationVersion() uint64 {
 		return x.ConfigurationVersion
 	}
 	return 0
+}
+
+func (x *Reply) GetCommittingBefore() []string {
+	if x != nil {
+		return x.CommittingBefore
+	}
+	return nil
 }
 
 func (x *Reply) GetStatus() *api.Status {
@@ -1991,11 +2007,12 @@ type Home struct {
 	Group    uint64                 `protobuf:"fixed64,2,opt,name=group,proto3" json:"group,omitempty"`     // tells it from any other group that has been given the same number
 	Replicas []*HomeReplica         `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"` // by rising id. A map would be encoded in another order on each of the orderer's replicas
 	// Only in a Placement:
-	FeedBacklog   uint64 `protobuf:"varint,4,opt,name=feed_backlog,json=feedBacklog,proto3" json:"feed_backlog,omitempty"` // the chunks that it has not acknowledged
-	Trouble       string `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`                             // why its feed has stopped for good
-	Answered      bool   `protobuf:"varint,6,opt,name=answered,proto3" json:"answered,omitempty"`                          // it has acknowledged a chunk, so its data must be in a backup
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FeedBacklog      uint64 `protobuf:"varint,4,opt,name=feed_backlog,json=feedBacklog,proto3" json:"feed_backlog,omitempty"`                    // the chunks that it has not acknowledged
+	Trouble          string `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`                                                // why its feed has stopped for good
+	Answered         bool   `protobuf:"varint,6,opt,name=answered,proto3" json:"answered,omitempty"`                                             // it has acknowledged a chunk, so its data must be in a backup
+	UnawareOfRestore bool   `protobuf:"varint,910,opt,name=unaware_of_restore,json=unawareOfRestore,proto3" json:"unaware_of_restore,omitempty"` // it may not know that the orderer has been restored or recovered
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Home) Reset() {
@@ -2066,6 +2083,13 @@ func (x *Home) GetTrouble() string {
 func (x *Home) GetAnswered() bool {
 	if x != nil {
 		return x.Answered
+	}
+	return false
+}
+
+func (x *Home) GetUnawareOfRestore() bool {
+	if x != nil {
+		return x.UnawareOfRestore
 	}
 	return false
 }
@@ -5336,11 +5360,12 @@ func (x *Join) GetLevel() uint32 {
 
 // Configure replaces the configuration, and replies with the new one.
 type Configure struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Request       *api.ConfigureRequest  `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Settings      *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"` // those of the request's text
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Request        *api.ConfigureRequest  `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Settings       *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`                                     // those of the request's text
+	EarlierSchemas []*EarlierSchema       `protobuf:"bytes,910,rep,name=earlier_schemas,json=earlierSchemas,proto3" json:"earlier_schemas,omitempty"` // those that the text changes, without their changed_in
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Configure) Reset() {
@@ -5387,24 +5412,155 @@ func (x *Configure) GetSettings() *Settings {
 	return nil
 }
 
+func (x *Configure) GetEarlierSchemas() []*EarlierSchema {
+	if x != nil {
+		return x.EarlierSchemas
+	}
+	return nil
+}
+
+// EarlierSchema is what the filled arguments of an effect must pass, if it was committed before a change.
+type EarlierSchema struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tool          string                 `protobuf:"bytes,1,opt,name=tool,proto3" json:"tool,omitempty"`                             // empty for max_arguments, which all tools share
+	ChangedIn     uint64                 `protobuf:"varint,2,opt,name=changed_in,json=changedIn,proto3" json:"changed_in,omitempty"` // that version
+	Schema        string                 `protobuf:"bytes,3,opt,name=schema,proto3" json:"schema,omitempty"`
+	MaxArguments  uint32                 `protobuf:"varint,4,opt,name=max_arguments,json=maxArguments,proto3" json:"max_arguments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierSchema) Reset() {
+	*x = EarlierSchema{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierSchema) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierSchema) ProtoMessage() {}
+
+func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierSchema.ProtoReflect.Descriptor instead.
+func (*EarlierSchema) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *EarlierSchema) GetTool() string {
+	if x != nil {
+		return x.Tool
+	}
+	return ""
+}
+
+func (x *EarlierSchema) GetChangedIn() uint64 {
+	if x != nil {
+		return x.ChangedIn
+	}
+	return 0
+}
+
+func (x *EarlierSchema) GetSchema() string {
+	if x != nil {
+		return x.Schema
+	}
+	return ""
+}
+
+func (x *EarlierSchema) GetMaxArguments() uint32 {
+	if x != nil {
+		return x.MaxArguments
+	}
+	return 0
+}
+
+// EarlierOutcomeMemory is an outcome_memory that has been raised. Outcomes from before then were kept only for so long.
+type EarlierOutcomeMemory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RaisedWallMs  int64                  `protobuf:"varint,1,opt,name=raised_wall_ms,json=raisedWallMs,proto3" json:"raised_wall_ms,omitempty"`
+	Us            int64                  `protobuf:"varint,2,opt,name=us,proto3" json:"us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierOutcomeMemory) Reset() {
+	*x = EarlierOutcomeMemory{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierOutcomeMemory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierOutcomeMemory) ProtoMessage() {}
+
+func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierOutcomeMemory.ProtoReflect.Descriptor instead.
+func (*EarlierOutcomeMemory) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *EarlierOutcomeMemory) GetRaisedWallMs() int64 {
+	if x != nil {
+		return x.RaisedWallMs
+	}
+	return 0
+}
+
+func (x *EarlierOutcomeMemory) GetUs() int64 {
+	if x != nil {
+		return x.Us
+	}
+	return 0
+}
+
 // Configuration is the present version of the cluster's sluice.toml. It is also a row of the state.
 type Configuration struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Version          uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Text             string                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`         // with every ${NAME} as it was written, so without secrets
-	Routes           []*Route               `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`     // those of the settings, each with its since
-	History          []*api.Revision        `protobuf:"bytes,4,rep,name=history,proto3" json:"history,omitempty"`   // the latest, oldest first
-	Refused          uint64                 `protobuf:"fixed64,5,opt,name=refused,proto3" json:"refused,omitempty"` // the gateway plus the id of the last Configure that was refused
-	EarlierLifetimes []*EarlierLifetime     `protobuf:"bytes,205,rep,name=earlier_lifetimes,json=earlierLifetimes,proto3" json:"earlier_lifetimes,omitempty"`
-	Declarations     []*api.Declaration     `protobuf:"bytes,260,rep,name=declarations,proto3" json:"declarations,omitempty"` // what workers have added to the text
-	Owners           []string               `protobuf:"bytes,870,rep,name=owners,proto3" json:"owners,omitempty"`             // who has last changed each of those, as in Grant. It is empty if no token has since level 3
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state                  protoimpl.MessageState  `protogen:"open.v1"`
+	Version                uint64                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Text                   string                  `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`         // with every ${NAME} as it was written, so without secrets
+	Routes                 []*Route                `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`     // those of the settings, each with its since
+	History                []*api.Revision         `protobuf:"bytes,4,rep,name=history,proto3" json:"history,omitempty"`   // the latest, oldest first
+	Refused                uint64                  `protobuf:"fixed64,5,opt,name=refused,proto3" json:"refused,omitempty"` // the gateway plus the id of the last Configure that was refused
+	EarlierLifetimes       []*EarlierLifetime      `protobuf:"bytes,205,rep,name=earlier_lifetimes,json=earlierLifetimes,proto3" json:"earlier_lifetimes,omitempty"`
+	EarlierSchemas         []*EarlierSchema        `protobuf:"bytes,910,rep,name=earlier_schemas,json=earlierSchemas,proto3" json:"earlier_schemas,omitempty"` // the oldest first
+	EarlierOutcomeMemories []*EarlierOutcomeMemory `protobuf:"bytes,911,rep,name=earlier_outcome_memories,json=earlierOutcomeMemories,proto3" json:"earlier_outcome_memories,omitempty"`
+	Declarations           []*api.Declaration      `protobuf:"bytes,260,rep,name=declarations,proto3" json:"declarations,omitempty"` // what workers have added to the text
+	Owners                 []string                `protobuf:"bytes,870,rep,name=owners,proto3" json:"owners,omitempty"`             // who has last changed each of those, as in Grant. It is empty if no token has since level 3
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5416,7 +5572,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5429,7 +5585,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -5474,6 +5630,20 @@ func (x *Configuration) GetEarlierLifetimes() []*EarlierLifetime {
 	return nil
 }
 
+func (x *Configuration) GetEarlierSchemas() []*EarlierSchema {
+	if x != nil {
+		return x.EarlierSchemas
+	}
+	return nil
+}
+
+func (x *Configuration) GetEarlierOutcomeMemories() []*EarlierOutcomeMemory {
+	if x != nil {
+		return x.EarlierOutcomeMemories
+	}
+	return nil
+}
+
 func (x *Configuration) GetDeclarations() []*api.Declaration {
 	if x != nil {
 		return x.Declarations
@@ -5504,7 +5674,7 @@ type Declare struct {
 
 func (x *Declare) Reset() {
 	*x = Declare{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5516,7 +5686,7 @@ func (x *Declare) String() string {
 func (*Declare) ProtoMessage() {}
 
 func (x *Declare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5529,7 +5699,7 @@ func (x *Declare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declare.ProtoReflect.Descriptor instead.
 func (*Declare) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Declare) GetReplaces() uint64 {
@@ -5586,7 +5756,7 @@ type EarlierLifetime struct {
 
 func (x *EarlierLifetime) Reset() {
 	*x = EarlierLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5598,7 +5768,7 @@ func (x *EarlierLifetime) String() string {
 func (*EarlierLifetime) ProtoMessage() {}
 
 func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5611,7 +5781,7 @@ func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
 func (*EarlierLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *EarlierLifetime) GetService() string {
@@ -5644,7 +5814,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5656,7 +5826,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5669,7 +5839,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
 }
 
 type Identity struct {
@@ -5682,7 +5852,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5694,7 +5864,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5707,7 +5877,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Identity) GetCluster() string {
@@ -5746,7 +5916,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5758,7 +5928,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5771,7 +5941,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -5883,7 +6053,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5895,7 +6065,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5908,7 +6078,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -5930,15 +6100,16 @@ type Route struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // its table in the file, such as "tools.mail" or "records.users"
 	Service       string                 `protobuf:"bytes,100,opt,name=service,proto3" json:"service,omitempty"`
-	Terms         uint64                 `protobuf:"fixed64,101,opt,name=terms,proto3" json:"terms,omitempty"` // a digest of all that decides what is sent for it, in which order, and how it is resent
-	Since         uint64                 `protobuf:"varint,102,opt,name=since,proto3" json:"since,omitempty"`  // the version that gave it these terms
+	Terms         uint64                 `protobuf:"fixed64,101,opt,name=terms,proto3" json:"terms,omitempty"`                                      // a digest of all that decides what is sent for it, in which order, and how it is resent
+	Since         uint64                 `protobuf:"varint,102,opt,name=since,proto3" json:"since,omitempty"`                                       // the version that gave it these terms
+	UnstatedTerms uint64                 `protobuf:"fixed64,910,opt,name=unstated_terms,json=unstatedTerms,proto3" json:"unstated_terms,omitempty"` // unless 0, the terms without the statements that change nothing in what is sent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5950,7 +6121,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5963,7 +6134,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Route) GetName() string {
@@ -5994,6 +6165,13 @@ func (x *Route) GetSince() uint64 {
 	return 0
 }
 
+func (x *Route) GetUnstatedTerms() uint64 {
+	if x != nil {
+		return x.UnstatedTerms
+	}
+	return 0
+}
+
 type ServiceLimits struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -6008,7 +6186,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6020,7 +6198,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6033,7 +6211,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -6083,18 +6261,19 @@ func (x *ServiceLimits) GetMixed() bool {
 type HeartbeatBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Leases        []uint64               `protobuf:"varint,1,rep,packed,name=leases,proto3" json:"leases,omitempty"`
-	ClocksUs      []int64                `protobuf:"varint,2,rep,packed,name=clocks_us,json=clocksUs,proto3" json:"clocks_us,omitempty"` // Heartbeat.clock_us of each
-	Owners        []string               `protobuf:"bytes,3,rep,name=owners,proto3" json:"owners,omitempty"`                             // who sent each; empty without tokens
-	Offers        *Offers                `protobuf:"bytes,260,opt,name=offers,proto3" json:"offers,omitempty"`                           // left out if it is the same as lately
-	Level         uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`                            // as in Join
-	Digest        *Digest                `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                           // the last that the gateway was told
+	ClocksUs      []int64                `protobuf:"varint,2,rep,packed,name=clocks_us,json=clocksUs,proto3" json:"clocks_us,omitempty"`          // Heartbeat.clock_us of each
+	Owners        []string               `protobuf:"bytes,3,rep,name=owners,proto3" json:"owners,omitempty"`                                      // who sent each; empty without tokens
+	Offers        *Offers                `protobuf:"bytes,260,opt,name=offers,proto3" json:"offers,omitempty"`                                    // left out if it is the same as lately
+	Level         uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`                                     // as in Join
+	Digest        *Digest                `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                    // the last that the gateway was told
+	NoRelayLease  bool                   `protobuf:"varint,910,opt,name=no_relay_lease,json=noRelayLease,proto3" json:"no_relay_lease,omitempty"` // for a home that is unaware_of_restore, and would give out what it must park
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6106,7 +6285,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6119,7 +6298,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -6164,6 +6343,13 @@ func (x *HeartbeatBatch) GetDigest() *Digest {
 	return nil
 }
 
+func (x *HeartbeatBatch) GetNoRelayLease() bool {
+	if x != nil {
+		return x.NoRelayLease
+	}
+	return false
+}
+
 // Offers is the hosted services that a gateway's workers will run.
 type Offers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6175,7 +6361,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6187,7 +6373,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6200,7 +6386,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -6227,7 +6413,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6239,7 +6425,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6252,7 +6438,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Offer) GetService() string {
@@ -6286,7 +6472,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6298,7 +6484,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6311,7 +6497,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -6374,7 +6560,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6386,7 +6572,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6399,7 +6585,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -6427,7 +6613,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6439,7 +6625,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6452,7 +6638,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Grant) GetWorker() string {
@@ -6481,7 +6667,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6493,7 +6679,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6506,7 +6692,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Payload) GetTool() string {
@@ -6536,6 +6722,7 @@ type Effect struct {
 	Id                   uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	InheritedSend        uint32                 `protobuf:"varint,840,opt,name=inherited_send,json=inheritedSend,proto3" json:"inherited_send,omitempty"`                      // unless 0, the logged send that stands for all that a lost history may have made in this generation
 	RenewedHold          []byte                 `protobuf:"bytes,841,opt,name=renewed_hold,json=renewedHold,proto3,oneof" json:"renewed_hold,omitempty"`                       // if its hold has been made again, the result that takes the place of the payload's. An undo must spare that hold
+	Purchase             []byte                 `protobuf:"bytes,910,opt,name=purchase,proto3" json:"purchase,omitempty"`                                                      // only in a job, for a renewal: the payload of the effect that is to use the hold
 	Leadership           uint64                 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"`                                                // of the entry that made it; part of its key
 	ConfigurationVersion uint64                 `protobuf:"varint,101,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // it is sent only on the terms that this version gave it
 	Workflow             string                 `protobuf:"bytes,2,opt,name=workflow,proto3" json:"workflow,omitempty"`
@@ -6565,7 +6752,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6577,7 +6764,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6590,7 +6777,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -6610,6 +6797,13 @@ func (x *Effect) GetInheritedSend() uint32 {
 func (x *Effect) GetRenewedHold() []byte {
 	if x != nil {
 		return x.RenewedHold
+	}
+	return nil
+}
+
+func (x *Effect) GetPurchase() []byte {
+	if x != nil {
+		return x.Purchase
 	}
 	return nil
 }
@@ -6820,7 +7014,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6832,7 +7026,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6845,7 +7039,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Links) GetInherited() bool {
@@ -7161,7 +7355,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7173,7 +7367,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7186,7 +7380,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Write) GetResource() string {
@@ -7222,7 +7416,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7234,7 +7428,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7247,7 +7441,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -7293,7 +7487,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7305,7 +7499,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7318,7 +7512,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -7368,7 +7562,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7380,7 +7574,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7393,7 +7587,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -7433,7 +7627,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7445,7 +7639,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7458,7 +7652,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -7519,7 +7713,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7531,7 +7725,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7544,7 +7738,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -7611,7 +7805,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7623,7 +7817,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7636,7 +7830,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -7695,7 +7889,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7707,7 +7901,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7720,7 +7914,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -7759,23 +7953,24 @@ func (x *Failing) GetSent() bool {
 }
 
 type Result struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Result_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=sluice.wire.Result_Kind" json:"kind,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"` // JSON; may be left out unless the effect is referenced or a pending call
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	Balance       *int64                 `protobuf:"zigzag64,4,opt,name=balance,proto3,oneof" json:"balance,omitempty"` // of an account, just after this entry or refusal
-	Version       uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
-	HoldExpired   bool                   `protobuf:"varint,6,opt,name=hold_expired,json=holdExpired,proto3" json:"hold_expired,omitempty"` // it was parked because of its hold_expires_wall_ms
-	Loaded        bool                   `protobuf:"varint,7,opt,name=loaded,proto3" json:"loaded,omitempty"`                              // with DONE, for a load: value and version are the record's
-	Status        uint32                 `protobuf:"varint,260,opt,name=status,proto3" json:"status,omitempty"`                            // of a refusal over HTTP
-	Verdict       *Verdict               `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`                           // with DONE, from a store that decides
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Kind           Result_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=sluice.wire.Result_Kind" json:"kind,omitempty"`
+	Value          []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"` // JSON; may be left out unless the effect is referenced or a pending call
+	Reason         string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Balance        *int64                 `protobuf:"zigzag64,4,opt,name=balance,proto3,oneof" json:"balance,omitempty"` // of an account, just after this entry or refusal
+	Version        uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	HoldExpired    bool                   `protobuf:"varint,6,opt,name=hold_expired,json=holdExpired,proto3" json:"hold_expired,omitempty"`              // it was parked because of its hold_expires_wall_ms
+	Loaded         bool                   `protobuf:"varint,7,opt,name=loaded,proto3" json:"loaded,omitempty"`                                           // with DONE, for a load: value and version are the record's
+	Status         uint32                 `protobuf:"varint,260,opt,name=status,proto3" json:"status,omitempty"`                                         // of a refusal over HTTP
+	HoldLifetimeMs int64                  `protobuf:"varint,910,opt,name=hold_lifetime_ms,json=holdLifetimeMs,proto3" json:"hold_lifetime_ms,omitempty"` // with DONE, for a renewal: the lifetime that its tool has now, or 0 for ever
+	Verdict        *Verdict               `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`                                        // with DONE, from a store that decides
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7787,7 +7982,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7800,7 +7995,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -7859,6 +8054,13 @@ func (x *Result) GetStatus() uint32 {
 	return 0
 }
 
+func (x *Result) GetHoldLifetimeMs() int64 {
+	if x != nil {
+		return x.HoldLifetimeMs
+	}
+	return 0
+}
+
 func (x *Result) GetVerdict() *Verdict {
 	if x != nil {
 		return x.Verdict
@@ -7880,7 +8082,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7892,7 +8094,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7905,7 +8107,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -7955,7 +8157,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7967,7 +8169,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7980,7 +8182,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -8063,14 +8265,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vraise_level\x18\xbc\x05 \x01(\rH\x00R\n" +
 	"raiseLevel\x12:\n" +
 	"\rpause_returns\x18\xae\x02 \x01(\v2\x12.sluice.wire.PauseH\x00R\fpauseReturnsB\x06\n" +
-	"\x04body\"\x86\n" +
+	"\x04body\"\xb4\n" +
 	"\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12;\n" +
 	"\x0eunless_decided\x18F \x01(\v2\x14.sluice.wire.AttemptR\runlessDecided\x12+\n" +
 	"\x06lookup\x18\x0f \x01(\v2\x13.sluice.wire.LookupR\x06lookup\x12\x18\n" +
 	"\apatient\x18\x10 \x01(\bR\apatient\x12\"\n" +
-	"\fversion_only\x18\xaa\x06 \x01(\bR\vversionOnly\x12'\n" +
+	"\fversion_only\x18\xaa\x06 \x01(\bR\vversionOnly\x12,\n" +
+	"\x11committing_before\x18\x8e\a \x01(\x04R\x10committingBefore\x12'\n" +
 	"\x04pull\x18\x0e \x01(\v2\x11.sluice.wire.PullH\x00R\x04pull\x12*\n" +
 	"\x04peek\x18\x02 \x01(\v2\x14.sluice.wire.AttemptH\x00R\x04peek\x12*\n" +
 	"\x05probe\x18\x03 \x01(\v2\x12.sluice.wire.ProbeH\x00R\x05probe\x12.\n" +
@@ -8095,7 +8298,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xd6\x0f\n" +
+	"\x04body\"\x84\x10\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -8124,7 +8327,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bgateways\x18\x84\x02 \x03(\x06R\bgateways\x121\n" +
 	"\bidentity\x18\f \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12@\n" +
 	"\rconfiguration\x18d \x01(\v2\x1a.sluice.wire.ConfigurationR\rconfiguration\x123\n" +
-	"\x15configuration_version\x18e \x01(\x04R\x14configurationVersion\x12)\n" +
+	"\x15configuration_version\x18e \x01(\x04R\x14configurationVersion\x12,\n" +
+	"\x11committing_before\x18\x8e\a \x03(\tR\x10committingBefore\x12)\n" +
 	"\x06status\x18\r \x01(\v2\x11.sluice.v1.StatusR\x06status\x125\n" +
 	"\n" +
 	"waited_for\x18\x14 \x03(\v2\x16.sluice.v1.HotResourceR\twaitedFor\x125\n" +
@@ -8157,14 +8361,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06Lookup\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05homes\x18\x02 \x01(\rR\x05homes\x12\x14\n" +
-	"\x05group\x18\x03 \x01(\x06R\x05group\"\xc3\x01\n" +
+	"\x05group\x18\x03 \x01(\x06R\x05group\"\xf2\x01\n" +
 	"\x04Home\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x124\n" +
 	"\breplicas\x18\x03 \x03(\v2\x18.sluice.wire.HomeReplicaR\breplicas\x12!\n" +
 	"\ffeed_backlog\x18\x04 \x01(\x04R\vfeedBacklog\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\x12\x1a\n" +
-	"\banswered\x18\x06 \x01(\bR\banswered\"T\n" +
+	"\banswered\x18\x06 \x01(\bR\banswered\x12-\n" +
+	"\x12unaware_of_restore\x18\x8e\a \x01(\bR\x10unawareOfRestore\"T\n" +
 	"\x05Pause\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\x06R\x06backup\x12\x15\n" +
 	"\x06for_us\x18\x02 \x01(\x03R\x05forUs\x12\x1c\n" +
@@ -8473,17 +8678,29 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bsettings\x18\x01 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\x121\n" +
 	"\bidentity\x18\x02 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12\x12\n" +
 	"\x04text\x18d \x01(\tR\x04text\x12\x15\n" +
-	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"u\n" +
+	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"\xbb\x01\n" +
 	"\tConfigure\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.sluice.v1.ConfigureRequestR\arequest\x121\n" +
-	"\bsettings\x18\x02 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\"\xd4\x02\n" +
+	"\bsettings\x18\x02 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\x12D\n" +
+	"\x0fearlier_schemas\x18\x8e\a \x03(\v2\x1a.sluice.wire.EarlierSchemaR\x0eearlierSchemas\"\x7f\n" +
+	"\rEarlierSchema\x12\x12\n" +
+	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1d\n" +
+	"\n" +
+	"changed_in\x18\x02 \x01(\x04R\tchangedIn\x12\x16\n" +
+	"\x06schema\x18\x03 \x01(\tR\x06schema\x12#\n" +
+	"\rmax_arguments\x18\x04 \x01(\rR\fmaxArguments\"L\n" +
+	"\x14EarlierOutcomeMemory\x12$\n" +
+	"\x0eraised_wall_ms\x18\x01 \x01(\x03R\fraisedWallMs\x12\x0e\n" +
+	"\x02us\x18\x02 \x01(\x03R\x02us\"\xf8\x03\n" +
 	"\rConfiguration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12*\n" +
 	"\x06routes\x18\x03 \x03(\v2\x12.sluice.wire.RouteR\x06routes\x12-\n" +
 	"\ahistory\x18\x04 \x03(\v2\x13.sluice.v1.RevisionR\ahistory\x12\x18\n" +
 	"\arefused\x18\x05 \x01(\x06R\arefused\x12J\n" +
-	"\x11earlier_lifetimes\x18\xcd\x01 \x03(\v2\x1c.sluice.wire.EarlierLifetimeR\x10earlierLifetimes\x12;\n" +
+	"\x11earlier_lifetimes\x18\xcd\x01 \x03(\v2\x1c.sluice.wire.EarlierLifetimeR\x10earlierLifetimes\x12D\n" +
+	"\x0fearlier_schemas\x18\x8e\a \x03(\v2\x1a.sluice.wire.EarlierSchemaR\x0eearlierSchemas\x12\\\n" +
+	"\x18earlier_outcome_memories\x18\x8f\a \x03(\v2!.sluice.wire.EarlierOutcomeMemoryR\x16earlierOutcomeMemories\x12;\n" +
 	"\fdeclarations\x18\x84\x02 \x03(\v2\x16.sluice.v1.DeclarationR\fdeclarations\x12\x17\n" +
 	"\x06owners\x18\xe6\x06 \x03(\tR\x06owners\"\xd7\x01\n" +
 	"\aDeclare\x12\x1a\n" +
@@ -8520,12 +8737,13 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"O\n" +
 	"\x12EmbeddedCollection\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
-	"\x0eindexed_fields\x18\x02 \x03(\tR\rindexedFields\"a\n" +
+	"\x0eindexed_fields\x18\x02 \x03(\tR\rindexedFields\"\x89\x01\n" +
 	"\x05Route\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aservice\x18d \x01(\tR\aservice\x12\x14\n" +
 	"\x05terms\x18e \x01(\x06R\x05terms\x12\x14\n" +
-	"\x05since\x18f \x01(\x04R\x05since\"\xc5\x01\n" +
+	"\x05since\x18f \x01(\x04R\x05since\x12&\n" +
+	"\x0eunstated_terms\x18\x8e\a \x01(\x06R\runstatedTerms\"\xc5\x01\n" +
 	"\rServiceLimits\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\x12\x1f\n" +
@@ -8534,14 +8752,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"drain_rate\x18\x04 \x01(\rR\tdrainRate\x12'\n" +
 	"\x0fkey_lifetime_ms\x18\xcd\x01 \x01(\x03R\rkeyLifetimeMs\x12\x15\n" +
-	"\x05mixed\x18\xac\x02 \x01(\bR\x05mixed\"\xd0\x01\n" +
+	"\x05mixed\x18\xac\x02 \x01(\bR\x05mixed\"\xf7\x01\n" +
 	"\x0eHeartbeatBatch\x12\x16\n" +
 	"\x06leases\x18\x01 \x03(\x04R\x06leases\x12\x1b\n" +
 	"\tclocks_us\x18\x02 \x03(\x03R\bclocksUs\x12\x16\n" +
 	"\x06owners\x18\x03 \x03(\tR\x06owners\x12,\n" +
 	"\x06offers\x18\x84\x02 \x01(\v2\x13.sluice.wire.OffersR\x06offers\x12\x15\n" +
 	"\x05level\x18\xbc\x05 \x01(\rR\x05level\x12,\n" +
-	"\x06digest\x18\xbd\x05 \x01(\v2\x13.sluice.wire.DigestR\x06digest\"L\n" +
+	"\x06digest\x18\xbd\x05 \x01(\v2\x13.sluice.wire.DigestR\x06digest\x12%\n" +
+	"\x0eno_relay_lease\x18\x8e\a \x01(\bR\fnoRelayLease\"L\n" +
 	"\x06Offers\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12*\n" +
 	"\x06offers\x18\x02 \x03(\v2\x12.sluice.wire.OfferR\x06offers\"7\n" +
@@ -8567,11 +8786,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1c\n" +
 	"\targuments\x18\x02 \x01(\fR\targuments\x12\x12\n" +
-	"\x04hold\x18\x03 \x01(\fR\x04hold\"\x81\a\n" +
+	"\x04hold\x18\x03 \x01(\fR\x04hold\"\x9e\a\n" +
 	"\x06Effect\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x0einherited_send\x18\xc8\x06 \x01(\rR\rinheritedSend\x12'\n" +
-	"\frenewed_hold\x18\xc9\x06 \x01(\fH\x00R\vrenewedHold\x88\x01\x01\x12\x1e\n" +
+	"\frenewed_hold\x18\xc9\x06 \x01(\fH\x00R\vrenewedHold\x88\x01\x01\x12\x1b\n" +
+	"\bpurchase\x18\x8e\a \x01(\fR\bpurchase\x12\x1e\n" +
 	"\n" +
 	"leadership\x18d \x01(\x06R\n" +
 	"leadership\x123\n" +
@@ -8709,7 +8929,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\flast_wall_ms\x18\x03 \x01(\x03R\n" +
 	"lastWallMs\x12\x1b\n" +
 	"\tblamed_ms\x18\x04 \x01(\x03R\bblamedMs\x12\x13\n" +
-	"\x04sent\x18\xd7\x01 \x01(\bR\x04sent\"\xef\x02\n" +
+	"\x04sent\x18\xd7\x01 \x01(\bR\x04sent\"\x9a\x03\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -8718,7 +8938,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12!\n" +
 	"\fhold_expired\x18\x06 \x01(\bR\vholdExpired\x12\x16\n" +
 	"\x06loaded\x18\a \x01(\bR\x06loaded\x12\x17\n" +
-	"\x06status\x18\x84\x02 \x01(\rR\x06status\x12/\n" +
+	"\x06status\x18\x84\x02 \x01(\rR\x06status\x12)\n" +
+	"\x10hold_lifetime_ms\x18\x8e\a \x01(\x03R\x0eholdLifetimeMs\x12/\n" +
 	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\"?\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04DONE\x10\x00\x12\v\n" +
@@ -8754,7 +8975,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
@@ -8811,69 +9032,71 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Row)(nil),                         // 52: sluice.wire.Row
 	(*Join)(nil),                        // 53: sluice.wire.Join
 	(*Configure)(nil),                   // 54: sluice.wire.Configure
-	(*Configuration)(nil),               // 55: sluice.wire.Configuration
-	(*Declare)(nil),                     // 56: sluice.wire.Declare
-	(*EarlierLifetime)(nil),             // 57: sluice.wire.EarlierLifetime
-	(*Leave)(nil),                       // 58: sluice.wire.Leave
-	(*Identity)(nil),                    // 59: sluice.wire.Identity
-	(*Settings)(nil),                    // 60: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 61: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 62: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 63: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 64: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 65: sluice.wire.Offers
-	(*Offer)(nil),                       // 66: sluice.wire.Offer
-	(*Forward)(nil),                     // 67: sluice.wire.Forward
-	(*Ticket)(nil),                      // 68: sluice.wire.Ticket
-	(*Grant)(nil),                       // 69: sluice.wire.Grant
-	(*Payload)(nil),                     // 70: sluice.wire.Payload
-	(*Effect)(nil),                      // 71: sluice.wire.Effect
-	(*Links)(nil),                       // 72: sluice.wire.Links
-	(*Write)(nil),                       // 73: sluice.wire.Write
-	(*Reference)(nil),                   // 74: sluice.wire.Reference
-	(*Job)(nil),                         // 75: sluice.wire.Job
-	(*Assigned)(nil),                    // 76: sluice.wire.Assigned
-	(*Send)(nil),                        // 77: sluice.wire.Send
-	(*Report)(nil),                      // 78: sluice.wire.Report
-	(*Postponement)(nil),                // 79: sluice.wire.Postponement
-	(*Failing)(nil),                     // 80: sluice.wire.Failing
-	(*Result)(nil),                      // 81: sluice.wire.Result
-	(*Receipt)(nil),                     // 82: sluice.wire.Receipt
-	(*Digest)(nil),                      // 83: sluice.wire.Digest
-	(*api.GetSubmissionRequest)(nil),    // 84: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 85: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 86: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 87: sluice.v1.Release
-	(*api.ResolveRequest)(nil),          // 88: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 89: sluice.v1.ApprovalDecision
-	(*api.GetOutcomeRequest)(nil),       // 90: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 91: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 92: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 93: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 94: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 95: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 96: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 97: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 98: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 99: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 100: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 101: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 102: sluice.v1.Status
-	(*api.HotResource)(nil),             // 103: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 104: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 105: sluice.v1.ListWorkflowsResponse
-	(*api.Submission)(nil),              // 106: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 107: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 108: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 109: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 110: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 111: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 112: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 113: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 114: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 115: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 116: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 117: sluice.v1.Return
+	(*EarlierSchema)(nil),               // 55: sluice.wire.EarlierSchema
+	(*EarlierOutcomeMemory)(nil),        // 56: sluice.wire.EarlierOutcomeMemory
+	(*Configuration)(nil),               // 57: sluice.wire.Configuration
+	(*Declare)(nil),                     // 58: sluice.wire.Declare
+	(*EarlierLifetime)(nil),             // 59: sluice.wire.EarlierLifetime
+	(*Leave)(nil),                       // 60: sluice.wire.Leave
+	(*Identity)(nil),                    // 61: sluice.wire.Identity
+	(*Settings)(nil),                    // 62: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 63: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 64: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 65: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 66: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 67: sluice.wire.Offers
+	(*Offer)(nil),                       // 68: sluice.wire.Offer
+	(*Forward)(nil),                     // 69: sluice.wire.Forward
+	(*Ticket)(nil),                      // 70: sluice.wire.Ticket
+	(*Grant)(nil),                       // 71: sluice.wire.Grant
+	(*Payload)(nil),                     // 72: sluice.wire.Payload
+	(*Effect)(nil),                      // 73: sluice.wire.Effect
+	(*Links)(nil),                       // 74: sluice.wire.Links
+	(*Write)(nil),                       // 75: sluice.wire.Write
+	(*Reference)(nil),                   // 76: sluice.wire.Reference
+	(*Job)(nil),                         // 77: sluice.wire.Job
+	(*Assigned)(nil),                    // 78: sluice.wire.Assigned
+	(*Send)(nil),                        // 79: sluice.wire.Send
+	(*Report)(nil),                      // 80: sluice.wire.Report
+	(*Postponement)(nil),                // 81: sluice.wire.Postponement
+	(*Failing)(nil),                     // 82: sluice.wire.Failing
+	(*Result)(nil),                      // 83: sluice.wire.Result
+	(*Receipt)(nil),                     // 84: sluice.wire.Receipt
+	(*Digest)(nil),                      // 85: sluice.wire.Digest
+	(*api.GetSubmissionRequest)(nil),    // 86: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 87: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 88: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 89: sluice.v1.Release
+	(*api.ResolveRequest)(nil),          // 90: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 91: sluice.v1.ApprovalDecision
+	(*api.GetOutcomeRequest)(nil),       // 92: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 93: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 94: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 95: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 96: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 97: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 98: sluice.v1.ListSubmissionsRequest
+	(*api.ListResolutionsRequest)(nil),  // 99: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 100: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 101: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 102: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 103: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 104: sluice.v1.Status
+	(*api.HotResource)(nil),             // 105: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 106: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 107: sluice.v1.ListWorkflowsResponse
+	(*api.Submission)(nil),              // 108: sluice.v1.Submission
+	(*api.Assignment)(nil),              // 109: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 110: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 111: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 112: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 113: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 114: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 115: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 116: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 117: sluice.v1.Declaration
+	(*api.Invocation)(nil),              // 118: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 119: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	6,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
@@ -8889,26 +9112,26 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	37,  // 10: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
 	38,  // 11: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
 	39,  // 12: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	84,  // 13: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	85,  // 14: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	86,  // 13: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	87,  // 14: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
 	43,  // 15: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	86,  // 16: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	87,  // 17: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	88,  // 16: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	89,  // 17: sluice.wire.Command.release:type_name -> sluice.v1.Release
 	41,  // 18: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
 	40,  // 19: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
 	53,  // 20: sluice.wire.Command.join:type_name -> sluice.wire.Join
 	54,  // 21: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	56,  // 22: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	67,  // 23: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	64,  // 24: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	69,  // 25: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	77,  // 26: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	78,  // 27: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	88,  // 28: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	58,  // 22: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	69,  // 23: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	66,  // 24: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	71,  // 25: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	79,  // 26: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	80,  // 27: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	90,  // 28: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
 	8,   // 29: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	58,  // 30: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	60,  // 30: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
 	36,  // 31: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	89,  // 32: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	91,  // 32: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
 	48,  // 33: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
 	19,  // 34: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
 	12,  // 35: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
@@ -8920,43 +9143,43 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	23,  // 41: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
 	32,  // 42: sluice.wire.Query.search:type_name -> sluice.wire.Search
 	25,  // 43: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	76,  // 44: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	90,  // 45: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	91,  // 46: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	92,  // 47: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	93,  // 48: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	94,  // 49: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	95,  // 50: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	96,  // 51: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	97,  // 52: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	98,  // 53: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	99,  // 54: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	78,  // 44: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	92,  // 45: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	93,  // 46: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	94,  // 47: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	95,  // 48: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	96,  // 49: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	97,  // 50: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	98,  // 51: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	99,  // 52: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	100, // 53: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	101, // 54: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
 	10,  // 55: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	100, // 56: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	101, // 57: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	102, // 56: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	103, // 57: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
 	22,  // 58: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
 	27,  // 59: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	75,  // 60: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	77,  // 60: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
 	35,  // 61: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
 	42,  // 62: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	59,  // 63: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	55,  // 64: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	102, // 65: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	103, // 66: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	104, // 67: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	105, // 68: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	71,  // 69: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	61,  // 63: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	57,  // 64: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	104, // 65: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	105, // 66: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	106, // 67: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	107, // 68: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	73,  // 69: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
 	47,  // 70: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	106, // 71: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	106, // 72: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	107, // 73: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	108, // 74: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	109, // 75: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	108, // 71: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	108, // 72: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	109, // 73: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	110, // 74: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	111, // 75: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
 	11,  // 76: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
 	15,  // 77: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
 	19,  // 78: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
 	16,  // 79: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	83,  // 80: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	85,  // 80: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
 	14,  // 81: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
 	12,  // 82: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
 	17,  // 83: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
@@ -8968,80 +9191,83 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	22,  // 89: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
 	20,  // 90: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
 	27,  // 91: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	81,  // 92: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	83,  // 92: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
 	31,  // 93: sluice.wire.Seal.records:type_name -> sluice.wire.Access
 	25,  // 94: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
 	32,  // 95: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
 	34,  // 96: sluice.wire.Seal.held:type_name -> sluice.wire.Held
 	39,  // 97: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	100, // 98: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	102, // 98: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
 	30,  // 99: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
 	44,  // 100: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
 	42,  // 101: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	110, // 102: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	112, // 102: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
 	22,  // 103: sluice.wire.Access.base:type_name -> sluice.wire.Base
 	33,  // 104: sluice.wire.Access.ops:type_name -> sluice.wire.Op
 	1,   // 105: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
 	51,  // 106: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	100, // 107: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	100, // 108: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	111, // 109: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	87,  // 110: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	102, // 107: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	102, // 108: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	113, // 109: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	89,  // 110: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
 	42,  // 111: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
 	25,  // 112: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	81,  // 113: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	112, // 114: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	83,  // 113: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	114, // 114: sluice.wire.Take.request:type_name -> sluice.v1.Take
 	2,   // 115: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
 	46,  // 116: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
 	51,  // 117: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
 	50,  // 118: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
 	33,  // 119: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	81,  // 120: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	83,  // 120: sluice.wire.Step.result:type_name -> sluice.wire.Result
 	3,   // 121: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
 	52,  // 122: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	60,  // 123: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	59,  // 124: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	113, // 125: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	60,  // 126: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	62,  // 127: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	114, // 128: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	57,  // 129: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	115, // 130: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	115, // 131: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	60,  // 132: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	63,  // 133: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	62,  // 134: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	61,  // 135: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	65,  // 136: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	83,  // 137: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	66,  // 138: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	116, // 139: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	117, // 140: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	78,  // 141: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	77,  // 142: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	73,  // 143: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	74,  // 144: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	81,  // 145: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	80,  // 146: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	72,  // 147: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	33,  // 148: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	27,  // 149: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	71,  // 150: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	45,  // 151: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	67,  // 152: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	81,  // 153: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	79,  // 154: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	80,  // 155: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	4,   // 156: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	51,  // 157: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	22,  // 158: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	25,  // 159: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	81,  // 160: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	161, // [161:161] is the sub-list for method output_type
-	161, // [161:161] is the sub-list for method input_type
-	161, // [161:161] is the sub-list for extension type_name
-	161, // [161:161] is the sub-list for extension extendee
-	0,   // [0:161] is the sub-list for field type_name
+	62,  // 123: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	61,  // 124: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	115, // 125: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	62,  // 126: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	55,  // 127: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	64,  // 128: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	116, // 129: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	59,  // 130: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	55,  // 131: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	56,  // 132: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	117, // 133: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	117, // 134: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	62,  // 135: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	65,  // 136: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	64,  // 137: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	63,  // 138: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	67,  // 139: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	85,  // 140: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	68,  // 141: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	118, // 142: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	119, // 143: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	80,  // 144: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	79,  // 145: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	75,  // 146: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	76,  // 147: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	83,  // 148: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	82,  // 149: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	74,  // 150: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	33,  // 151: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	27,  // 152: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	73,  // 153: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	45,  // 154: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	69,  // 155: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	83,  // 156: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	81,  // 157: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	82,  // 158: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	4,   // 159: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	51,  // 160: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	22,  // 161: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	25,  // 162: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	83,  // 163: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	164, // [164:164] is the sub-list for method output_type
+	164, // [164:164] is the sub-list for method input_type
+	164, // [164:164] is the sub-list for extension type_name
+	164, // [164:164] is the sub-list for extension extendee
+	0,   // [0:164] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -9111,17 +9337,17 @@ func file_internal_transport_wire_log_proto_init() {
 	file_internal_transport_wire_log_proto_msgTypes[22].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[24].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[28].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[66].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[67].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[73].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[76].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[68].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[69].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[75].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[78].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   79,
+			NumMessages:   81,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,10 +39,11 @@ type ClusterRow struct {
 	Aborted         uint64                 `protobuf:"varint,9,opt,name=aborted,proto3" json:"aborted,omitempty"`
 	Repairs         uint64                 `protobuf:"varint,10,opt,name=repairs,proto3" json:"repairs,omitempty"`
 	Commands        uint64                 `protobuf:"varint,11,opt,name=commands,proto3" json:"commands,omitempty"`
-	Resolutions     []*api.Resolution      `protobuf:"bytes,12,rep,name=resolutions,proto3" json:"resolutions,omitempty"`                               // the latest, oldest first
-	OutcomeHorizon  uint64                 `protobuf:"varint,300,opt,name=outcome_horizon,json=outcomeHorizon,proto3" json:"outcome_horizon,omitempty"` // the last decision that has gone to a home, and that the orderer has forgotten
-	Decisions       uint64                 `protobuf:"fixed64,700,opt,name=decisions,proto3" json:"decisions,omitempty"`                                // a running hash of them all
-	Digest          *Digest                `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                        // the latest
+	Resolutions     []*api.Resolution      `protobuf:"bytes,12,rep,name=resolutions,proto3" json:"resolutions,omitempty"`                                          // the latest, oldest first
+	ResolveCommands []uint64               `protobuf:"fixed64,910,rep,packed,name=resolve_commands,json=resolveCommands,proto3" json:"resolve_commands,omitempty"` // the gateway plus the id of each of the latest that took effect
+	OutcomeHorizon  uint64                 `protobuf:"varint,300,opt,name=outcome_horizon,json=outcomeHorizon,proto3" json:"outcome_horizon,omitempty"`            // the last decision that has gone to a home, and that the orderer has forgotten
+	Decisions       uint64                 `protobuf:"fixed64,700,opt,name=decisions,proto3" json:"decisions,omitempty"`                                           // a running hash of them all
+	Digest          *Digest                `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                                   // the latest
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -164,6 +165,13 @@ func (x *ClusterRow) GetCommands() uint64 {
 func (x *ClusterRow) GetResolutions() []*api.Resolution {
 	if x != nil {
 		return x.Resolutions
+	}
+	return nil
+}
+
+func (x *ClusterRow) GetResolveCommands() []uint64 {
+	if x != nil {
+		return x.ResolveCommands
 	}
 	return nil
 }
@@ -3660,7 +3668,7 @@ var File_internal_transport_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\"\xe4\x04\n" +
+	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\"\x90\x05\n" +
 	"\n" +
 	"ClusterRow\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12!\n" +
@@ -3679,7 +3687,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\arepairs\x18\n" +
 	" \x01(\x04R\arepairs\x12\x1a\n" +
 	"\bcommands\x18\v \x01(\x04R\bcommands\x127\n" +
-	"\vresolutions\x18\f \x03(\v2\x15.sluice.v1.ResolutionR\vresolutions\x12(\n" +
+	"\vresolutions\x18\f \x03(\v2\x15.sluice.v1.ResolutionR\vresolutions\x12*\n" +
+	"\x10resolve_commands\x18\x8e\a \x03(\x06R\x0fresolveCommands\x12(\n" +
 	"\x0foutcome_horizon\x18\xac\x02 \x01(\x04R\x0eoutcomeHorizon\x12\x1d\n" +
 	"\tdecisions\x18\xbc\x05 \x01(\x06R\tdecisions\x12,\n" +
 	"\x06digest\x18\xbd\x05 \x01(\v2\x13.sluice.wire.DigestR\x06digest\"A\n" +

@@ -51,6 +51,17 @@ func (m *ClusterRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ResolveCommands) > 0 {
+		for iNdEx := len(m.ResolveCommands) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ResolveCommands[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ResolveCommands)*8))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.LastWallMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWallMs))
 		i--
@@ -3467,6 +3478,9 @@ func (m *ClusterRow) SizeVT() (n int) {
 	if m.LastWallMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastWallMs))
 	}
+	if len(m.ResolveCommands) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ResolveCommands)*8)) + len(m.ResolveCommands)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5188,6 +5202,58 @@ func (m *ClusterRow) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 910:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ResolveCommands = append(m.ResolveCommands, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ResolveCommands) == 0 {
+					m.ResolveCommands = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ResolveCommands = append(m.ResolveCommands, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolveCommands", wireType)
 			}
 		default:
 			iNdEx = preIndex
