@@ -66,7 +66,7 @@ func (c *Catalog) digestTermsOf(file *table, withStatements bool) {
 		tool, terms := c.Tools[name], maps.Clone(t.values)
 		maps.DeleteFunc(terms, func(key string, _ any) bool { return slices.Contains(admissionKeys, key) })
 		if !withStatements {
-			delete(terms, "dedupe") // tool.Dedupe says the same
+			delete(terms, "dedupe")                       // tool.Dedupe says the same
 			if len(tool.resources) == 0 && !holds[tool] { // a hold that says nothing has its tool's
 				delete(terms, "resources")
 			}
