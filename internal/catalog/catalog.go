@@ -46,6 +46,7 @@ type Runtime struct {
 
 	// As in wire.Settings.
 	MaxClusterOpen int
+	MaxKeptMiB     int // 0 for the replicas' default
 	MaxApprovals   int
 	Lease          time.Duration
 	RelayLease     time.Duration
@@ -250,6 +251,7 @@ func (c *Catalog) Settings() *wire.Settings {
 		RecordMemoryUs:  c.Runtime.RecordMemory.Microseconds(),
 		OutcomeMemoryUs: c.Runtime.OutcomeMemory.Microseconds(),
 		MaxOpen:         uint32(c.Runtime.MaxClusterOpen),
+		MaxKeptMib:      uint32(c.Runtime.MaxKeptMiB),
 		MaxApprovals:    uint32(c.Runtime.MaxApprovals),
 		Routes:          c.routes(),
 		Embedded:        c.embeddedCollections(),

@@ -187,6 +187,7 @@ func (c *Catalog) findNewKeys(file *table) {
 			}
 		}
 	}
+	note(file.table("runtime"), "max_kept_mib")
 	file.each("services", func(name string, t *table) {
 		if note(t, "may_refuse"); c.Services[name].Driver == DriverSMTP {
 			note(t, "dedupe")

@@ -127,10 +127,17 @@ func (m *Machine) unwelcome(t *attempts.Attempt) *api.Error {
 		return m.tooLate(t)
 	case m.log.Level() >= 3 && len(m.attempts.Branches(t.Id.Workflow)) > maxBranches:
 		return api.Errorf(api.Error_OVERLOADED, "%d attempts of workflow %q are open already", maxBranches, t.Id.Workflow)
+	case !m.mayStart(t.Id):
+		return m.log.KeepsTooMuch()
 	case !m.waitingLists.Admits(wire.OpenBound, t.Id.Workflow, m.countOpen()-1, uint64(m.log.Settings.MaxOpen)):
 		return m.tooMany()
 	}
 	return nil
+}
+
+// mayStart reports whether the replicas have room for a new attempt. A submitted workflow was let in by its first grant.
+func (m *Machine) mayStart(id *wire.Attempt) bool {
+	return id.Grant != 0 || m.log.MayKeepMore(id.Workflow)
 }
 
 // countOpen counts the attempts that MaxOpen bounds. A detached attempt may wait for a day, and must keep nobody out

@@ -30,7 +30,7 @@ func (m *Machine) submitSeal(t *attempts.Attempt, w *wire.Wait, seal *wire.Seal)
 	m.approvals.Resealed(t, seal)
 	t.Waits = append(t.Waits, w)
 	if seal.Ask != nil || seal.Decider != nil {
-		keep(t, w) // since approvals and intents keep parts of it
+		m.keep(t, w) // since approvals and intents keep parts of it
 	}
 	m.claims.TakeTimestamp(t)
 	m.claims.NarrowScope(t, seal)

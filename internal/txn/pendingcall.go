@@ -202,7 +202,7 @@ func (m *Machine) admit(t *attempts.Attempt, p *wire.PendingCall) *claims.Blocke
 // answered takes the service's answer to a pending call.
 func (m *Machine) answered(c *attempts.Call, result *wire.Result, at uint64) {
 	t := c.Attempt
-	c.Answer(result, at)
+	m.attempts.Answer(c, result, at)
 	if c.Account && result.Kind != wire.Result_DONE && !m.accounts.Refused(c) {
 		m.dropCall(c)
 	}

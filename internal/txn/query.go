@@ -66,6 +66,9 @@ func (m *Machine) peek(id *wire.Attempt) *wire.Reply {
 	if err := m.dispatch.Diverged(); err != nil {
 		return &wire.Reply{Error: err}
 	}
+	if t == nil && !m.mayStart(id) {
+		return &wire.Reply{Error: m.log.KeepsTooMuch()}
+	}
 	if !m.waitingLists.HasRoomFor(wire.OpenBound, id.Workflow, m.countOpen(), uint64(m.log.Settings.MaxOpen)) {
 		return &wire.Reply{Error: m.tooMany()}
 	}

@@ -81,7 +81,7 @@ func (m *Machine) mayBeForgotten(r *api.SubmitRequest) bool {
 // unsubmittable says why a seal's submissions cannot be made.
 func (m *Machine) unsubmittable(seal *wire.Seal) *api.Error {
 	for _, submit := range seal.Submissions {
-		if err := m.submissions.Check(submit); err != nil {
+		if err := m.submissions.CheckChild(submit); err != nil {
 			return err
 		}
 		if m.log.Level() < 3 {

@@ -42,12 +42,16 @@ func (m *Machine) submit(t *attempts.Attempt, w *wire.Wait) *wire.Reply {
 }
 
 // keep gives a wait its own copy of its command, so that it can outlive its entry. Use the wait that it returns.
-func keep(t *attempts.Attempt, w *wire.Wait) *wire.Wait {
+func (m *Machine) keep(t *attempts.Attempt, w *wire.Wait) *wire.Wait {
 	if w.Kept {
 		return w
 	}
 	kept := wire.Copy(w)
 	kept.Kept, t.Waits[slices.Index(t.Waits, w)] = true, kept
+	if m.log.Level() >= 3 {
+		kept.KeptBytes = uint32(kept.Command.SizeVT())
+		m.log.CountKept(t.Id.Workflow, int(kept.KeptBytes))
+	}
 	return kept
 }
 
@@ -100,6 +104,7 @@ func (m *Machine) run(t *attempts.Attempt, mayRepair bool) {
 		case reply != nil:
 			i := slices.Index(t.Waits, w)
 			t.Waits = slices.Delete(t.Waits, i, i+1)
+			m.log.CountKept(t.Id.Workflow, -int(w.KeptBytes))
 			t.ActiveUs = m.log.ClockUs
 			m.answer(w.Gateway, w.Command, reply)
 			m.accounts.ReleaseCredits(t, w)
@@ -145,7 +150,7 @@ func (m *Machine) block(t *attempts.Attempt, w *wire.Wait, o *claims.Blocker) {
 	if reason := cmp.Or(m.accounts.NeedsOperator(t.Id, o), m.parkedUndo(t, w.Command)); reason != nil && m.abort(t, reason) != nil {
 		return
 	}
-	w = keep(t, w)
+	w = m.keep(t, w)
 	m.claims.Enqueue(t, w, o)
 	m.accounts.Enqueue(t, w)
 	if w.Holder == 0 || m.makeWay(o) {
@@ -165,6 +170,7 @@ func (m *Machine) dequeue(t *attempts.Attempt, w *wire.Wait) {
 func (m *Machine) endWaits(t *attempts.Attempt, reply *wire.Reply) {
 	for _, w := range t.Waits {
 		m.dequeue(t, w)
+		m.log.CountKept(t.Id.Workflow, -int(w.KeptBytes))
 		m.answer(w.Gateway, w.Command, reply)
 		m.accounts.ReleaseCredits(t, w)
 	}

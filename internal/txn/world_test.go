@@ -149,6 +149,9 @@ func (w *world) apply(entry *wire.Entry) {
 	replies := w.applyToTwins(w.machine, w.twin, entry)
 	checkpoint(w.twin, w.twinStore)
 	w.twin = Load(w.twinStore)
+	if kept, twins := w.machine.log.Kept(), w.twin.log.Kept(); kept != twins {
+		w.t.Fatalf("after %v\nthe machine keeps %d bytes, but its restarted twin %d", entry, kept, twins)
+	}
 	w.hear(replies)
 }
 
@@ -384,7 +387,7 @@ func (w *world) finish() {
 func (w *world) checkNothingIsLeft() {
 	m, image := w.machine, table.Memory{}
 	maps.Copy(image, w.restoredRows)
-	if !m.attempts.Empty() || !m.claims.Empty() || !m.intents.Empty() || m.approvals.Len() > 0 {
+	if !m.attempts.Empty() || !m.claims.Empty() || !m.intents.Empty() || m.approvals.Len() > 0 || m.log.Kept() != 0 {
 		w.t.Errorf("the indexes still have entries: %+v", m)
 	}
 	checkpoint(m, image)

@@ -1,24 +1,33 @@
-# paused-memory: paused workflows are bounded in number, and not in bytes
+# paused-memory: paused workflows were bounded in number, and not in bytes
 
 ## How it showed
 
-**Open.** One token's 40,000 submitted workflows each paused with a question of 64 KiB, and kept 2.5 GiB in every replica's memory. The chart gives a replica 2 GiB.
+One token's 40,000 submitted workflows each paused with a question of 64 KiB, and kept 2.5 GiB in every replica's memory. The chart gives a replica 2 GiB.
 By reading, the reversible calls of attempts that the log has open, and the keys of recorded steps, add up in the same way. Nothing is lost, and no answer is wrong. Replicas that have run out need more memory to start again.
 
 ## Cause
 
 The log bounds how many submissions and open attempts there are, and how large each can be. Nothing bounds the product, and all of these rows are in memory.
+Inputs and steps' results go to disk, but the first 100,000 also stayed in memory, whatever their size.
 
 ## Fix
 
-None yet, and none was built. The fix of [token-memory](token-memory.md) does not carry over. Every replica must refuse the same command, so no bound in the log can follow from one machine's memory,
-and a fixed one would refuse on large machines what the documents allow. To refuse a pause would also undo calls that are promised to stand.
-So it needs a setting, or rows that spill to disk. Meanwhile, keep questions small, lower `max_arguments` and `max_calls` where tokens are not trusted, and watch the replicas' memory.
+From level 3 a question is stored as a step is. An input, a step or a question of over 2 KiB leaves memory once it is on disk. The rest must stay in memory, and has a bound.
+
+Every replica must refuse the same command, so the bound cannot follow from one machine's memory, as that of [token-memory](token-memory.md) does. It is a setting, `max_kept_mib`, of 512 by default.
+From level 3 the log counts the bytes of steps' keys, reversible calls with their results, and commands that wait, such as a seal that awaits approval (`txn/cluster/kept.go`).
+
+At the bound, new workflows and submissions are `OVERLOADED`, and a submission that has never started is not granted. Without that last rule, 40,000 could be submitted first, and pause later.
+Tokens share the bound as they do the other bounds of the cluster.
+
+Workflows that have started can [still grow](started-workflows-grow.md) beyond the bound.
 
 ## Tests
 
-`TestOneOwnersPausedWorkflowsFitInAReplicasMemory`, which is expected to fail.
+`TestOneOwnersPausedWorkflowsFitInAReplicasMemory`, `TestOneOwnerCannotKeepAllOfTheReplicasMemory`, `TestOnlyNewWorkIsHeldBackWhileTheReplicasKeepTooMuch` and `TestLargeStepsAndQuestionsLeaveMemory`.
+Every script of the state machine checks that a restarted replica has the same count, and that it ends at 0.
 
 ## Cost
 
-None.
+A cluster whose workflows keep over 512 MiB must raise the setting. Without tokens, workflows that nobody answers can keep all new ones out, until they are answered or cancelled.
+Large steps and questions are read from disk when they are needed. `Settings` and `Wait` each have a new field, and a question's text has a row of its own.

@@ -57,6 +57,9 @@ func Load(set *table.Set, log *cluster.State, resources *resources.Table) *Table
 	}
 	for t := range a.rows.All() {
 		a.index(t)
+		for _, w := range t.Waits {
+			log.CountKept(t.Id.Workflow, int(w.KeptBytes))
+		}
 	}
 	for _, c := range slices.SortedFunc(a.calls.All(), byEffect) {
 		a.indexCall(a.rows.At(c.attempt), c)

@@ -72,6 +72,7 @@ func copyInto(room, n *int64) *int64 {
 
 func (a *Table) indexCall(t *Attempt, c *Call) {
 	c.Attempt, t.PendingCalls = t, append(t.PendingCalls, c)
+	a.log.CountKept(t.Id.Workflow, c.keptBytes())
 	c.locks = slices.Grow(c.lockRoom[:0], len(c.Resources))[:len(c.Resources)]
 	for i, name := range c.Resources {
 		c.locks[i].Call = c.Number()
@@ -86,6 +87,8 @@ func (a *Table) indexCall(t *Attempt, c *Call) {
 		a.firstSends.Add(table.HashPosition(c.Effect), c.Number())
 	}
 }
+
+func (c *Call) keptBytes() int { return len(c.Payload) + len(c.Result.GetValue()) }
 
 // kindOf returns a call that stands for all of a tool's calls that are not exclusive.
 func (a *Table) kindOf(tool string) *wire.PendingCall {
@@ -127,8 +130,9 @@ func (a *Table) InFirstSend(effect uint64) *Call {
 func (a *Table) Calls() iter.Seq[*Call] { return a.calls.All() }
 
 // Answer keeps the service's answer to a call, which was logged at a position.
-func (c *Call) Answer(result *wire.Result, at uint64) {
+func (a *Table) Answer(c *Call, result *wire.Result, at uint64) {
 	c.Edit()
+	a.log.CountKept(c.Attempt.Id.Workflow, len(result.Value)-len(c.Result.GetValue()))
 	wire.Overwrite(&c.result, result)
 	c.result.Value, c.result.Balance = c.free.Bytes(result.Value), copyInto(&c.balance, result.Balance)
 	c.Result, c.AnsweredAt = &c.result, at
@@ -140,6 +144,7 @@ func (a *Table) DropCall(c *Call) {
 	i := slices.Index(c.Attempt.PendingCalls, c)
 	c.Attempt.PendingCalls = slices.Delete(c.Attempt.PendingCalls, i, i+1)
 	a.calls.Remove(c)
+	a.log.CountKept(c.Attempt.Id.Workflow, -c.keptBytes())
 	for i := range c.locks {
 		c.locks[i].Unlock()
 	}

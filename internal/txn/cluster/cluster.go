@@ -4,7 +4,7 @@
 // ids and effect ids are all such positions, so they can be compared. The clock is the log's own. It moves only
 // between entries, and stands still while there is no leader.
 //
-// Any part may read the State, and may call Next. Only package txn changes it otherwise.
+// Any part may read the State, and may call Next and CountKept. Only package txn changes it otherwise.
 package cluster
 
 import (
@@ -18,7 +18,8 @@ type State struct {
 	// WallMs is the leader's time of day in the present entry.
 	WallMs int64
 
-	row table.Single[wire.ClusterRow, *wire.ClusterRow]
+	row  table.Single[wire.ClusterRow, *wire.ClusterRow]
+	kept kept
 }
 
 // Load opens the row, whose prefix is 'c'.
@@ -28,7 +29,7 @@ func Load(set *table.Set) *State {
 		row.Row.Settings = &wire.Settings{}
 	}
 	wire.RequireLevel(row.Row.Settings.Level)
-	return &State{ClusterRow: row.Row, row: row}
+	return &State{ClusterRow: row.Row, row: row, kept: kept{owners: wire.Shares{}}}
 }
 
 // StartEntry must be called before anything changes during an entry of the log.

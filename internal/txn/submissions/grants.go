@@ -33,6 +33,7 @@ const (
 type queue struct {
 	name             string
 	trusted, suspect *btree.BTreeG[*Row]
+	unstarted        *btree.BTreeG[*Row] // trusted too, but held back while the replicas have no room
 	takers           []*wire.TakerRow
 	users            int // the submissions of this name in any state, and the leases that offer it
 }
@@ -40,6 +41,9 @@ type queue struct {
 func (q *queue) tree(row *Row) *btree.BTreeG[*Row] {
 	if row.Lost >= suspectAfter {
 		return q.suspect
+	}
+	if row.Starts == 0 {
+		return q.unstarted
 	}
 	return q.trusted
 }
@@ -55,10 +59,23 @@ func (s *Table) queue(name string) *queue {
 	return nil
 }
 
+func sooner(a, b *Row) bool { return cmp.Or(cmp.Compare(a.DueMs, b.DueMs), byBirth(a, b)) < 0 }
+
+// soonest returns the first row of any of the trees, or nil.
+func soonest(trees []*btree.BTreeG[*Row]) (first *Row) {
+	for _, tree := range trees {
+		if row, found := tree.Min(); found && (first == nil || sooner(row, first)) {
+			first = row
+		}
+	}
+	return first
+}
+
 func (s *Table) addQueue(name string) {
-	sooner := func(a, b *Row) bool { return cmp.Or(cmp.Compare(a.DueMs, b.DueMs), byBirth(a, b)) < 0 }
 	i, _ := s.findQueue(name)
-	s.queues = slices.Insert(s.queues, i, &queue{name: name, trusted: btree.NewG(16, sooner), suspect: btree.NewG(16, sooner)})
+	s.queues = slices.Insert(s.queues, i, &queue{
+		name: name, trusted: btree.NewG(16, sooner), suspect: btree.NewG(16, sooner), unstarted: btree.NewG(16, sooner),
+	})
 }
 
 // holding is the submissions that one lease has been granted.
@@ -279,7 +296,11 @@ func (s *Table) Dispatch() {
 	for i := range s.queues {
 		if q := s.queues[(s.log.Position+uint64(i))%uint64(len(s.queues))]; len(q.takers) > 0 {
 			s.grantDue(&r, q, q.suspect)
-			s.grantDue(&r, q, q.trusted)
+			if s.log.MayKeepMore(q.name) {
+				s.grantDue(&r, q, q.trusted, q.unstarted)
+			} else {
+				s.grantDue(&r, q, q.trusted)
+			}
 		}
 	}
 	for _, taker := range r.takers {
@@ -287,12 +308,12 @@ func (s *Table) Dispatch() {
 	}
 }
 
-// grantDue gives the due submissions of a tree to its queue's takers, in turn.
-func (s *Table) grantDue(r *batch, q *queue, tree *btree.BTreeG[*Row]) {
+// grantDue gives the due submissions of some trees to its queue's takers, in turn.
+func (s *Table) grantDue(r *batch, q *queue, trees ...*btree.BTreeG[*Row]) {
 	turn := 0
 	for range maxGrantsAtOnce {
-		row, found := tree.Min()
-		if !found || row.DueMs > s.log.WallMs {
+		row := soonest(trees)
+		if row == nil || row.DueMs > s.log.WallMs {
 			return
 		}
 		if !s.owner.Settled(row) {

@@ -182,7 +182,7 @@ func (s *Table) Approved() []*Row {
 
 // Pause ends the grant of a submission that has a question. attempt is 0 if the log has not heard of its attempt.
 func (s *Table) Pause(row *Row, question *api.Question, attempt uint32) {
-	s.move(row, api.Submission_PAUSED, func() { row.Question, row.Attempt, row.Lost = question, attempt, 0 })
+	s.move(row, api.Submission_PAUSED, func() { row.Question, row.Attempt, row.Lost = s.storeQuestion(row, question), attempt, 0 })
 }
 
 // OweUndo counts a new compensation, if its workflow is a submission. The undos of one attempt may end in any order,

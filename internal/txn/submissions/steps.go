@@ -18,8 +18,9 @@ const (
 	maxSteps     = 4096
 	maxStepBytes = 4 << 20
 	// answerSlack is how many times those bounds a submission may reach with answers, which cannot be worked out again.
-	answerSlack   = 2
-	blobsInMemory = 100_000
+	answerSlack = 2
+	// Of the inputs, steps and questions that are on disk, so many small ones also stay in memory.
+	blobsInMemory, largeBlobBytes = 100_000, 2 << 10
 	// keptAnswers is how many of a submission's last answers are known when they are sent again after its end.
 	keptAnswers = 256
 	// indexFrom is the number of steps in one request from which it is cheaper to index the keys that are kept.
@@ -64,6 +65,7 @@ func (s *Table) keep(row *Row, step *api.RecordedStep, replaces bool, slack int)
 		s.blobs.Edit(key).Text = step.ResultJson
 	} else {
 		row.StepKeys = append(row.StepKeys, step.Key...)
+		s.log.CountKept(row.Name, KeyBytes)
 		s.blobs.Insert(key).Text = step.ResultJson
 	}
 	row.StepBytes += uint64(size)
@@ -106,8 +108,39 @@ func AnswerDigest(key []byte, answer string) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// buriedReadsKey is shorter than the key of any step.
-var buriedReadsKey = []byte("reads")
+// These are shorter than the key of any step.
+var buriedReadsKey, questionKey = []byte("reads"), []byte("question")
+
+// storeQuestion returns what stays in the row. From level 3 a question's text is a blob, since any number
+// of workflows that have started may pause, and none can be refused that.
+func (s *Table) storeQuestion(row *Row, question *api.Question) *api.Question {
+	if s.log.Level() < 3 || question == nil {
+		return question
+	}
+	s.blobs.Insert(blobKey(row, questionKey)).Text = question.ValueJson
+	return &api.Question{Key: bytes.Clone(question.Key)}
+}
+
+// storedQuestion returns nil if the submission has no question, or has it in its row.
+func (s *Table) storedQuestion(row *Row) *wire.BlobRow {
+	if row.Question == nil || row.Question.ValueJson != "" {
+		return nil
+	}
+	return s.blobs.Get(blobKey(row, questionKey))
+}
+
+func (s *Table) question(row *Row) *api.Question {
+	if stored := s.storedQuestion(row); stored != nil {
+		return &api.Question{Key: row.Question.Key, ValueJson: stored.Text}
+	}
+	return row.Question
+}
+
+func (s *Table) deleteQuestion(row *Row) {
+	if s.storedQuestion(row) != nil {
+		s.blobs.Delete(blobKey(row, questionKey))
+	}
+}
 
 // KeepBuriedReads stores the buried reads of the attempt that is leaving its worker, in place of any others.
 func (s *Table) KeepBuriedReads(row *Row, reads []*wire.BuriedRead) {
@@ -142,6 +175,7 @@ func (s *Table) assignment(row *Row) *api.Assignment {
 func (s *Table) deleteBlobs(row *Row) {
 	s.blobs.Delete(blobKey(row, nil))
 	s.KeepBuriedReads(row, nil)
+	s.deleteQuestion(row)
 	for key := range slices.Chunk(row.StepKeys, KeyBytes) {
 		s.blobs.Delete(blobKey(row, key))
 	}

@@ -77,6 +77,7 @@ func Load(set *table.Set, log *cluster.State, owner Owner) *Table {
 		rows: table.Resident[string, Row](set, 'B'), takers: table.Resident[uint64, wire.TakerRow](set, 'D'),
 		names: table.Resident[string, wire.WorkflowNameRow](set, 'F'), blobs: table.Spilling[string, wire.BlobRow](set, 'G', blobsInMemory),
 	}
+	s.blobs.SpillAbove(largeBlobBytes)
 	for row := range s.names.All() {
 		s.addQueue(row.Name)
 	}
@@ -122,6 +123,15 @@ func (s *Table) Holds(workflow string, grant uint64) *Row {
 
 // Check says why a submission cannot be added. It returns nil for one that is there already.
 func (s *Table) Check(submit *wire.Submit) *api.Error {
+	err := s.CheckChild(submit)
+	if err == nil && s.Get(submit.Request.Workflow) == nil && !s.log.MayKeepMore(submit.Request.Name) {
+		return s.log.KeepsTooMuch()
+	}
+	return err
+}
+
+// CheckChild is Check for a submission that a commit makes. To refuse that for want of memory would undo its parent, so it waits.
+func (s *Table) CheckChild(submit *wire.Submit) *api.Error {
 	r := submit.Request
 	switch old := s.Get(r.Workflow); {
 	case old != nil && (old.Digest != submit.Digest || old.Name != r.Name):
@@ -175,6 +185,7 @@ func (s *Table) End(workflow string, outcome *api.Outcome) {
 func (s *Table) move(row *Row, state api.Submission_State, change func()) {
 	s.rows.Edit(row.Workflow)
 	s.unindex(row)
+	s.deleteQuestion(row)
 	row.State, row.Grant, row.Lease, row.Question = state, 0, 0, nil
 	row.Stalled, row.Excused = false, false
 	change()
@@ -197,6 +208,7 @@ func (s *Table) index(row *Row) {
 	}
 	s.queue(row.Name).users++
 	s.shares.Count(wire.OwnerOf(row.Name), +1)
+	s.log.CountKept(row.Name, len(row.StepKeys))
 	switch row.State {
 	case api.Submission_WAITING:
 		s.queue(row.Name).tree(row).ReplaceOrInsert(row)
@@ -215,6 +227,7 @@ func (s *Table) unindex(row *Row) {
 	}
 	s.queue(row.Name).users--
 	s.shares.Count(wire.OwnerOf(row.Name), -1)
+	s.log.CountKept(row.Name, -len(row.StepKeys))
 	switch row.State {
 	case api.Submission_WAITING:
 		s.queue(row.Name).tree(row).Delete(row)
@@ -252,7 +265,7 @@ func same(a, b *wire.Waiter) bool { return a.Gateway == b.Gateway && a.Command =
 func (s *Table) Describe(row *Row) *api.Submission {
 	return &api.Submission{
 		Workflow: row.Workflow, State: row.State, Name: row.Name, Position: row.Born, DueMs: row.DueMs, Worker: s.owner.Worker(row.Lease),
-		Starts: row.Starts, Lost: row.Lost, Steps: uint32(len(row.StepKeys) / KeyBytes), Reason: row.Reason, Question: row.Question,
+		Starts: row.Starts, Lost: row.Lost, Steps: uint32(len(row.StepKeys) / KeyBytes), Reason: row.Reason, Question: s.question(row),
 	}
 }
 
@@ -265,8 +278,13 @@ func (s *Table) List(r *api.ListSubmissionsRequest) (list []*api.Submission) {
 			}
 		}
 	}
+	size := 0
 	for _, row := range wire.First(chosen, cluster.PageSize(r.Limit), byBirth) {
+		if size > wire.PageBytes {
+			break // each question may have to be read from disk
+		}
 		list = append(list, s.Describe(row))
+		size += list[len(list)-1].SizeVT()
 	}
 	return cluster.Cut(list)
 }

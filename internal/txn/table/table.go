@@ -146,6 +146,7 @@ type Table[K Key, T any, R Row[T]] struct {
 	slots  index[K, T, R]
 	len    int
 	keep   int // how many slots it may have before it spills
+	large  int // unless 0, the size above which a row spills however few there are
 	cold   int // at least as many as the rows that are only in the store
 	gaps   int // how many slots it may have and still add one for a key with no row
 }
@@ -201,6 +202,9 @@ func Spilling[K Key, T any, R Row[T]](set *Set, prefix byte, keep int) *Table[K,
 
 // Keep changes how many rows a spilling table keeps in memory.
 func (t *Table[K, T, R]) Keep(rows int) { t.keep = rows }
+
+// SpillAbove has a spilling table keep no row of over that many bytes once the store has it.
+func (t *Table[K, T, R]) SpillAbove(bytes int) { t.large = bytes }
 
 // Cold returns a spilling table that is too large ever to be in memory, and whose
 // rows are never deleted, though they may be swept from the store. For a checkpoint
@@ -308,7 +312,9 @@ func (t *Table[K, T, R]) Each(visit func(R)) {
 	})
 }
 
-func (t *Table[K, T, R]) full() bool { return t.spills && t.slots.len > min(t.keep, t.set.keep) }
+func (t *Table[K, T, R]) hasNoRoomFor(row R) bool {
+	return t.spills && (t.slots.len > min(t.keep, t.set.keep) || t.large > 0 && row.SizeVT() > t.large)
+}
 
 func (t *Table[K, T, R]) fetch(key K) R {
 	if t.cold == 0 {
@@ -340,7 +346,7 @@ func (s *slot[K, T, R]) save() {
 		return
 	}
 	s.unsaved = false
-	if s.row == nil || s.table.full() {
+	if s.row == nil || s.table.hasNoRoomFor(s.row) {
 		set.spare = append(set.spare, s)
 	}
 	switch {
@@ -366,7 +372,7 @@ func (s *slot[K, T, R]) release() {
 	case s.gone || s.generation+1 >= t.set.generation:
 	case s.row == nil:
 		s.drop()
-	case t.full():
+	case t.hasNoRoomFor(s.row):
 		s.drop()
 		t.cold++
 	}
