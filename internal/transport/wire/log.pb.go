@@ -5907,7 +5907,8 @@ type Settings struct {
 	Services        []*ServiceLimits       `protobuf:"bytes,9,rep,name=services,proto3" json:"services,omitempty"`
 	Routes          []*Route               `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
 	MaxApprovals    uint32                 `protobuf:"varint,11,opt,name=max_approvals,json=maxApprovals,proto3" json:"max_approvals,omitempty"`
-	SoleWriter      []string               `protobuf:"bytes,130,rep,name=sole_writer,json=soleWriter,proto3" json:"sole_writer,omitempty"` // the collections of accounts on which no other program makes entries
+	MaxKeptMib      uint32                 `protobuf:"varint,3100,opt,name=max_kept_mib,json=maxKeptMib,proto3" json:"max_kept_mib,omitempty"` // see txn/cluster/kept.go. It is 0 for the default, and so always below level 3
+	SoleWriter      []string               `protobuf:"bytes,130,rep,name=sole_writer,json=soleWriter,proto3" json:"sole_writer,omitempty"`     // the collections of accounts on which no other program makes entries
 	Embedded        []*EmbeddedCollection  `protobuf:"bytes,600,rep,name=embedded,proto3" json:"embedded,omitempty"`
 	Level           uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"` // which rules are in force: see level.go. No configuration changes it
 	unknownFields   protoimpl.UnknownFields
@@ -6017,6 +6018,13 @@ func (x *Settings) GetRoutes() []*Route {
 func (x *Settings) GetMaxApprovals() uint32 {
 	if x != nil {
 		return x.MaxApprovals
+	}
+	return 0
+}
+
+func (x *Settings) GetMaxKeptMib() uint32 {
+	if x != nil {
+		return x.MaxKeptMib
 	}
 	return 0
 }
@@ -8717,7 +8725,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05Leave\"<\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\fR\x06secret\"\x8d\x04\n" +
+	"\x06secret\x18\x02 \x01(\fR\x06secret\"\xb0\x04\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_us\x18\x01 \x01(\x03R\aleaseUs\x12$\n" +
 	"\x0erelay_lease_us\x18\x02 \x01(\x03R\frelayLeaseUs\x12\x17\n" +
@@ -8730,7 +8738,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bservices\x18\t \x03(\v2\x1a.sluice.wire.ServiceLimitsR\bservices\x12*\n" +
 	"\x06routes\x18\n" +
 	" \x03(\v2\x12.sluice.wire.RouteR\x06routes\x12#\n" +
-	"\rmax_approvals\x18\v \x01(\rR\fmaxApprovals\x12 \n" +
+	"\rmax_approvals\x18\v \x01(\rR\fmaxApprovals\x12!\n" +
+	"\fmax_kept_mib\x18\x9c\x18 \x01(\rR\n" +
+	"maxKeptMib\x12 \n" +
 	"\vsole_writer\x18\x82\x01 \x03(\tR\n" +
 	"soleWriter\x12<\n" +
 	"\bembedded\x18\xd8\x04 \x03(\v2\x1f.sluice.wire.EmbeddedCollectionR\bembedded\x12\x15\n" +

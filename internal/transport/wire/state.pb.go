@@ -2143,6 +2143,7 @@ type Wait struct {
 	Reconciliation uint64                 `protobuf:"varint,123,opt,name=reconciliation,proto3" json:"reconciliation,omitempty"`                       // it waits only for the end of the one that started at this position
 	InReadQueue    bool                   `protobuf:"varint,9,opt,name=in_read_queue,json=inReadQueue,proto3" json:"in_read_queue,omitempty"`          // for the advisory claims on the record that resource names
 	Kept           bool                   `protobuf:"varint,8,opt,name=kept,proto3" json:"kept,omitempty"`                                             // it has its own copy of the command, as every stored wait has
+	KeptBytes      uint32                 `protobuf:"varint,3100,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`               // the size of that copy when it was made, from level 3
 	ForEverything  bool                   `protobuf:"varint,240,opt,name=for_everything,json=forEverything,proto3" json:"for_everything,omitempty"`    // it is at the gate, and its holder has claimed every resource
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -2267,6 +2268,13 @@ func (x *Wait) GetKept() bool {
 		return x.Kept
 	}
 	return false
+}
+
+func (x *Wait) GetKeptBytes() uint32 {
+	if x != nil {
+		return x.KeptBytes
+	}
+	return 0
 }
 
 func (x *Wait) GetForEverything() bool {
@@ -3877,7 +3885,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x05Claim\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12)\n" +
-	"\aanswers\x18x \x03(\v2\x0f.sluice.wire.OpR\aanswers\"\xbc\x03\n" +
+	"\aanswers\x18x \x03(\v2\x0f.sluice.wire.OpR\aanswers\"\xdc\x03\n" +
 	"\x04Wait\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x12.\n" +
 	"\acommand\x18\x02 \x01(\v2\x14.sluice.wire.CommandR\acommand\x12\x19\n" +
@@ -3891,7 +3899,9 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x06urgent\x18z \x01(\bR\x06urgent\x12&\n" +
 	"\x0ereconciliation\x18{ \x01(\x04R\x0ereconciliation\x12\"\n" +
 	"\rin_read_queue\x18\t \x01(\bR\vinReadQueue\x12\x12\n" +
-	"\x04kept\x18\b \x01(\bR\x04kept\x12&\n" +
+	"\x04kept\x18\b \x01(\bR\x04kept\x12\x1e\n" +
+	"\n" +
+	"kept_bytes\x18\x9c\x18 \x01(\rR\tkeptBytes\x12&\n" +
 	"\x0efor_everything\x18\xf0\x01 \x01(\bR\rforEverythingB\a\n" +
 	"\x05_need\"\xf3\x03\n" +
 	"\vResourceRow\x12\x12\n" +

@@ -2040,6 +2040,15 @@ func (m *Wait) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeptBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc1
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.ForEverything {
 		i--
 		if m.ForEverything {
@@ -4287,6 +4296,9 @@ func (m *Wait) SizeVT() (n int) {
 	}
 	if m.ForEverything {
 		n += 3
+	}
+	if m.KeptBytes != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.KeptBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10172,6 +10184,25 @@ func (m *Wait) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ForEverything = bool(v != 0)
+		case 3100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptBytes", wireType)
+			}
+			m.KeptBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
