@@ -163,10 +163,14 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 	if attempts[0].foregone == nil {
 		attempts[0].foregone = suspicion.verdict
 	}
-	if mayAge && slices.ContainsFunc(attempts, func(a *attempt) bool { return a.foregone == nil && !a.isPlain() }) {
+	if mayAge && slices.ContainsFunc(attempts, (*attempt).mayRunUserCode) {
 		t.typeChecks = []query{sameTypes(s.conn)}
 	}
 	if err := t.decide(ctx, attempts); err != nil {
+		if errors.Is(err, errCancelUnseen) && !s.conn.IsClosed() {
+			d.suspects.commitFailed(batch, len(attempts), d.verdictFor(wire.Verdict_BUSY, -1, lockError{}))
+			return nil, driver.Answer{}, errRedo
+		}
 		if causeOf(err) == causeSession && !errors.Is(err, errAgedSession) && !errors.Is(ctx.Err(), context.Canceled) {
 			d.suspects.sessionLost(batch, len(attempts), d.reason(err))
 		}

@@ -37,7 +37,13 @@ func (d *Driver) loadOnce(ctx context.Context, records *catalog.Records, key str
 				return err
 			}
 			var found stored
-			if err := exchangeAndReset(ctx, conn, r.read(noLock, &found)); err != nil {
+			read := func() error { return exchangeAndReset(ctx, conn, r.read(noLock, &found)) }
+			if t.readRunsCode() {
+				err = d.withoutLockTimeout(ctx, conn, read)
+			} else {
+				err = read()
+			}
+			if err != nil {
 				return err
 			}
 			value, err = r.recordOf(found)

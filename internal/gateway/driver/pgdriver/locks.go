@@ -68,6 +68,14 @@ func (l *locks) stalledLately() bool {
 	return time.Since(l.stalled) < maxLockWait
 }
 
+// laneLimit returns how long the lane waits for a lock now.
+func (l *locks) laneLimit() time.Duration {
+	if l.stalledLately() {
+		return time.Millisecond
+	}
+	return laneLockTimeout
+}
+
 func (l *locks) isLocked(step *driver.Step) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -38,7 +38,8 @@ type Driver struct {
 	prepared  atomic.Bool // its own tables exist
 	indexing  sync.Once   // of documents
 	shares    *shares
-	exporting chan struct{} // limits the sessions that Varies opens
+	exporting chan struct{}       // limits the sessions that Varies opens
+	canceller chan *pgconn.PgConn // holds that session (cancel.go), or nil, while nobody uses it
 
 	secrets     *driver.Redactor // for errors: all that came from the environment
 	credentials *driver.Redactor // for results, which may well hold the name of the user or the host
@@ -89,6 +90,8 @@ func New(service *catalog.Service) (*Driver, error) {
 		return nil, fmt.Errorf("services.%s: %w", service.Name, err)
 	}
 	d.locks.watches, d.locks.probes = map[lockName]*watch{}, make(chan struct{}, max(1, service.Postgres.Connections/4))
+	d.canceller = make(chan *pgconn.PgConn, 1)
+	d.canceller <- nil
 	d.background, d.stop = context.WithCancel(context.Background())
 	return d, nil
 }
@@ -97,6 +100,7 @@ func New(service *catalog.Service) (*Driver, error) {
 func (d *Driver) Close() {
 	d.stop()
 	d.idleSession.Swap(nil).close()
+	d.closeCanceller()
 	d.pool.Close()
 }
 
@@ -225,7 +229,7 @@ func (d *Driver) failed(kind driver.Kind, err error) driver.Answer {
 		return driver.Answer{Kind: kind, Reason: fmt.Sprintf("%v: together they may take %v, a quarter of the timeout of service %s",
 			err, d.longLimit(), d.service.Name)}
 	}
-	if errors.Is(err, errMisfit) {
+	if errors.Is(err, errMisfit) || errors.Is(err, errCancelUnseen) {
 		return driver.Answer{Kind: kind, Reason: err.Error()}
 	}
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {

@@ -39,3 +39,5 @@ const plainSQL = `(c.relkind = 'r' AND NOT c.relispartition AND NOT c.relrowsecu
 func (a *attempt) isPlain() bool {
 	return !slices.ContainsFunc(a.uses, func(u *usage) bool { return u == nil || !u.Plain })
 }
+
+func (a *attempt) mayRunUserCode() bool { return a.foregone == nil && !a.isPlain() }

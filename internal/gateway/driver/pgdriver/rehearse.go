@@ -85,7 +85,11 @@ func (d *Driver) rehearseApart(ctx context.Context, a *attempt, mode ...query) (
 	defer release()
 	err = d.readApart(ctx, d.longLimit(), func(t *transaction) (err error) {
 		t.pending = slices.Insert(t.pending, 1, mode...)
+		began := time.Now()
 		value, err = t.rehearse(ctx, a)
+		if time.Since(began) >= d.longLimit() && t.mayCatchCancels(a) {
+			return errTooSlow
+		}
 		return err
 	})
 	return value, err

@@ -83,6 +83,9 @@ type prepared struct {
 	isReset    bool   // the connection's last exchange ended with a reset
 	planDoubts uint64 // Driver.planDoubts when the session last discarded its plans
 	types      string // typesSQL when the session was opened
+	pid        string // of its server process, which a pooler does not pass on
+	// catchesCancels is catchesCancelsSQL when the session was opened. A change to a function ages the session.
+	catchesCancels bool
 
 	roundTrips, executed int // for the benchmark
 }

@@ -103,10 +103,14 @@ func (s *stepper) timed(counted bool, part func() error) error {
 	if s.long {
 		s.pending = append(s.pending, limitStatements(s.timeLeft()))
 	}
-	began := time.Now()
+	began, limit := time.Now(), s.timeLeft()
 	err := part()
 	if counted {
 		s.spent += time.Since(began)
+	}
+	answered := err == nil || errors.Is(err, errStale) || causeOf(err) == causeIntent
+	if answered && time.Since(began) >= limit && s.mayCatchCancels(s.attempt) {
+		return errTooSlow
 	}
 	return err
 }
@@ -186,7 +190,9 @@ func (s *stepper) findCommitted(ctx context.Context, apart bool, absent ...*usag
 	}
 	var err error
 	if apart {
-		err = s.apart(ctx, s.driver.borrow(ctx, func(conn *pgconn.PgConn) error { return exchangeAndReset(ctx, conn, queries...) }))
+		err = s.apart(ctx, s.driver.borrow(ctx, func(conn *pgconn.PgConn) error {
+			return s.driver.withoutLockTimeout(ctx, conn, func() error { return exchangeAndReset(ctx, conn, queries...) })
+		}))
 	} else {
 		_, err = s.send(ctx, queries...)
 	}
@@ -210,7 +216,8 @@ func (d *Driver) readApart(ctx context.Context, limit time.Duration, read func(*
 		return err
 	}
 	defer d.resetAndRelease(ctx, conn)
-	other := &transaction{driver: d, conn: conn.Conn().PgConn(), pending: []query{{sql: "BEGIN"}, limitStatements(limit)}}
+	other := &transaction{driver: d, conn: conn.Conn().PgConn(), pending: []query{{sql: "BEGIN"}, {sql: waitForLocksSQL}, limitStatements(limit)}}
+	other.lockLimit = func() time.Duration { return poolLockTimeout }
 	err = read(other)
 	_, _ = exchange(ctx, other.conn, query{sql: "ROLLBACK"}) // or else the pool drops the connection
 	return err

@@ -38,6 +38,8 @@ type transaction struct {
 	guesses      map[*usage]*stored
 	notifiers    *notifiers // see notify.go
 	typeChecks   []query    // before and after its intents, if those run the user's code (types.go)
+	// lockLimit is set while the user's code may run, and says how long that may wait for a lock (cancel.go).
+	lockLimit func() time.Duration
 
 	verdicts []*wire.Verdict
 	reported int
@@ -81,12 +83,23 @@ func (e controlError) Error() string { return e.cause.Error() }
 // send runs the pending control statements and then queries, and returns how many of queries succeeded.
 func (t *transaction) send(ctx context.Context, queries ...query) (int, error) {
 	control := len(t.pending)
-	succeeded, err := exchange(ctx, t.conn, append(t.pending, queries...)...)
+	succeeded, err := t.exchange(ctx, append(t.pending, queries...))
 	t.pending = nil
-	if succeeded < control && !errors.Is(err, errAgedSession) {
+	if succeeded < control && !errors.Is(err, errAgedSession) && !errors.Is(err, errCancelUnseen) {
 		return 0, controlError{err}
 	}
 	return max(0, succeeded-control), err
+}
+
+func (t *transaction) exchange(ctx context.Context, queries []query) (succeeded int, err error) {
+	if t.lockLimit == nil {
+		return exchange(ctx, t.conn, queries...)
+	}
+	err = t.driver.limitLockWaits(ctx, t.conn, t.lockLimit(), func() (err error) {
+		succeeded, err = exchange(ctx, t.conn, queries...)
+		return err
+	})
+	return succeeded, err
 }
 
 // afterPlan returns the statements that follow an intent's plan in its pipeline.
@@ -120,7 +133,9 @@ func (t *transaction) reset(accepted bool) []query {
 // limits returns the statements that limit the waits of an intent's first attempt.
 func (t *transaction) limits() []query {
 	queries := []query{limitStatements(t.driver.limitFor(false))}
-	if t.driver.locks.stalledLately() {
+	if t.lockLimit != nil {
+		queries = append(queries, query{sql: waitForLocksSQL})
+	} else if t.driver.locks.stalledLately() {
 		queries = append(queries, query{sql: "SET LOCAL lock_timeout = 1"})
 	}
 	return queries
@@ -195,13 +210,17 @@ func (a *attempt) subtransactions() int {
 // decide appends verdicts for the attempts, in order. It stops early, without an error,
 // if an intent cannot be applied now but those before it may still commit, or if the batch has taken long.
 func (t *transaction) decide(ctx context.Context, attempts []*attempt) error {
+	if slices.ContainsFunc(attempts, (*attempt).mayRunUserCode) {
+		t.lockLimit = t.driver.locks.laneLimit
+		defer func() { t.lockLimit = nil }() // a cancellation would end the COMMIT's wait for a standby
+	}
 	t.pending = slices.Concat(t.pending, t.typeChecks, []query{{sql: "SAVEPOINT intent"}}, t.limits())
 	if err := t.guess(ctx, attempts); err != nil {
 		return err
 	}
 	for _, a := range attempts {
 		t.driver.long.expect(a.Steps)
-		if a.foregone == nil && !a.long && a.userSteps <= maxPipelinedCalls {
+		if a.foregone == nil && !a.long && a.userSteps <= maxPipelinedCalls && !t.mayCatchCancels(a) {
 			a.plan = planOf(a, t.guesses)
 		}
 	}

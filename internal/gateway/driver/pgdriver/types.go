@@ -35,7 +35,10 @@ var errAgedSession = errors.New("the database's types have changed since the ses
 
 // noteTypes is the first thing that a session does.
 func noteTypes(ctx context.Context, conn *pgconn.PgConn) error {
-	_, err := exchange(ctx, conn, query{sql: "SELECT " + typesSQL, onRow: scan(&preparedOn(conn).types)})
+	var catches string
+	state := preparedOn(conn)
+	_, err := exchange(ctx, conn, query{sql: "SELECT " + typesSQL + ", pg_backend_pid(), " + catchesCancelsSQL, onRow: scan(&state.types, &state.pid, &catches)})
+	state.catchesCancels = catches == "t"
 	return err
 }
 

@@ -34,7 +34,9 @@ func (d *Driver) Vet(ctx context.Context, deadline time.Time, step *driver.Step)
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	err := d.borrow(ctx, func(conn *pgconn.PgConn) error { return vet(ctx, conn, step) })
+	err := d.borrow(ctx, func(conn *pgconn.PgConn) error {
+		return d.withoutLockTimeout(ctx, conn, func() error { return vet(ctx, conn, step) }) // a domain's check is the user's code
+	})
 	if err == nil {
 		return driver.Answer{Kind: driver.Done}
 	}

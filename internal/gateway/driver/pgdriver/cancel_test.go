@@ -1,0 +1,85 @@
+//go:build integration
+
+package pgdriver_test
+
+import (
+	"testing"
+
+	"sluice/internal/gateway/driver"
+)
+
+const (
+	swallow = "THEN RAISE WARNING 'no total: %', SQLERRM"
+	reraise = "THEN RAISE 'no total: %', SQLERRM"
+)
+
+func TestAHandlerDoesNotCatchTheLanesTimeOuts(t *testing.T) {
+	runBothWays(t, map[string]func(*lab){
+		"of a lock, to go on":               caughtLockWait("others " + swallow),
+		"of a lock, to raise another":       caughtLockWait("others " + reraise),
+		"of a lock, as a cancellation":      caughtLockWait("query_canceled " + swallow),
+		"of a lock, to raise it as its own": caughtLockWait("query_canceled " + reraise),
+		"of a slow step, to go on":          caughtSlowStep(swallow),
+		"of a slow step, to raise another":  caughtSlowStep(reraise),
+	})
+}
+
+func TestAHandlerDoesNotCatchThePoolsTimeOuts(t *testing.T) {
+	runAll(t, map[string]func(*lab){
+		"in a rehearsal": caughtInRehearsal,
+		"in a load":      caughtInLoad,
+		"in a domain":    caughtInDomain,
+	})
+}
+
+// startRollup has a trigger that runs first, counts an update of stock/a in a total, and has a handler.
+func (l *lab) startRollup(first, handler string) {
+	l.start(stockSchema+"CREATE TABLE total (n int); INSERT INTO total VALUES (0); CREATE SEQUENCE tries;"+
+		trigger("rollup", "AFTER UPDATE ON stock", "BEGIN "+first+" UPDATE total SET n = n + 1 WHERE new.k = 'a'; EXCEPTION WHEN "+handler+"; END"), stockConfig)
+}
+
+func caughtLockWait(handler string) func(*lab) {
+	return func(l *lab) {
+		l.startRollup("", handler)
+		other := l.outsider("UPDATE total SET n = n")
+		l.decide("accepted busy accepted", steps{l.add("stock/b", 1)}, steps{l.add("stock/a", 1)}, steps{l.add("stock/b", 1)})
+		l.must(other.Commit(l.Context()))
+		l.eventually(l.add("stock/a", 1))
+		l.want("SELECT stock.n, total.n FROM stock, total ORDER BY k", "101,1;102,1")
+	}
+}
+
+func caughtSlowStep(action string) func(*lab) {
+	return func(l *lab) {
+		l.startRollup("PERFORM pg_sleep(600) WHERE nextval('tries') = 1;", "query_canceled "+action)
+		l.one("accepted", l.add("stock/a", 1))
+		l.want("SELECT n FROM total", "1")
+	}
+}
+
+func caughtInRehearsal(l *lab) {
+	l.startRollup("", "others "+reraise)
+	l.outsider("UPDATE total SET n = n")
+	if answer := l.driver.Rehearse(l.Context(), soon(), steps{l.add("stock/a", 1), l.saw("stock/a", "")}); answer.Kind != driver.Retry {
+		l.Fatalf("got %+v", answer)
+	}
+}
+
+const allowedSchema = `CREATE TABLE rights (); CREATE FUNCTION allowed() RETURNS bool LANGUAGE plpgsql AS $$
+	BEGIN PERFORM FROM rights; RETURN true; EXCEPTION WHEN others THEN RETURN false; END $$;`
+
+func caughtInLoad(l *lab) {
+	l.startAsUser(stockSchema+allowedSchema+"ALTER TABLE stock ENABLE ROW LEVEL SECURITY; CREATE POLICY may ON stock USING (allowed())", stockConfig)
+	l.outsider("LOCK rights")
+	if answer := l.driver.Load(l.Context(), soon(), l.catalog.Records["stock"], "a"); answer.Kind != driver.Retry {
+		l.Fatalf("got %+v", answer)
+	}
+}
+
+func caughtInDomain(l *lab) {
+	l.start(stockSchema+allowedSchema+"CREATE DOMAIN amount int CHECK (allowed()); ALTER TABLE stock ALTER n TYPE amount", stockConfig)
+	l.outsider("LOCK rights")
+	if answer := l.driver.Vet(l.Context(), soon(), new(l.put("stock/c", `{"n":1}`))); answer.Kind != driver.Done {
+		l.Fatalf("got %+v", answer)
+	}
+}
