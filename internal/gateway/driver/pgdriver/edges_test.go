@@ -19,10 +19,12 @@ func TestEdgesOfTheLane(t *testing.T) {
 	runBothWays(t, map[string]func(*lab){
 		"a statement does not delete a row that a get found absent":   absentRowDeleted,
 		"an absent row is confirmed once the writes hold their locks": absentRowConfirmed,
-		"so is a SQL read": predicateConfirmed,
+		"so is a SQL read":                                   predicateConfirmed,
+		"and a row that a delete did not find":               absentDeleteConfirmed,
+		"even in a first attempt":                            quickAbsentDelete,
 		"a row that an earlier intent has deleted is absent": absentAfterEarlierDelete,
 		"a trigger's notifications are not merged":           notifications(trigger("tell", "AFTER UPDATE ON stock", "NOTIFY labels")),
-		"nor are a rule's": notifications("CREATE RULE tell AS ON UPDATE TO stock DO ALSO SELECT pg_notify('labels', '')"),
+		"nor are a rule's":                                   notifications("CREATE RULE tell AS ON UPDATE TO stock DO ALSO SELECT pg_notify('labels', '')"),
 		"a generated column takes only its own values":       generatedValues,
 		"a partition that becomes unlogged is noticed":       partitionBecomesUnlogged,
 		"a citext key outside the search path finds its row": citextElsewhere,
@@ -85,6 +87,25 @@ const rivalSQL = "INSERT INTO stock SELECT 'c', 1 WHERE NOT EXISTS (SELECT FROM 
 func absentRowConfirmed(l *lab) {
 	l.start(claimsSchema, stockConfig, collection("claims", "n"))
 	l.wantVerdicts(l.raceAtLongGate(rivalSQL, steps{l.get("stock/c"), l.put("claims/c", `{}`)}), "stale")
+}
+
+// In either order, the row would be gone.
+func absentDeleteConfirmed(l *lab) {
+	l.start(claimsSchema, stockConfig, collection("claims", "n"))
+	intent := steps{l.delete("stock/c"), l.put("claims/c", `{}`)}
+	l.wantVerdicts(l.raceAtLongGate(rivalSQL, intent), "stale")
+	l.after++
+	l.one("accepted", intent...)
+	l.wantRecord("stock/c", "")
+}
+
+// The other program's insert comes within the intent's first attempt, unless the machine is slow.
+func quickAbsentDelete(l *lab) {
+	l.start(stockSchema+"CREATE EXTENSION dblink", stockConfig, statement("rival", "bufferable",
+		fmt.Sprintf("SELECT dblink_exec('%s', $$INSERT INTO stock VALUES ('c', 1)$$) WHERE nextval('rivals') = 1", l.db.URL), ""))
+	l.db.Run(l, "CREATE SEQUENCE rivals")
+	l.eventually(l.delete("stock/c"), l.call("rival", "{}"))
+	l.wantRecord("stock/c", "")
 }
 
 func predicateConfirmed(l *lab) {

@@ -51,6 +51,8 @@ func planOf(a *attempt, guesses map[*usage]*stored) *plan {
 	for _, u := range a.distinct { // see stepper.confirmAbsent
 		first := &a.Steps[u.firstStep]
 		switch {
+		case first.Op.Kind == wire.Op_DELETE && guesses[u] != nil && guesses[u].value == nil:
+			return nil
 		case !first.Exact || len(first.Before) > 0:
 		case a.userSteps > 0:
 			return nil

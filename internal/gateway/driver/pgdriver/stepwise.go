@@ -155,17 +155,18 @@ func (s *stepper) apart(ctx context.Context, err error) error {
 	return fmt.Errorf("%w: %s", errNoSecondSession, s.driver.reason(err))
 }
 
-// confirmAbsent looks once more for the rows that the run was told are absent, now that its writes hold their locks.
+// confirmAbsent looks once more for the rows that the intent found absent, now that its writes hold their locks.
 //
 // An absent row has no lock. Suppose that a get finds none, another program then inserts it, and the intent's
 // statement then overwrites or deletes it. Or that program goes on to read a row which the intent has yet to write, so
 // that each has missed the other's write. A row that is inserted after this last look simply comes after the intent.
+// A delete that found no row has locked nothing either, and has missed a row that is there now.
 func (s *stepper) confirmAbsent(ctx context.Context) error {
 	var absent []*usage
 	for _, u := range s.distinct {
 		r, first := s.records[u], s.Steps[u.firstStep].Op.Kind
 		inserted := r.value != nil && s.userSteps == 0 // which would have failed on another program's row
-		if r.initial == nil && first != wire.Op_PUT && first != wire.Op_DELETE && !inserted {
+		if r.initial == nil && first != wire.Op_PUT && !inserted {
 			absent = append(absent, u)
 		}
 	}
