@@ -17,6 +17,8 @@ func TestWorkflowsDoNotDisturbEachOther(t *testing.T) {
 		"what a check sets ends with its intent":     expressionSettingsEnd("ALTER TABLE plain ADD CHECK (enter())"),
 		"what a policy sets ends with its intent":    expressionSettingsEnd(policySchema),
 		"what a policy sets ends with a load":        loadSettingsEnd,
+		"a history keyed by now() refuses nobody":    sharedClock,
+		"nor does a plain table's default":           sharedDefault,
 		"a trigger's cursor ends with its intent":    cursorsEnd,
 		"a stream of slow statements gets a share":   slowStream(func(l *lab, _ int) steps { return steps{l.call("nap", `{"seconds":0.2}`)} }),
 		"so does a stream of rows with a slow check": slowStream(func(l *lab, i int) steps { return steps{l.put(fmt.Sprint("slow/", i), `{"n":1}`)} }),
@@ -91,6 +93,19 @@ func loadSettingsEnd(l *lab) {
 		statement("tenant", "read", "SELECT coalesce(current_setting('app.tenant', true), '') AS tenant", ""))
 	l.wantRecord("plain/old", `{"n":1}`)
 	l.wantIn(string(l.read("tenant").Result.Value), `"tenant":""`)
+}
+
+func sharedClock(l *lab) {
+	l.start(stockSchema+"CREATE TABLE history (k text, at timestamptz DEFAULT now(), PRIMARY KEY (k, at));"+
+		trigger("note", "AFTER UPDATE ON stock", "INSERT INTO history VALUES (new.k)"), stockConfig)
+	add := l.add("stock/a", 1)
+	l.decide("accepted accepted refused accepted", steps{add}, steps{add}, steps{add, add}, steps{add})
+	l.want("SELECT count(*) FROM history", "3")
+}
+
+func sharedDefault(l *lab) {
+	l.start("CREATE TABLE ticks (k text PRIMARY KEY, n int, at timestamptz UNIQUE DEFAULT now())", collection("ticks", "n"))
+	l.decide("accepted accepted", steps{l.put("ticks/a", `{}`)}, steps{l.put("ticks/b", `{}`)})
 }
 
 func cursorsEnd(l *lab) {

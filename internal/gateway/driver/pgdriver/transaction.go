@@ -383,11 +383,20 @@ func (t *transaction) fail(a *attempt, step int, err error) error {
 		a.long = true
 	case cause == causeTransient && !a.failedBefore && !ranOutOfTime(err):
 		a.failedBefore = true
+	case cause == causeIntent && t.hasAccepted():
+		// The intents of a transaction share its now() and its id. So a history whose key is (k, now()) turns down the second
+		// that updates k, although it would take the two in either order.
+		t.rollBack()
+		return errNotFirst
 	default:
 		t.conclude(a, t.driver.verdictFor(wire.Verdict_REFUSED, step, err))
 	}
 	t.rollBack()
 	return nil
+}
+
+func (t *transaction) hasAccepted() bool {
+	return slices.ContainsFunc(t.verdicts, func(v *wire.Verdict) bool { return v.Kind == wire.Verdict_ACCEPTED })
 }
 
 func (t *transaction) conclude(a *attempt, verdict *wire.Verdict) {

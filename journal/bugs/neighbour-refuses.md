@@ -1,0 +1,22 @@
+# neighbour-refuses: sound workflows were refused because they shared a transaction
+
+## How it showed
+
+A tester of the connectors found it. A trigger wrote a history whose key was `(k, now())`. Of 60 workflows that updated one row, twenty at a time, 41 were refused for good with a duplicate key. One after another, all committed.
+
+## Cause
+
+The intents of one SQL transaction share its `now()` and its id. An error that came only from that was taken for the intent's own.
+
+## Fix
+
+A step's error makes a final refusal only if the transaction has accepted no intent before it. Otherwise the transaction commits what it has, and the next one judges the intent first.
+That holds for plain tables too, whose defaults may use `now()`. Only the driver changes, so the fix applies at every level.
+
+## Tests
+
+`TestWorkflowsDoNotDisturbEachOther`, in `internal/gateway/driver/pgdriver`, has such a history, and a unique column whose default is `now()`.
+
+## Cost
+
+A refusal that follows an acceptance ends its transaction, so it costs a `COMMIT`, and the refused intent is applied twice. Updates of one row with such a history take a transaction each.
