@@ -81,6 +81,8 @@ func causeOf(err error) cause {
 		return causeLock
 	case failure.Routine == raiseRoutine && !asksAgain(err): // a trigger can raise any code, and that says nothing about the server
 		return causeIntent
+	case is("58P"): // a file that a statement names is missing, or is there already
+		return causeTransient
 	case is("53100", "57P", "58", "XX001", "XX002"):
 		return causeServer
 	case is("40", "53", "57", "XX"), failure.Routine == revalidateRoutine, failure.Routine == notifyRoutine:

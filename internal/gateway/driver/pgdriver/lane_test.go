@@ -207,13 +207,17 @@ func fullDisk(l *lab) {
 	}
 	l.start(stockSchema, stockConfig, statement("fill", "bufferable", "COPY (SELECT repeat('x', 100000)) TO '/dev/full'", ""))
 	fill := steps{l.add("stock/b", 1), l.call("fill", "{}")}
-	verdicts, _ := l.request(l.driver, soon(), l.batch(steps{l.add("stock/a", 1)}, fill))
-	l.wantVerdicts(verdicts, "accepted")
-	l.after++
+	l.decide("accepted busy accepted", steps{l.add("stock/a", 1)}, fill, steps{l.add("stock/a", 1)})
 	for range 10 {
-		l.wantAnswer(l.batch(fill), driver.NoAnswer, "53100")
+		l.wantIn(l.one("busy", fill...).Reason, "53100")
 	}
-	l.want("SELECT n FROM stock ORDER BY k", "101;100")
+
+	// Now no transaction can commit.
+	l.atCommit("COPY (SELECT repeat('x', 100000)) TO '/dev/full'")
+	for range 10 {
+		l.wantAnswer(l.batch(fill, steps{l.add("stock/a", 1)}), driver.NoAnswer, "53100")
+	}
+	l.want("SELECT n FROM stock ORDER BY k", "102;100")
 }
 
 func alteringStatement(l *lab) {

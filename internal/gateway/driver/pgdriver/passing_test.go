@@ -18,6 +18,7 @@ func TestAPassingFailureIsNoFinalRefusal(t *testing.T) {
 		"a statement that is cancelled":          failureInAStep("PERFORM pg_cancel_backend(pg_backend_pid()), pg_sleep(600)", true),
 		"a serialization failure":                failureInAStep("RAISE serialization_failure", true),
 		"a server that cannot be reached":        failureInAStep("PERFORM dblink_connect('host=127.0.0.1 port=1')", true),
+		"a file that is missing":                 failureInAStep("PERFORM pg_read_file('missing')", true),
 		"a limit on temporary files": failureInAStep(
 			"SET LOCAL temp_file_limit = 0; SET LOCAL work_mem = 64; PERFORM FROM generate_series(1, 10000)", true),
 		"but the application's own code is final": failureInAStep("RAISE disk_full", false),

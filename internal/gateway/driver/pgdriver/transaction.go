@@ -229,7 +229,7 @@ func (t *transaction) decide(ctx context.Context, attempts []*attempt) error {
 			return nil
 		}
 		err := t.advance(ctx, attempts[len(t.verdicts):])
-		if errors.Is(err, errNotFirst) || err != nil && causeOf(err) == causeServer && len(t.verdicts) > 0 {
+		if errors.Is(err, errNotFirst) {
 			return nil
 		} else if err != nil {
 			return err
@@ -364,9 +364,12 @@ func (t *transaction) advanceStepwise(ctx context.Context, a *attempt, later []*
 // fail rolls an intent back after an error in one of its steps, or in its deferred constraints if step is -1.
 func (t *transaction) fail(a *attempt, step int, err error) error {
 	switch cause := causeOf(err); {
-	case cause == causeServer, errors.Is(err, errNotFirst):
+	case errors.Is(err, errNotFirst):
 		t.rollBack()
 		return err
+	case cause == causeServer:
+		// The trouble may be with a file or a tablespace that only this intent uses. If it is everybody's, the verdict cannot be stored.
+		t.conclude(a, t.driver.verdictFor(wire.Verdict_BUSY, step, err))
 	case errors.Is(err, errNoSecondSession):
 		t.conclude(a, &wire.Verdict{Kind: wire.Verdict_BUSY, Reason: err.Error()})
 	case cause == causeSession:
