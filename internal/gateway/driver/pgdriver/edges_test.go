@@ -19,19 +19,21 @@ func TestEdgesOfTheLane(t *testing.T) {
 	runBothWays(t, map[string]func(*lab){
 		"a statement does not delete a row that a get found absent":   absentRowDeleted,
 		"an absent row is confirmed once the writes hold their locks": absentRowConfirmed,
-		"so is a SQL read":                                   predicateConfirmed,
-		"and a row that a delete did not find":               absentDeleteConfirmed,
-		"even in a first attempt":                            quickAbsentDelete,
-		"a row that an earlier intent has deleted is absent": absentAfterEarlierDelete,
-		"a trigger's notifications are not merged":           notifications(trigger("tell", "AFTER UPDATE ON stock", "NOTIFY labels")),
-		"nor are a rule's":                                   notifications("CREATE RULE tell AS ON UPDATE TO stock DO ALSO SELECT pg_notify('labels', '')"),
-		"a generated column takes only its own values":       generatedValues,
-		"a partition that becomes unlogged is noticed":       partitionBecomesUnlogged,
-		"a citext key outside the search path finds its row": citextElsewhere,
-		"a workflow's search path does not move its records": pathWithinAnIntent,
-		"nor does it change their types":                     typesUnderAnotherPath,
-		"a table is followed into another schema":            tableChangesSchema,
-		"a check's notifications are not merged":             notifications("ALTER TABLE stock ADD CHECK (" + tellSQL + ") NOT VALID"),
+		"so is a SQL read":                                       predicateConfirmed,
+		"and a row that a delete did not find":                   absentDeleteConfirmed,
+		"even in a first attempt":                                quickAbsentDelete,
+		"an absent row is confirmed under the intent's own lock": absentUnderOwnLock,
+		"a SQL read under that lock is refused":                  readUnderOwnLock,
+		"a row that an earlier intent has deleted is absent":     absentAfterEarlierDelete,
+		"a trigger's notifications are not merged":               notifications(trigger("tell", "AFTER UPDATE ON stock", "NOTIFY labels")),
+		"nor are a rule's":                                       notifications("CREATE RULE tell AS ON UPDATE TO stock DO ALSO SELECT pg_notify('labels', '')"),
+		"a generated column takes only its own values":           generatedValues,
+		"a partition that becomes unlogged is noticed":           partitionBecomesUnlogged,
+		"a citext key outside the search path finds its row":     citextElsewhere,
+		"a workflow's search path does not move its records":     pathWithinAnIntent,
+		"nor does it change their types":                         typesUnderAnotherPath,
+		"a table is followed into another schema":                tableChangesSchema,
+		"a check's notifications are not merged":                 notifications("ALTER TABLE stock ADD CHECK (" + tellSQL + ") NOT VALID"),
 		"nor are those of a check's function": notifications("CREATE FUNCTION tell() RETURNS bool LANGUAGE sql AS $$ SELECT " + tellSQL +
 			" $$; ALTER TABLE stock ADD CHECK (tell()) NOT VALID"),
 		"nor a domain's": notifications("CREATE DOMAIN told int CHECK (" + tellSQL + "); ALTER TABLE stock ALTER n TYPE told"),
@@ -117,6 +119,27 @@ func absentAfterEarlierDelete(l *lab) {
 	l.start(stockSchema, stockConfig, statement("store", "bufferable", "INSERT INTO stock VALUES ('a', 1)", ""))
 	l.decide("accepted accepted", steps{l.delete("stock/a")}, steps{l.saw("stock/a", ""), l.call("store", "{}")})
 	l.wantRecord("stock/a", `{"n":1}`)
+}
+
+func absentUnderOwnLock(l *lab) {
+	l.start(stockSchema, stockConfig, statement("truncate", "bufferable", "TRUNCATE stock", ""))
+	truncate := l.call("truncate", "{}")
+	intents := []steps{{l.get("stock/c"), truncate}, {l.delete("stock/c")}, {truncate, l.delete("stock/c"), l.add("stock/d", 1)}}
+	l.wantVerdicts(l.settle(l.finish(l.batch(intents...)), intents...), "accepted accepted accepted")
+	l.one("stale", l.saw("stock/d", ""), truncate)
+}
+
+func readUnderOwnLock(l *lab) {
+	l.start(stockSchema+"CREATE MATERIALIZED VIEW report AS SELECT 1 AS n; CREATE UNIQUE INDEX ON report (n)",
+		statement("count", "read", "SELECT count(*) FROM stock, report", ""),
+		statement("truncate", "bufferable", "TRUNCATE stock", ""), statement("delete", "bufferable", "DELETE FROM stock", ""),
+		statement("refresh", "bufferable", "REFRESH MATERIALIZED VIEW report", ""),
+		statement("gently", "bufferable", "REFRESH MATERIALIZED VIEW CONCURRENTLY report", ""))
+	count := l.read("count")
+	for _, tool := range []string{"truncate", "refresh"} {
+		l.wantIn(l.one("refused", count, l.call(tool, "{}")).Reason, "use DELETE or REFRESH MATERIALIZED VIEW CONCURRENTLY")
+	}
+	l.one("accepted", count, l.call("delete", "{}"), l.call("gently", "{}"))
 }
 
 const tellSQL = "pg_notify('labels', '')::text = ''"

@@ -43,6 +43,8 @@ var (
 	errStale = errors.New("a step would get another answer")
 	// errNotFirst says that an intent cannot be judged until the earlier intents of its transaction have committed.
 	errNotFirst = errors.New("the intent must be the first of its transaction")
+	// errLockFirst says that an intent must be applied again, now that attempt.lockedFirst has another table.
+	errLockFirst = errors.New("the intent must lock a table before it reads its rows")
 )
 
 // stepwise returns the intent's verdict if that is ACCEPTED or STALE, and otherwise an error and its step.
@@ -52,7 +54,7 @@ func (t *transaction) stepwise(ctx context.Context, a *attempt) (verdict *wire.V
 	for _, u := range a.distinct {
 		s.records[u] = &followed{}
 	}
-	if err := s.timed(false, func() error { return s.read(ctx, a.distinct...) }); err != nil {
+	if err := s.timed(false, func() error { return s.readFirst(ctx) }); err != nil {
 		return nil, s.step, err
 	}
 	for _, r := range s.records {
@@ -66,6 +68,19 @@ func (t *transaction) stepwise(ctx context.Context, a *attempt) (verdict *wire.V
 		return nil, s.step, err
 	}
 	return s.verdict(err == nil), s.step, nil
+}
+
+// readFirst locks and reads all of the intent's records.
+//
+// An intent that locks a table against readers, as TRUNCATE does, shuts out the second session that would confirm
+// an absent row there. It takes that lock now instead, and then no other program can insert the row.
+func (s *stepper) readFirst(ctx context.Context) error {
+	for _, table := range s.lockedFirst {
+		if _, err := s.send(ctx, query{sql: "LOCK TABLE " + table.Qualified}); err != nil {
+			return err
+		}
+	}
+	return s.read(ctx, s.distinct...)
 }
 
 func (s *stepper) applyAll(ctx context.Context) error {
@@ -135,12 +150,22 @@ func (s *stepper) readCommitted(ctx context.Context) error {
 		err := s.timed(true, func() error {
 			return s.driver.readApart(ctx, s.timeLeft(), func(other *transaction) error { return other.repeatRead(ctx, &s.Steps[i]) })
 		})
-		if err != nil {
+		if s.isOwnLock(err) {
+			return misfitf("the workflow locks a table against all readers, as TRUNCATE, ALTER TABLE and REFRESH MATERIALIZED VIEW do, so its read "+
+				"%s cannot be checked after its writes; use DELETE or REFRESH MATERIALIZED VIEW CONCURRENTLY, "+
+				"or make that statement's tool irreversible, so that it runs after the commit", s.Steps[i].Call.Tool.Name)
+		} else if err != nil {
 			return s.apart(ctx, err)
 		}
 	}
 	s.step = -1
 	return nil
+}
+
+// isOwnLock reports whether a second session has waited for the lane's own, which no number of tries would change.
+func (s *stepper) isOwnLock(err error) bool {
+	lock, ok := errors.AsType[lockError](err)
+	return ok && slices.Contains(lock.blockers, preparedOn(s.conn).pid)
 }
 
 // apart is given the result of a request on one of the pool's connections. It keeps the loss
@@ -184,6 +209,10 @@ func (s *stepper) confirmAbsent(ctx context.Context) error {
 // absent. With apart it asks another session, as it must once the user's code has run: a row that the intent's own trigger or statement
 // has inserted is no conflict, and that is the kind which another session cannot see.
 func (s *stepper) findCommitted(ctx context.Context, apart bool, absent ...*usage) (*usage, error) {
+	absent = slices.DeleteFunc(slices.Clone(absent), func(u *usage) bool { return slices.Contains(s.lockedFirst, u.table) })
+	if len(absent) == 0 {
+		return nil, nil
+	}
 	found := make([]stored, len(absent))
 	var queries []query
 	for i, u := range absent {
@@ -199,6 +228,12 @@ func (s *stepper) findCommitted(ctx context.Context, apart bool, absent ...*usag
 	}
 	i := slices.IndexFunc(found, func(row stored) bool { return row.value != nil })
 	switch {
+	case s.isOwnLock(err) && s.hasAccepted():
+		return nil, errNotFirst
+	case s.isOwnLock(err):
+		blocked := slices.IndexFunc(found, func(row stored) bool { return row.spelling == "" })
+		s.lockedFirst = append(s.lockedFirst, absent[max(0, blocked)].table)
+		return nil, errLockFirst
 	case err != nil || i < 0:
 		return nil, err
 	case apart && len(s.verdicts) > 0: // an earlier intent may have deleted the row, which the other session cannot see yet

@@ -57,6 +57,7 @@ type attempt struct {
 	userSteps      int           // how many of its steps run the user's code
 	userWrites     bool          // some of those are not reads
 	readsTwice     bool          // see stepper.readCommitted
+	lockedFirst    []*table      // see stepper.readFirst
 }
 
 // classify notes what the attempt's steps may do besides using their own rows.
@@ -367,6 +368,7 @@ func (t *transaction) fail(a *attempt, step int, err error) error {
 	case errors.Is(err, errNotFirst):
 		t.rollBack()
 		return err
+	case errors.Is(err, errLockFirst):
 	case cause == causeServer:
 		// The trouble may be with a file or a tablespace that only this intent uses. If it is everybody's, the verdict cannot be stored.
 		t.conclude(a, t.driver.verdictFor(wire.Verdict_BUSY, step, err))
