@@ -54,6 +54,7 @@ func TestEdgesOutsideTheLane(t *testing.T) {
 		"a rehearsal needs only one connection":        rehearsalOnOneConnection,
 		"a statement may make itself read-only":        readOnlyStatement,
 		"a password is taken out of a result":          passwordInResult,
+		"columns of one name are all in a result":      repeatedColumns,
 		"another try is not granted for ever":          askedAgainForEver,
 		"but it is granted":                            askedAgainThrice,
 		"a read gets it after 40001":                   readAskedAgain("40001"),
@@ -62,6 +63,13 @@ func TestEdgesOutsideTheLane(t *testing.T) {
 		"a closed lane takes no intent":                closedLane,
 		"a frozen relay does not keep its lane open":   closedUnderFrozenRelay,
 	})
+}
+
+func repeatedColumns(l *lab) {
+	l.start(stockSchema, statement("look", "read", "SELECT 1 AS id, 2 AS id, 3 AS id_2, 4 AS id", ""))
+	look := l.read("look")
+	l.wantIn(string(look.Result.Value), `[{"id":1,"id_3":2,"id_2":3,"id_4":4}]`)
+	l.one("accepted", look)
 }
 
 func absentRowDeleted(l *lab) {

@@ -114,6 +114,7 @@ func (d *Driver) run(ctx context.Context, conn *pgconn.PgConn, call *driver.Call
 // result collects a statement's rows.
 type result struct {
 	driver *Driver
+	names  []string // of its columns
 	list   []byte
 	count  int64
 	// verbatim is for a search of documents. They may be written back, so nothing in them is taken for a secret.
@@ -125,9 +126,31 @@ func (d *Driver) newResult(call *driver.Call) *result {
 }
 
 func (r *result) add(columns []pgconn.FieldDescription, values [][]byte) {
-	if len(r.list) <= r.driver.service.MaxAnswer {
-		r.list = appendRow(r.list, columns, values)
+	if r.names == nil {
+		r.names = memberNames(columns)
 	}
+	if len(r.list) <= r.driver.service.MaxAnswer {
+		r.list = appendRow(r.list, r.names, columns, values)
+	}
+}
+
+// memberNames gives each column a name of its own, since readers of JSON differ over which value a repeated name has.
+// The second column called id becomes id_2, or id_3 if that is taken.
+func memberNames(columns []pgconn.FieldDescription) []string {
+	names, taken := make([]string, len(columns)), map[string]bool{}
+	for i, column := range columns {
+		if !taken[column.Name] {
+			names[i], taken[column.Name] = column.Name, true
+		}
+	}
+	for i, column := range columns {
+		for n := 2; names[i] == ""; n++ {
+			if name := fmt.Sprintf("%s_%d", column.Name, n); !taken[name] {
+				names[i], taken[name] = name, true
+			}
+		}
+	}
+	return names
 }
 
 // value returns nil if the result is longer than max_answer.
@@ -156,7 +179,7 @@ func checkParameters(statement *catalog.Statement, described *pgconn.StatementDe
 	return nil
 }
 
-func appendRow(list []byte, columns []pgconn.FieldDescription, values [][]byte) []byte {
+func appendRow(list []byte, names []string, columns []pgconn.FieldDescription, values [][]byte) []byte {
 	if len(list) > 0 {
 		list = append(list, ',')
 	}
@@ -165,7 +188,7 @@ func appendRow(list []byte, columns []pgconn.FieldDescription, values [][]byte) 
 		if i > 0 {
 			list = append(list, ',')
 		}
-		list = appendValue(append(template.AppendString(list, column.Name), ':'), column.DataTypeOID, values[i])
+		list = appendValue(append(template.AppendString(list, names[i]), ':'), column.DataTypeOID, values[i])
 	}
 	return append(list, '}')
 }
