@@ -19,4 +19,5 @@ That holds for plain tables too, whose defaults may use `now()`. Only the driver
 
 ## Cost
 
-A refusal that follows an acceptance ends its transaction, so it costs a `COMMIT`, and the refused intent is applied twice. Updates of one row with such a history take a transaction each.
+A refusal that follows an acceptance ends its transaction, so it costs a `COMMIT`, and the refused intent is applied twice. A slow intent keeps its turn for the second time, or it might never be judged, so slow refusals can take more than their quarter of the lane.
+Updates of one row with such a history take a transaction each.

@@ -13,15 +13,16 @@ import (
 
 func TestWorkflowsDoNotDisturbEachOther(t *testing.T) {
 	runBothWays(t, map[string]func(*lab){
-		"what a default sets ends with its intent":   expressionSettingsEnd("ALTER TABLE plain ADD note bool DEFAULT enter()"),
-		"what a check sets ends with its intent":     expressionSettingsEnd("ALTER TABLE plain ADD CHECK (enter())"),
-		"what a policy sets ends with its intent":    expressionSettingsEnd(policySchema),
-		"what a policy sets ends with a load":        loadSettingsEnd,
-		"a history keyed by now() refuses nobody":    sharedClock,
-		"nor does a plain table's default":           sharedDefault,
-		"a trigger's cursor ends with its intent":    cursorsEnd,
-		"a stream of slow statements gets a share":   slowStream(func(l *lab, _ int) steps { return steps{l.call("nap", `{"seconds":0.2}`)} }),
-		"so does a stream of rows with a slow check": slowStream(func(l *lab, i int) steps { return steps{l.put(fmt.Sprint("slow/", i), `{"n":1}`)} }),
+		"what a default sets ends with its intent":           expressionSettingsEnd("ALTER TABLE plain ADD note bool DEFAULT enter()"),
+		"what a check sets ends with its intent":             expressionSettingsEnd("ALTER TABLE plain ADD CHECK (enter())"),
+		"what a policy sets ends with its intent":            expressionSettingsEnd(policySchema),
+		"what a policy sets ends with a load":                loadSettingsEnd,
+		"a history keyed by now() refuses nobody":            sharedClock,
+		"nor does a plain table's default":                   sharedDefault,
+		"a slow intent that is applied again keeps its turn": slowAndAppliedAgain,
+		"a trigger's cursor ends with its intent":            cursorsEnd,
+		"a stream of slow statements gets a share":           slowStream(func(l *lab, _ int) steps { return steps{l.call("nap", `{"seconds":0.2}`)} }),
+		"so does a stream of rows with a slow check":         slowStream(func(l *lab, i int) steps { return steps{l.put(fmt.Sprint("slow/", i), `{"n":1}`)} }),
 	})
 }
 
@@ -106,6 +107,17 @@ func sharedClock(l *lab) {
 func sharedDefault(l *lab) {
 	l.start("CREATE TABLE ticks (k text PRIMARY KEY, n int, at timestamptz UNIQUE DEFAULT now())", collection("ticks", "n"))
 	l.decide("accepted accepted", steps{l.put("ticks/a", `{}`)}, steps{l.put("ticks/b", `{}`)})
+}
+
+// Each of the slow intents is applied twice. If it had to wait for its share in between, it would start afresh for ever.
+func slowAndAppliedAgain(l *lab) {
+	l.start(stockSchema+napSchema, stockConfig, napConfig, statement("truncate", "bufferable", "TRUNCATE stock", ""))
+	l.expectRationing()
+	nap := l.call("nap", `{"seconds":0.4}`)
+	l.await(func() bool {
+		return kinds(l.finish(l.batch(steps{l.add("stock/a", 0)}, steps{nap, l.add("stock/a", 100)}))) == "accepted refused"
+	})
+	l.eventually(l.get("stock/c"), nap, l.call("truncate", "{}"))
 }
 
 func cursorsEnd(l *lab) {

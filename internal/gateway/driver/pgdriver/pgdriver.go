@@ -49,6 +49,7 @@ type Driver struct {
 	planDoubts atomic.Uint64 // counts the errors that an aged plan may have caused (plans.go)
 
 	idleSession atomic.Pointer[laneSession]
+	putOff      atomic.Uint64 // the ID of the last intent that errNotFirst left to the next transaction
 	suspects    suspects
 	locks       locks
 	long        longAttempts

@@ -54,6 +54,7 @@ type attempt struct {
 	failedBefore   bool          // with a transient error
 	replanned      bool          // after an error that an aged plan may have caused
 	long           bool          // it has been given a long attempt (budget.go)
+	keepsTurn      bool          // the driver has interrupted it, so it does not wait for the slow intents' share again
 	userSteps      int           // how many of its steps run the user's code
 	userWrites     bool          // some of those are not reads
 	readsTwice     bool          // see stepper.readCommitted
@@ -156,7 +157,7 @@ func (t *transaction) admit(ctx context.Context, intents []driver.Intent) (attem
 	}
 	subtransactions, notified := 0, false
 	for _, intent := range intents {
-		a := &attempt{Intent: intent}
+		a := &attempt{Intent: intent, keepsTurn: len(attempts) == 0 && intent.ID == t.driver.putOff.Load()}
 		if intent.Revoked {
 			a.foregone = &wire.Verdict{Kind: wire.Verdict_REVOKED}
 			attempts = append(attempts, a)
@@ -190,7 +191,7 @@ func (t *transaction) admit(ctx context.Context, intents []driver.Intent) (attem
 // It returns a verdict if that intent must go on waiting.
 func (t *transaction) admitSlow(a *attempt) *wire.Verdict {
 	waiting, due := t.driver.long.isWaiting(a.Steps)
-	if waiting && !due {
+	if waiting && !due && !a.keepsTurn {
 		return busyWithSlowIntents()
 	}
 	a.long = waiting
@@ -231,6 +232,7 @@ func (t *transaction) decide(ctx context.Context, attempts []*attempt) error {
 		}
 		err := t.advance(ctx, attempts[len(t.verdicts):])
 		if errors.Is(err, errNotFirst) {
+			t.driver.putOff.Store(attempts[len(t.verdicts)].ID)
 			return nil
 		} else if err != nil {
 			return err
@@ -281,7 +283,7 @@ func (t *transaction) advance(ctx context.Context, attempts []*attempt) error {
 			a.foregone = t.driver.locks.verdict(a.Steps)
 		}
 		slow, due := t.driver.long.isSlow(a.Steps)
-		if a.foregone == nil && slow && !due && !a.long {
+		if a.foregone == nil && !a.keepsTurn && slow && !due && !a.long {
 			a.foregone = busyWithSlowIntents()
 		}
 		if a.foregone == nil && a.plan == nil {
@@ -337,7 +339,7 @@ func (t *transaction) advance(ctx context.Context, attempts []*attempt) error {
 }
 
 func (t *transaction) advanceStepwise(ctx context.Context, a *attempt, later []*attempt) error {
-	if a.long && !t.driver.long.request(a.Steps) {
+	if a.long && !a.keepsTurn && !t.driver.long.request(a.Steps) {
 		t.conclude(a, busyWithSlowIntents())
 		return nil
 	}
@@ -369,6 +371,7 @@ func (t *transaction) fail(a *attempt, step int, err error) error {
 		t.rollBack()
 		return err
 	case errors.Is(err, errLockFirst):
+		a.keepsTurn = true
 	case cause == causeServer:
 		// The trouble may be with a file or a tablespace that only this intent uses. If it is everybody's, the verdict cannot be stored.
 		t.conclude(a, t.driver.verdictFor(wire.Verdict_BUSY, step, err))
