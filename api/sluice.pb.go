@@ -5086,6 +5086,7 @@ type GetStatusRequest struct {
 	// Also list the replicas and gateways. If no leader answers in 3 s, or in three
 	// quarters of the call's deadline, the status has the replicas and nothing else.
 	Members       bool `protobuf:"varint,1,opt,name=members,proto3" json:"members,omitempty"`
+	MayBeOwed     bool `protobuf:"varint,910,opt,name=may_be_owed,json=mayBeOwed,proto3" json:"may_be_owed,omitempty"` // with members, also count ServiceStatus.may_be_owed, which takes a look at every open attempt
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5123,6 +5124,13 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 func (x *GetStatusRequest) GetMembers() bool {
 	if x != nil {
 		return x.Members
+	}
+	return false
+}
+
+func (x *GetStatusRequest) GetMayBeOwed() bool {
+	if x != nil {
+		return x.MayBeOwed
 	}
 	return false
 }
@@ -5774,9 +5782,10 @@ func (x *Gateway) GetLevel() uint32 {
 type ServiceStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Owed          uint64                 `protobuf:"varint,2,opt,name=owed,proto3" json:"owed,omitempty"`                         // effects and compensations in the outbox
-	InFlight      uint64                 `protobuf:"varint,3,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"` // requests that relays are working on
-	Postponed     uint64                 `protobuf:"varint,90,opt,name=postponed,proto3" json:"postponed,omitempty"`              // those of owed that have failed, and wait for their next send
+	Owed          uint64                 `protobuf:"varint,2,opt,name=owed,proto3" json:"owed,omitempty"`                                // effects and compensations in the outbox
+	InFlight      uint64                 `protobuf:"varint,3,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`        // requests that relays are working on
+	Postponed     uint64                 `protobuf:"varint,90,opt,name=postponed,proto3" json:"postponed,omitempty"`                     // those of owed that have failed, and wait for their next send
+	MayBeOwed     uint64                 `protobuf:"varint,910,opt,name=may_be_owed,json=mayBeOwed,proto3" json:"may_be_owed,omitempty"` // the reversible calls of open attempts, and the held calls of those that have asked to commit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5835,6 +5844,13 @@ func (x *ServiceStatus) GetInFlight() uint64 {
 func (x *ServiceStatus) GetPostponed() uint64 {
 	if x != nil {
 		return x.Postponed
+	}
+	return 0
+}
+
+func (x *ServiceStatus) GetMayBeOwed() uint64 {
+	if x != nil {
+		return x.MayBeOwed
 	}
 	return 0
 }
@@ -9138,9 +9154,10 @@ const file_api_sluice_proto_rawDesc = "" +
 	"schemaJson\x12\x14\n" +
 	"\x05blind\x18\x05 \x01(\bR\x05blind\x12\x12\n" +
 	"\x04held\x18\x06 \x01(\bR\x04held\x12%\n" +
-	"\x0eneeds_approval\x18\a \x01(\bR\rneedsApproval\",\n" +
+	"\x0eneeds_approval\x18\a \x01(\bR\rneedsApproval\"M\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
-	"\amembers\x18\x01 \x01(\bR\amembers\"\x93\x06\n" +
+	"\amembers\x18\x01 \x01(\bR\amembers\x12\x1f\n" +
+	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\x93\x06\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x04R\x06leader\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
@@ -9201,12 +9218,13 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fconnected_ms\x18\x02 \x01(\x03R\vconnectedMs\x12\x15\n" +
-	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"r\n" +
+	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"\x93\x01\n" +
 	"\rServiceStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04owed\x18\x02 \x01(\x04R\x04owed\x12\x1b\n" +
 	"\tin_flight\x18\x03 \x01(\x04R\binFlight\x12\x1c\n" +
-	"\tpostponed\x18Z \x01(\x04R\tpostponed\"G\n" +
+	"\tpostponed\x18Z \x01(\x04R\tpostponed\x12\x1f\n" +
+	"\vmay_be_owed\x18\x8e\a \x01(\x04R\tmayBeOwed\"G\n" +
 	"\x12GetActivityRequest\x12\x1b\n" +
 	"\twindow_ms\x18\x01 \x01(\rR\bwindowMs\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xd7\x01\n" +

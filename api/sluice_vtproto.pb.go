@@ -4039,6 +4039,18 @@ func (m *GetStatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayBeOwed {
+		i--
+		if m.MayBeOwed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Members {
 		i--
 		if m.Members {
@@ -4657,6 +4669,13 @@ func (m *ServiceStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayBeOwed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MayBeOwed))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Postponed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Postponed))
@@ -9005,6 +9024,9 @@ func (m *GetStatusRequest) SizeVT() (n int) {
 	if m.Members {
 		n += 2
 	}
+	if m.MayBeOwed {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9270,6 +9292,9 @@ func (m *ServiceStatus) SizeVT() (n int) {
 	}
 	if m.Postponed != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Postponed))
+	}
+	if m.MayBeOwed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MayBeOwed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20192,6 +20217,26 @@ func (m *GetStatusRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Members = bool(v != 0)
+		case 910:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeOwed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeOwed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21755,6 +21800,25 @@ func (m *ServiceStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Postponed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 910:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeOwed", wireType)
+			}
+			m.MayBeOwed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MayBeOwed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

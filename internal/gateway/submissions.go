@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -77,9 +76,6 @@ func (t *Attempt) takeSubmissions(requests []*api.SubmitRequest) *api.Error {
 	return nil
 }
 
-// derivedID matches the ids that the SDKs give to children. Such an id has a digest of its input, so no other can have used it.
-var derivedID = regexp.MustCompile(`/[0-9a-f]{32}$`)
-
 // checkSubmissionIDs asks the homes whether an id that the run submits has been used with other input. The orderer
 // checks that too, but remembers an added home's outcomes only briefly.
 func (t *Attempt) checkSubmissionIDs(ctx context.Context, r *api.CommitRequest) error {
@@ -87,8 +83,8 @@ func (t *Attempt) checkSubmissionIDs(ctx context.Context, r *api.CommitRequest) 
 		return nil
 	}
 	for _, submit := range t.submissions {
-		if derivedID.MatchString(submit.Request.Workflow) {
-			continue // so the commit need not wait for that id's home
+		if submissions.IsChildID(submit.Request.Workflow) {
+			continue // so the commit need not wait for that id's home: see checkBeforeRelease
 		}
 		peek := &wire.Query{Body: &wire.Query_Peek{Peek: &wire.Attempt{Workflow: submit.Request.Workflow, Digest: submit.Digest}}}
 		var reply *wire.Reply
@@ -193,9 +189,39 @@ func (g *Gateway) Steer(ctx context.Context, r *api.SteerRequest) (*api.Submissi
 func (g *Gateway) dropIfEnded(ctx context.Context, workflow string) error {
 	last, err := g.Outcome(ctx, &api.GetOutcomeRequest{Workflow: workflow})
 	if err == nil && outcome.Final(last) {
-		_, err = g.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_EndedBefore{EndedBefore: workflow}})
+		err = g.drop(ctx, workflow)
 	}
 	return err
+}
+
+func (g *Gateway) drop(ctx context.Context, workflow string) error {
+	_, err := g.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_EndedBefore{EndedBefore: workflow}})
+	return err
+}
+
+// checkBeforeRelease is dropIfEnded for a worker's release, with two differences. It does not wait for a home that is down,
+// whose ids would otherwise keep every worker's slots. And a child is not dropped, since its parent has committed a second time
+// and is owed a second run. The child is tried again until the outcome of the first has expired.
+func (g *Gateway) checkBeforeRelease(ctx context.Context, r *api.Release) error {
+	if err := checkName("workflow", r.Workflow); err != nil {
+		return err
+	}
+	reply, err := g.Confirm(ctx, &wire.Query{UnlessHomeIsDown: true, Body: &wire.Query_Outcome{Outcome: &api.GetOutcomeRequest{Workflow: r.Workflow}}})
+	switch {
+	case reply.GetError().GetCode() == api.Error_OVERLOADED:
+		if r.Kind == api.Release_FAIL { // which might give the id a second outcome
+			r.Kind, r.Reason = api.Release_RETRY, reply.Error.Message
+		}
+	case reply.GetError() != nil:
+		return reply.Error
+	case err != nil || !outcome.Final(reply.Outcome):
+		return err
+	case submissions.IsChildID(r.Workflow) && g.atLevel(3):
+		r.Kind, r.Reason = api.Release_RETRY, "its parent's id has committed before, and it runs once the outcome of that commit's child has expired"
+	default:
+		return g.drop(ctx, r.Workflow)
+	}
+	return nil
 }
 
 // Take offers workflows by name, and waits for some that are due. The names and the ids start with owner.
@@ -240,7 +266,7 @@ func (g *Gateway) Release(ctx context.Context, r *api.Release, t *Attempt) error
 			return err
 		}
 	}
-	if err := g.dropIfEnded(ctx, r.Workflow); err != nil {
+	if err := g.checkBeforeRelease(ctx, r); err != nil {
 		return err
 	}
 	command := &wire.Command{Body: &wire.Command_Release{Release: r}}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"sluice/api"
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/replica"
 	"sluice/internal/transport/auth"
 )
@@ -67,7 +68,7 @@ func TestOneTokensOpenAttemptsCannotKeepAllOfAGatewaysMemory(t *testing.T) {
 			t.Errorf("an attempt ended with %v", reason)
 		}
 	}
-	if kept := 2 * len(open) * calls * argumentBytes; kept > memory/4 || kept < memory/5 {
+	if kept := 2 * len(open) * calls * argumentBytes; kept > memory/2 || kept < memory/5*2 {
 		t.Errorf("%d attempts are open, which keep %d bytes", len(open), kept)
 	}
 	if err := begin(hog, "more"); err == nil || !strings.Contains(err.Error(), "keep") {
@@ -79,6 +80,47 @@ func TestOneTokensOpenAttemptsCannotKeepAllOfAGatewaysMemory(t *testing.T) {
 		must(t, err)
 	}
 	must(t, begin(hog, "more"))
+}
+
+// abortedForMemory has attempts begin while they are small, grow to a part of their gateway's memory, and counts those that abort.
+func abortedForMemory(t *testing.T, percent int) (aborted int) {
+	const attempts, calls, argumentBytes = 20, 8, 8_000
+	c := prepare(t, "idle = '10m'")
+	c.config.MemoryBytes = int64(2 * attempts * calls * argumentBytes * 100 / percent)
+	worker := c.startWithWorkers(t, "billing")[0]
+	for i := range attempts {
+		_, err := worker.Begin(t.Context(), &api.BeginRequest{Workflow: fmt.Sprint(i), Attempt: 1})
+		must(t, err)
+	}
+	var made []*api.MadeCall
+	for i := range uint32(calls) {
+		made = append(made, &api.MadeCall{Index: i, Tool: "none", ArgumentsJson: strings.Repeat("x", argumentBytes)})
+	}
+	for i := range attempts {
+		response, err := worker.Call(t.Context(), &api.CallRequest{
+			Workflow: fmt.Sprint(i), Attempt: 1, Run: 1, Index: calls, Made: made, Tool: "get", ArgumentsJson: `{"key":"a"}`,
+		})
+		if must(t, err); response.Outcome != nil {
+			aborted++
+		}
+	}
+	return aborted
+}
+
+func TestAttemptsThatHaveBegunMayGrowBeyondTheirTokensShare(t *testing.T) {
+	t.Parallel()
+	if aborted := abortedForMemory(t, 40); aborted > 0 {
+		t.Errorf("%d attempts were aborted", aborted)
+	}
+}
+
+func TestNoAttemptThatHasBegunIsAbortedForWantOfMemory(t *testing.T) {
+	if knownbug.Open(t, "memory-share-aborts-begun-attempts") {
+		return
+	}
+	if aborted := abortedForMemory(t, 90); aborted > 0 {
+		t.Errorf("%d attempts were aborted", aborted)
+	}
 }
 
 func TestOneTokenCannotTakeAllTheRoomForApprovals(t *testing.T) {

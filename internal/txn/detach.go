@@ -139,19 +139,26 @@ func (m *Machine) pause(row *submissions.Row, t *attempts.Attempt, question *api
 	}
 }
 
-// askedInVain counts the last answer as wasted if its run has made refused calls again, and has then paused with no more
-// calls and questions than the run before. If that keeps happening, it parks the submission and reports true.
+// askedInVain counts the last answer as wasted if its run has paused with no more calls and questions than the run before.
+// If that keeps happening, it parks the submission and reports true.
 // t is as in pause, and number is the question's place in its run, or 0 from a worker that does not say.
 func (m *Machine) askedInVain(row *submissions.Row, t *attempts.Attempt, number uint32) bool {
-	if m.log.Level() < 3 || t == nil || t.Seal() != nil || number == 0 {
+	if m.log.Level() < 3 || t != nil && t.Seal() != nil || number == 0 {
 		return false
 	}
-	reason := m.submissions.CountPause(row, number+uint32(len(t.PendingCalls)), len(t.RefusedBefore) > 0)
-	if reason != "" {
-		m.abort(t, api.Errorf(api.Error_REQUESTED, "%s", reason))
-		m.submissions.Park(row, reason)
+	progress := number
+	if t != nil {
+		progress += uint32(len(t.PendingCalls))
 	}
-	return reason != ""
+	reason := m.submissions.CountPause(row, progress)
+	if reason == "" {
+		return false
+	}
+	if t != nil {
+		m.abort(t, api.Errorf(api.Error_REQUESTED, "%s", reason))
+	}
+	m.submissions.Park(row, reason)
+	return true
 }
 
 // detachWithoutSeal leaves an attempt with no worker, no claim and no command. Its pending calls stand

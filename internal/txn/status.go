@@ -22,6 +22,9 @@ func (m *Machine) show(q *wire.Query) *wire.Reply {
 	switch body := q.GetBody().(type) {
 	case *wire.Query_Status:
 		r.Status, r.Placement = m.status(), m.dispatch.Placement()
+		if body.Status.GetMayBeOwed() {
+			m.countMayBeOwed(r.Status)
+		}
 	case *wire.Query_WaitedFor:
 		r.WaitedFor = cluster.Cut(m.waitedFor(cluster.PageSize(body.WaitedFor.Limit)))
 	case *wire.Query_Leases:
@@ -79,6 +82,27 @@ func (m *Machine) status() *api.Status {
 		s.HeldEffects += uint64(len(w.Command.GetSeal().GetHeld()))
 	}
 	return s
+}
+
+// countMayBeOwed counts the calls for which a service is owed something if an open attempt aborts, or commits with no worker.
+func (m *Machine) countMayBeOwed(s *api.Status) {
+	counts := map[string]uint64{}
+	for t := range m.attempts.All() {
+		for _, call := range t.PendingCalls {
+			counts[call.Service]++
+		}
+		for _, held := range t.Seal().GetHeld() {
+			counts[held.Service]++
+		}
+	}
+	for _, service := range s.Services {
+		service.MayBeOwed = counts[service.Name]
+		delete(counts, service.Name)
+	}
+	for name, count := range counts {
+		s.Services = append(s.Services, &api.ServiceStatus{Name: name, MayBeOwed: count})
+	}
+	slices.SortFunc(s.Services, func(a, b *api.ServiceStatus) int { return cmp.Compare(a.Name, b.Name) })
 }
 
 func (m *Machine) listWorkflows(r *api.ListWorkflowsRequest) *api.ListWorkflowsResponse {

@@ -92,6 +92,11 @@ func (m *Machine) unsubmittable(seal *wire.Seal) *api.Error {
 		if ended.GetError().GetCode() == api.Error_ID_REUSED {
 			return ended.Error
 		}
+		// Or it would take an earlier commit's child for its own.
+		if id := submit.Request.Workflow; submissions.IsChildID(id) && (m.submissions.Get(id) != nil || outcome.Final(ended.GetOutcome())) {
+			return api.Errorf(api.Error_ID_REUSED, "this workflow id has committed before and has been forgotten, "+
+				"but its child %q has not: use a new id", id)
+		}
 	}
 	return nil
 }

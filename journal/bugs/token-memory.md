@@ -13,7 +13,7 @@ The bounds were counts, and none followed from the memory that the gateway has.
 
 A gateway takes its memory from `GOMEMLIMIT`, its container's limit or the machine, whichever is least. A token's requests in flight may take at most an eighth of that, and its open attempts may keep a quarter.
 At three quarters of the latter its new workflows are `OVERLOADED`. Beyond all of it, an attempt that grows aborts with `OVERLOADED`, which is retried. A small attempt is never aborted, nor is one that is alone in keeping much.
-A gateway with enough memory refuses nothing that it took before.
+That abort has since been put off: see [memory-share-aborts-begun-attempts](memory-share-aborts-begun-attempts.md).
 
 ## Tests
 

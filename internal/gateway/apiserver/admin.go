@@ -24,7 +24,7 @@ type admin struct {
 
 func (a admin) GetStatus(ctx context.Context, r *api.GetStatusRequest) (*api.Status, error) {
 	if r.Members {
-		return a.statusWithMembers(ctx), nil
+		return a.statusWithMembers(ctx, r), nil
 	}
 	reply, err := a.gateway.LeaderClient.Ask(ctx, &wire.Query{Body: &wire.Query_Status{Status: r}})
 	return typed(reply.GetStatus(), err)

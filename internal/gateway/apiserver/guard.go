@@ -21,16 +21,17 @@ import (
 // caller is a token, and what it has open on this gateway.
 type caller struct {
 	*auth.Caller
-	life     context.Context        // ends with the gateway, or when the token is removed or narrowed
-	permits  func(tool string) bool // Caller.Permits, bound once
-	unary    *session               // its attempts that belong to no stream
-	attempts atomic.Int64
-	refused  waitingList // at its bound on attempts
-	streams  atomic.Int64
-	inFlight atomic.Int64 // bytes: see charge
-	kept     atomic.Int64 // bytes: see kept
-	memory   int64        // Config.MemoryBytes
-	decoding sync.Mutex   // see plainJSONBytes
+	life      context.Context        // ends with the gateway, or when the token is removed or narrowed
+	permits   func(tool string) bool // Caller.Permits, bound once
+	unary     *session               // its attempts that belong to no stream
+	attempts  atomic.Int64
+	refused   waitingList // at its bound on attempts
+	streams   atomic.Int64
+	inFlight  atomic.Int64  // bytes: see charge
+	kept      atomic.Int64  // bytes: see kept
+	keptByAll *atomic.Int64 // the same for all tokens
+	memory    int64         // Config.MemoryBytes
+	decoding  sync.Mutex    // see plainJSONBytes
 }
 
 type callerKey struct{}
@@ -46,7 +47,7 @@ func (s *server) callerWith(token *auth.Caller) *caller {
 		return known.(*caller)
 	}
 	life, end := context.WithCancel(s.life)
-	c := &caller{Caller: token, life: life, permits: token.Permits, memory: s.MemoryBytes}
+	c := &caller{Caller: token, life: life, permits: token.Permits, memory: s.MemoryBytes, keptByAll: &s.kept}
 	c.unary = s.newSession(life, c)
 	if known, raced := s.callers.LoadOrStore(token, c); raced {
 		end()

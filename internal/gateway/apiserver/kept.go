@@ -10,7 +10,8 @@ import (
 // bounds only the number of attempts. So a token's attempts may together keep a quarter of the gateway's memory:
 //
 //   - From three quarters of that, its new workflows are refused, which leaves room for those that have begun.
-//   - Beyond all of it, an attempt that grows is aborted, unless it is small or is the only one that keeps much.
+//   - Beyond all of it, those go on for as long as the gateway can bear it. Once all tokens together keep half of its memory, and
+//     the collector needs the rest, one that grows is aborted, unless it is small or is the only one that keeps much.
 
 // keptPerCall is what a call takes besides its texts.
 const keptPerCall = 512
@@ -40,6 +41,14 @@ func (c *caller) hasRoomToKeepMore() bool {
 	return c.keptLimit() == 0 || c.kept.Load() < c.keptLimit()/4*3
 }
 
+// keep returns what the token's attempts keep now.
+func (c *caller) keep(bytes int64) int64 {
+	if bytes != 0 { // without tokens, nothing is counted
+		c.keptByAll.Add(bytes)
+	}
+	return c.kept.Add(bytes)
+}
+
 // sizeOfCall counts arguments twice, since a call has them as they were asked and in their compact form.
 func sizeOfCall(arguments string) int { return keptPerCall + 2*len(arguments) }
 
@@ -62,8 +71,10 @@ func (k *kept) add(c *caller, bytes int) (fits bool) {
 		return !k.shed
 	}
 	k.run += int64(bytes)
-	all, own := c.kept.Add(int64(bytes)), k.run+k.before
-	if k.shed = all-own > limit/2 && all > limit && own > limit/2/int64(c.Latest().MaxOpen); k.shed {
+	all, own := c.keep(int64(bytes)), k.run+k.before
+	tooMuch := all > limit && c.keptByAll.Load() > c.memory/2
+	k.shed = tooMuch && all-own > limit/2 && own > limit/2/int64(c.Latest().MaxOpen)
+	if k.shed {
 		k.releaseLocked(c) // or all the others would be aborted too, before this one has gone
 	}
 	return !k.shed
@@ -73,7 +84,7 @@ func (k *kept) add(c *caller, bytes int) (fits bool) {
 func (k *kept) nextRun(c *caller) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	c.kept.Add(-k.before)
+	c.keep(-k.before)
 	k.run, k.before = 0, k.run
 }
 
@@ -84,7 +95,7 @@ func (k *kept) release(c *caller) {
 }
 
 func (k *kept) releaseLocked(c *caller) {
-	c.kept.Add(-k.run - k.before)
+	c.keep(-k.run - k.before)
 	k.run, k.before, k.ended = 0, 0, true
 }
 

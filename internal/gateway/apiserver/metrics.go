@@ -33,7 +33,7 @@ type clusterMetrics struct{ admin }
 func (clusterMetrics) Describe(chan<- *prometheus.Desc) {}
 
 func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
-	s := c.statusWithMembers(context.Background())
+	s := c.statusWithMembers(context.Background(), &api.GetStatusRequest{Members: true})
 	m := samples{out: out}
 	m.gauge("leader", "The leader's id, or 0 if this gateway reaches none.", s.Leader)
 	var leaders uint64

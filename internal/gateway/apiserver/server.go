@@ -51,6 +51,7 @@ type server struct {
 	Config
 	Watch
 	gateway          *gateway.Gateway
+	kept             atomic.Int64 // bytes, of all tokens: see kept
 	life             context.Context
 	heartbeatBatcher *heartbeatBatcher
 	admitter         *admitter

@@ -10,7 +10,7 @@ import (
 )
 
 func (a admin) Upgrade(ctx context.Context, _ *api.UpgradeRequest) (*api.UpgradeResponse, error) {
-	status := a.statusWithMembers(ctx)
+	status := a.statusWithMembers(ctx, &api.GetStatusRequest{Members: true})
 	if status.Level == 0 {
 		return nil, api.Errorf(api.Error_UNAVAILABLE, "this gateway reaches no leader")
 	}

@@ -31,7 +31,7 @@ type Watch struct {
 }
 
 // statusWithMembers answers without a leader too, which is when the replicas' own words matter most.
-func (a admin) statusWithMembers(ctx context.Context) *api.Status {
+func (a admin) statusWithMembers(ctx context.Context, r *api.GetStatusRequest) *api.Status {
 	maxWait := leaderTimeout
 	if deadline, ok := ctx.Deadline(); ok {
 		maxWait = time.Until(deadline) * 3 / 4
@@ -43,7 +43,7 @@ func (a admin) statusWithMembers(ctx context.Context) *api.Status {
 	asking.Go(func() { replicas = a.Replicas(ctx) })
 	var homes []*api.Home
 	asking.Go(func() { homes = a.Homes.Describe(ctx) })
-	reply, _ := a.gateway.LeaderClient.Ask(ctx, &wire.Query{Body: &wire.Query_Status{Status: &api.GetStatusRequest{Members: true}}})
+	reply, _ := a.gateway.LeaderClient.Ask(ctx, &wire.Query{Body: &wire.Query_Status{Status: r}})
 	status := cmp.Or(reply.GetStatus(), &api.Status{})
 	asking.Wait()
 	status.Replicas, status.Homes = replicas, homes

@@ -37,6 +37,7 @@ type home struct {
 	left        bool      // the home has logged that this gateway is leaving, and
 	jobsLeft    uint32    // said then that it has so many jobs
 	probe       probe
+	lookups     map[*context.CancelCauseFunc]bool // those that end if it is found to be down
 
 	offers atomic.Pointer[wire.Offers] // for the next renewal
 }
@@ -80,6 +81,7 @@ func (r *Router) learn(reply *wire.Reply) {
 		}
 		next.homes = append(next.homes, &home{
 			number: described.Number, group: described.Group, client: r.config.Connect(described),
+			lookups: map[*context.CancelCauseFunc]bool{},
 		})
 	}
 	r.view.Store(next)

@@ -22,10 +22,8 @@ func (r *Router) doForAttempt(ctx context.Context, c *wire.Command) (*wire.Reply
 	// Any other command may be for an attempt that is open. That needs no Lookup, and so waits for no home.
 	opens := c.Lookup == nil && (c.GetBegin() != nil || c.GetSubmit() != nil) && c.Attempt.Incarnation == 0
 	if opens && r.Placement().GetInUse() > 0 {
-		if refusal := r.refuseNew(c.Attempt); refusal != nil {
-			return refusal, nil
-		}
-		if ended, err := r.renew(ctx, c.Attempt, &c.Lookup); ended != nil || err != nil {
+		renew := func(ctx context.Context) (*wire.Reply, error) { return r.renew(ctx, c.Attempt, &c.Lookup) }
+		if ended, err := r.unlessHomeIsDown(ctx, c.Attempt.Workflow, renew); ended != nil || err != nil {
 			return ended, err
 		}
 	}
@@ -148,15 +146,61 @@ func merge(q *wire.Query, reply, answer *wire.Reply) {
 	reply.Outcome, reply.Error = counts.Outcome, counts.Error
 }
 
-// refuseNew turns a new attempt away while one of its homes is down. If all such attempts
-// waited, they would fill the gateway's max_open, and the other homes' ids could not begin either.
-func (r *Router) refuseNew(id *wire.Attempt) *wire.Reply {
+// unlessHomeIsDown turns a lookup away if one of its id's homes is down, or is found to be down while it waits. If all such lookups
+// waited, they would fill the gateway's max_open and the workers' slots, and the other homes' ids could not begin either.
+func (r *Router) unlessHomeIsDown(
+	ctx context.Context, workflow string, lookUp func(context.Context) (*wire.Reply, error),
+) (*wire.Reply, error) {
 	view := r.view.Load()
-	for _, number := range view.placement.HomesOf(id.Workflow) {
-		if view.homes[number-1].isDown(r.config.Clock.Now()) {
-			return &wire.Reply{Error: api.Errorf(api.Error_OVERLOADED,
-				"home %d, which knows whether workflow %q has run before, does not answer", number, id.Workflow)}
-		}
+	if view.placement.GetInUse() == 0 {
+		return lookUp(ctx)
 	}
-	return nil
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	for _, number := range view.placement.HomesOf(workflow) {
+		h := view.homes[number-1]
+		h.watch(&cancel, r.config.Clock.Now())
+		defer h.unwatch(&cancel)
+	}
+	var reply *wire.Reply
+	err := ctx.Err()
+	if err == nil {
+		reply, err = lookUp(ctx)
+	}
+	if down, isDown := context.Cause(ctx).(homeIsDown); isDown && err != nil {
+		return &wire.Reply{Error: api.Errorf(api.Error_OVERLOADED,
+			"home %d, which knows whether workflow %q has run before, does not answer", down, workflow)}, nil
+	}
+	return reply, err
+}
+
+// homeIsDown is that home's number.
+type homeIsDown uint32
+
+func (homeIsDown) Error() string { return "a home is down" }
+
+// watch has a lookup cancelled once the home is down, which may be at once.
+func (h *home) watch(cancel *context.CancelCauseFunc, now time.Time) {
+	h.mu.Lock()
+	h.lookups[cancel] = true
+	h.mu.Unlock()
+	h.cancelLookupsIfDown(now)
+}
+
+func (h *home) unwatch(cancel *context.CancelCauseFunc) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.lookups, cancel)
+}
+
+func (h *home) cancelLookupsIfDown(now time.Time) {
+	if !h.isDown(now) {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for cancel := range h.lookups {
+		(*cancel)(homeIsDown(h.number))
+	}
+	clear(h.lookups)
 }

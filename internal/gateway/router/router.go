@@ -63,6 +63,10 @@ func (r *Router) Do(ctx context.Context, c *wire.Command) (*wire.Reply, error) {
 		return r.doForAttempt(ctx, c)
 	case c.GetLeave() != nil:
 		return r.leave(ctx, c)
+	case q.GetUnlessHomeIsDown():
+		return r.unlessHomeIsDown(ctx, q.GetOutcome().GetWorkflow(), func(ctx context.Context) (*wire.Reply, error) {
+			return r.lookUp(ctx, q, func() (*wire.Reply, error) { return r.config.Orderer.Do(ctx, c) })
+		})
 	case q.GetPeek() != nil || q.GetOutcome() != nil:
 		return r.lookUp(ctx, q, func() (*wire.Reply, error) { return r.config.Orderer.Do(ctx, c) })
 	case c.GetConfigure() != nil:
@@ -106,10 +110,9 @@ func (r *Router) Ask(ctx context.Context, q *wire.Query) (*wire.Reply, error) {
 	ask := func() (*wire.Reply, error) { return r.config.Orderer.Ask(ctx, q) }
 	switch {
 	case q.GetPeek() != nil && q.Lookup == nil:
-		if refusal := r.refuseNew(q.GetPeek()); refusal != nil {
-			return refusal, nil
-		}
-		return r.lookUp(ctx, q, ask)
+		return r.unlessHomeIsDown(ctx, q.GetPeek().Workflow, func(ctx context.Context) (*wire.Reply, error) {
+			return r.lookUp(ctx, q, func() (*wire.Reply, error) { return r.config.Orderer.Ask(ctx, q) })
+		})
 	case q.UnlessDecided != nil:
 		return r.renewing(ctx, q.UnlessDecided, &q.Lookup, ask)
 	}
@@ -131,6 +134,7 @@ func (r *Router) Start(ctx context.Context, c *wire.Command, done func(*wire.Rep
 	for _, h := range r.view.Load().homes {
 		h.noteOffers(c.GetHeartbeatBatch().GetOffers())
 		r.renewLease(h)
+		h.cancelLookupsIfDown(r.config.Clock.Now())
 	}
 	return wait
 }

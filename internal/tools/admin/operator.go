@@ -48,7 +48,7 @@ func (o *Operator) show(m proto.Message, describe func(*page)) error {
 // Status shows the cluster's counters, its members and each service's backlog. With
 // no leader it shows the replicas, and fails.
 func (o *Operator) Status(ctx context.Context) error {
-	s, err := o.admin.GetStatus(ctx, &api.GetStatusRequest{Members: true})
+	s, err := o.admin.GetStatus(ctx, &api.GetStatusRequest{Members: true, MayBeOwed: true})
 	if err != nil {
 		return err
 	}

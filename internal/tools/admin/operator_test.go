@@ -63,8 +63,8 @@ open       0 attempts, 0 of them waiting
 so far     7 committed, 0 aborted, 0 repairs
 effects    0 held, 1 parked
 
-SERVICE  OWED  IN FLIGHT
-email    12    3
+SERVICE  OWED  IN FLIGHT  MAY BE OWED
+email    12    3          0
 [] <nil>`},
 		{"status names the members", map[string]string{"GetStatus": `leader:1 replicas{id:1 address:"a:1" state:LEADER term:2 applied:9} connected{name:"b b:2" connected_ms:61200}`},
 			false, func(o op) error { return o.Status(ctx) }, `

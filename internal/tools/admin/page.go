@@ -67,10 +67,10 @@ func (p *page) status(s *api.Status) {
 	}
 	if len(s.Services) > 0 {
 		p.row()
-		p.row("SERVICE", "OWED", "IN FLIGHT")
+		p.row("SERVICE", "OWED", "IN FLIGHT", "MAY BE OWED")
 	}
 	for _, service := range s.Services {
-		p.row(service.Name, service.Owed, service.InFlight)
+		p.row(service.Name, service.Owed, service.InFlight, service.MayBeOwed)
 	}
 }
 

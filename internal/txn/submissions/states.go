@@ -117,24 +117,24 @@ func (s *Table) Outrun(row *Row, reason string) {
 // maxWastedAnswers is how often a person is asked in vain before the submission is parked.
 const maxWastedAnswers = 8
 
-// CountPause takes how far a run has got before its question, and whether it has made refused calls again.
+// CountPause takes how far a run has got before its question.
 // It says why the submission must be parked instead of asking once more, or returns "".
 //
-// Only progress clears the count. A workflow may go round several questions, and make its refused call after only some of them.
-func (s *Table) CountPause(row *Row, progress uint32, refusedBefore bool) string {
+// Only progress clears the count. A workflow may go round several questions.
+func (s *Table) CountPause(row *Row, progress uint32) string {
 	s.rows.Edit(row.Workflow)
 	switch {
 	case progress > row.FurthestProgress:
 		row.FurthestProgress, row.WastedAnswers = progress, 0
-	case refusedBefore && progress <= row.Progress:
+	case progress <= row.Progress:
 		row.WastedAnswers++
 	}
 	if row.Progress = progress; row.WastedAnswers < maxWastedAnswers {
 		return ""
 	}
-	return fmt.Sprintf("its question changed after each of %d answers, when its refused calls were made again. "+
-		"Keep what differs each time out of its questions: request ids, the time, and the id of a call that follows a refused one. "+
-		"Or ask with a read in place of the call that is refused", row.WastedAnswers)
+	return fmt.Sprintf("its question changed after each of %d answers. Keep what differs each time out of its questions: "+
+		"request ids, the time, a busy record, and the id of a reversible call, which is made again if it follows a refused one "+
+		"or another workflow needs its resource. Ask with a read in place of a call that is refused", row.WastedAnswers)
 }
 
 // Park has a submission wait for an operator.

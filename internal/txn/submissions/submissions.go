@@ -2,6 +2,7 @@ package submissions
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -290,3 +291,9 @@ func (s *Table) List(r *api.ListSubmissionsRequest) (list []*api.Submission) {
 }
 
 func byBirth(a, b *Row) int { return cmp.Compare(a.Born, b.Born) }
+
+var childID = regexp.MustCompile(`/[0-9a-f]{32}$`)
+
+// IsChildID matches the ids that the SDKs give to children. Such an id has a digest of its parent's id and of its own input,
+// so only an earlier commit of the same parent id, whose outcome has expired, can have used it.
+func IsChildID(workflow string) bool { return childID.MatchString(workflow) }

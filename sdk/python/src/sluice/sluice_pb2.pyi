@@ -843,10 +843,12 @@ class Tool(_message.Message):
     def __init__(self, name: _Optional[str] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., blind: bool = ..., held: bool = ..., needs_approval: bool = ...) -> None: ...
 
 class GetStatusRequest(_message.Message):
-    __slots__ = ("members",)
+    __slots__ = ("members", "may_be_owed")
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    MAY_BE_OWED_FIELD_NUMBER: _ClassVar[int]
     members: bool
-    def __init__(self, members: bool = ...) -> None: ...
+    may_be_owed: bool
+    def __init__(self, members: bool = ..., may_be_owed: bool = ...) -> None: ...
 
 class Status(_message.Message):
     __slots__ = ("leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "sole_writer_contradicted", "bounds_contradicted", "homes", "level")
@@ -981,16 +983,18 @@ class Gateway(_message.Message):
     def __init__(self, name: _Optional[str] = ..., connected_ms: _Optional[int] = ..., level: _Optional[int] = ...) -> None: ...
 
 class ServiceStatus(_message.Message):
-    __slots__ = ("name", "owed", "in_flight", "postponed")
+    __slots__ = ("name", "owed", "in_flight", "postponed", "may_be_owed")
     NAME_FIELD_NUMBER: _ClassVar[int]
     OWED_FIELD_NUMBER: _ClassVar[int]
     IN_FLIGHT_FIELD_NUMBER: _ClassVar[int]
     POSTPONED_FIELD_NUMBER: _ClassVar[int]
+    MAY_BE_OWED_FIELD_NUMBER: _ClassVar[int]
     name: str
     owed: int
     in_flight: int
     postponed: int
-    def __init__(self, name: _Optional[str] = ..., owed: _Optional[int] = ..., in_flight: _Optional[int] = ..., postponed: _Optional[int] = ...) -> None: ...
+    may_be_owed: int
+    def __init__(self, name: _Optional[str] = ..., owed: _Optional[int] = ..., in_flight: _Optional[int] = ..., postponed: _Optional[int] = ..., may_be_owed: _Optional[int] = ...) -> None: ...
 
 class GetActivityRequest(_message.Message):
     __slots__ = ("window_ms", "limit")

@@ -1,0 +1,23 @@
+# Attempts that had begun were aborted for their token's share of memory
+
+## How it showed
+
+**Open in part.** A tester of recent fixes found it, with real processes. With the Compose file's memory, 600 workflows charged and then read 800 kB each. Thirty aborted as `OVERLOADED`, though the gateway had room, and an overload is promised to refuse only new work. Each was refunded, so nothing was lost.
+
+## Cause
+
+The fix of [token-memory](token-memory.md) aborted an attempt that grew beyond its token's quarter of the memory. Attempts are small when they are admitted.
+
+## Fix
+
+Such an attempt now aborts only once all tokens together keep half of the gateway's memory, so the tester's workflows all commit.
+
+Beyond that the promise is still broken. Attempts that have been admitted and outgrow the memory must abort, wait or end the process. Waiting was not built: an attempt that waits for room can hold what the others need in order to finish.
+
+## Tests
+
+`TestAttemptsThatHaveBegunMayGrowBeyondTheirTokensShare`, and `TestNoAttemptThatHasBegunIsAbortedForWantOfMemory`, which is expected to fail. `TestOneTokensOpenAttemptsCannotKeepAllOfAGatewaysMemory` now expects the bound at a half, and not at a quarter.
+
+## Cost
+
+One token can take half of a gateway's memory, where it could take a quarter.
