@@ -1060,8 +1060,9 @@ type Query struct {
 	// Its asker has something slower to wait for. On a busy connection the query may then leave with the
 	// next command, and its reply with that command's, which spares both ends a write and a wake-up.
 	Patient          bool   `protobuf:"varint,16,opt,name=patient,proto3" json:"patient,omitempty"`
-	VersionOnly      bool   `protobuf:"varint,810,opt,name=version_only,json=versionOnly,proto3" json:"version_only,omitempty"`                // for configuration: Reply.configuration_version will do
-	CommittingBefore uint64 `protobuf:"varint,910,opt,name=committing_before,json=committingBefore,proto3" json:"committing_before,omitempty"` // for configuration: fill in Reply.committing_before for this version
+	VersionOnly      bool   `protobuf:"varint,810,opt,name=version_only,json=versionOnly,proto3" json:"version_only,omitempty"`                    // for configuration: Reply.configuration_version will do
+	UnlessHomeIsDown bool   `protobuf:"varint,911,opt,name=unless_home_is_down,json=unlessHomeIsDown,proto3" json:"unless_home_is_down,omitempty"` // for outcome: the router answers OVERLOADED rather than wait for such a home
+	CommittingBefore uint64 `protobuf:"varint,910,opt,name=committing_before,json=committingBefore,proto3" json:"committing_before,omitempty"`     // for configuration: fill in Reply.committing_before for this version
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Query_Pull
@@ -1150,6 +1151,13 @@ func (x *Query) GetPatient() bool {
 func (x *Query) GetVersionOnly() bool {
 	if x != nil {
 		return x.VersionOnly
+	}
+	return false
+}
+
+func (x *Query) GetUnlessHomeIsDown() bool {
+	if x != nil {
+		return x.UnlessHomeIsDown
 	}
 	return false
 }
@@ -8273,14 +8281,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vraise_level\x18\xbc\x05 \x01(\rH\x00R\n" +
 	"raiseLevel\x12:\n" +
 	"\rpause_returns\x18\xae\x02 \x01(\v2\x12.sluice.wire.PauseH\x00R\fpauseReturnsB\x06\n" +
-	"\x04body\"\xb4\n" +
+	"\x04body\"\xe4\n" +
 	"\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12;\n" +
 	"\x0eunless_decided\x18F \x01(\v2\x14.sluice.wire.AttemptR\runlessDecided\x12+\n" +
 	"\x06lookup\x18\x0f \x01(\v2\x13.sluice.wire.LookupR\x06lookup\x12\x18\n" +
 	"\apatient\x18\x10 \x01(\bR\apatient\x12\"\n" +
-	"\fversion_only\x18\xaa\x06 \x01(\bR\vversionOnly\x12,\n" +
+	"\fversion_only\x18\xaa\x06 \x01(\bR\vversionOnly\x12.\n" +
+	"\x13unless_home_is_down\x18\x8f\a \x01(\bR\x10unlessHomeIsDown\x12,\n" +
 	"\x11committing_before\x18\x8e\a \x01(\x04R\x10committingBefore\x12'\n" +
 	"\x04pull\x18\x0e \x01(\v2\x11.sluice.wire.PullH\x00R\x04pull\x12*\n" +
 	"\x04peek\x18\x02 \x01(\v2\x14.sluice.wire.AttemptH\x00R\x04peek\x12*\n" +

@@ -1012,6 +1012,18 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.UnlessHomeIsDown {
+		i--
+		if m.UnlessHomeIsDown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.CommittingBefore != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittingBefore))
 		i--
@@ -9175,6 +9187,9 @@ func (m *Query) SizeVT() (n int) {
 	if m.CommittingBefore != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommittingBefore))
 	}
+	if m.UnlessHomeIsDown {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -15201,6 +15216,26 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 911:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlessHomeIsDown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnlessHomeIsDown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
