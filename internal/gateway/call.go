@@ -39,6 +39,8 @@ type Call struct {
 	answeredUs          int64 // by the log's clock
 	// refusedByService says that an entry's answer is the service's own refusal, and does not follow from the balance.
 	refusedByService bool
+	// toldByRecheck says that told is now a refusal which the workflow has not seen, and need not: see answeredAlike.
+	toldByRecheck bool
 	// Only in an attempt with details: the answer that the workflow was told, and the last that it was reviewed with.
 	shown, latest *api.Answer
 }

@@ -161,6 +161,7 @@ func (t *Attempt) opaqueRead(ctx context.Context, c *Call) (err error) {
 			return err
 		}
 	}
+	t.noteAsked(c)
 	if err := t.callService(ctx, c, func() (waits []*api.ServiceWait, err *api.Error) {
 		l.result, waits, err = t.gateway.Relay.Read(t.asCaller(ctx, c.Call), c.Call)
 		return waits, err
@@ -168,7 +169,6 @@ func (t *Attempt) opaqueRead(ctx context.Context, c *Call) (err error) {
 		return err
 	}
 	t.keepOpaqueRead(t.name(c), l)
-	t.rechecks.noteRead(t.name(c))
 	return nil
 }
 
@@ -259,6 +259,7 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 			}
 			defer t.gateway.endNonIdempotent()
 		}
+		t.noteAsked(c)
 		if made.Result, err = t.deliver(c, reply.Jobs[0]); err != nil {
 			return cmp.Or(t.giveUp(ctx, err), errDecided)
 		}

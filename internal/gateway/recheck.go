@@ -22,7 +22,8 @@ import (
 // then no call of its new run has been made twice. So from the second time on the gateway makes them again itself.
 // After a wait it does so from the first, since a new run would put its questions again if they quote those calls' ids.
 //
-// One answer need not come twice, if it came after all the others and before their second pass. They were all true at that moment.
+// From level 3 a refusal must come twice in the same words, since a workflow may act on them. But one answer need not come
+// twice, if it came after all the others and before their second pass. They were all true at that moment.
 
 // maxRechecks ends an attempt whose answers differ on every pass although its claims keep other workflows out,
 // as when another program keeps writing, or a read shows the time.
@@ -40,7 +41,8 @@ type rechecks struct {
 	passes  int                    // not counting those that other workflows may have spoiled, apart from the latest
 	claimed bool                   // the log has given the attempt claims for its next pass
 	answers map[outsideAnswer]bool // that the run had when the last pass began
-	reads   map[callName]bool      // that have gone to their services since then
+	asked   map[callName]int       // the calls that have gone to their services since then, with Attempt.answers at that time
+	spared  *Call                  // the call whose answer need not come again in the last pass, or nil
 }
 
 // recheckStep is what a declining run must do next.
@@ -60,22 +62,19 @@ func (t *Attempt) recheck(ctx context.Context, reason string) (recheckStep, erro
 	answers := map[outsideAnswer]bool{}
 	var outside, repeat []*Call
 	for _, c := range t.calls {
-		answer := outsideAnswer{tool: c.asked.tool, arguments: c.asked.arguments, told: c.told}
 		switch {
-		case !c.counts():
+		case !c.counts() || c.toldByRecheck:
 			continue
-		case c.reversible != nil && !c.stands() && (c.Op == nil || c.refusedByService):
-			answer.name, answer.told = t.name(c), refusedTag // its words may hold a request's id
-			repeat = append(repeat, c)
-		case c.opaqueRead() && len(c.Resources) > 0 && !c.Tool.Rechecked:
-			answer.name = t.name(c)
+		case c.repeatedForDecline():
 			repeat = append(repeat, c)
 		case !c.revalidatedByService():
 			continue
 		}
-		answers[answer], outside = true, append(outside, c)
+		answers[t.outsideAnswer(c)], outside = true, append(outside, c)
 	}
-	repeat = slices.DeleteFunc(repeat, func(c *Call) bool { return t.answeredLast(c, outside) || t.readLast(c, answers) })
+	repeat = slices.DeleteFunc(repeat, func(c *Call) bool { return t.answeredLast(c, outside) })
+	spared := t.askedLast(repeat, outside)
+	repeat = slices.DeleteFunc(repeat, func(c *Call) bool { return c == spared && c.reversible == nil }) // a refusal must remain one
 	if len(answers) < 2 || len(repeat) == 0 || t.rechecks.cover(answers) {
 		return sealDecline, nil
 	}
@@ -84,11 +83,11 @@ func (t *Attempt) recheck(ctx context.Context, reason string) (recheckStep, erro
 	}
 	if t.rechecks.passes == maxRechecks {
 		return 0, recurring{api.Errorf(api.Error_OVERLOADED, "workflow %q gave up for a reason that could not be validated, because its services' "+
-			"answers changed each of the %d times that they were asked again. Keep request ids and the time out of what reads return "+
-			"and out of their refusals. The reason was: %.256s", t.id.Workflow, maxRechecks, reason)}
+			"answers changed each of the %d times that they were asked again. Keep request ids and the time out of reads and refusals, "+
+			"or have the workflow return its reason as a result. The reason was: %.256s", t.id.Workflow, maxRechecks, reason)}
 	}
 	t.remaking = t.rechecks.passes > 0 || t.remakesAtOnce()
-	t.rechecks = rechecks{passes: t.rechecks.passes + 1, answers: answers, reads: map[callName]bool{}}
+	t.rechecks = rechecks{passes: t.rechecks.passes + 1, answers: answers, asked: map[callName]int{}, spared: spared}
 	refusals := map[*wire.PendingCall]bool{}
 	for _, c := range repeat {
 		if c.reversible != nil {
@@ -106,12 +105,30 @@ func (t *Attempt) recheck(ctx context.Context, reason string) (recheckStep, erro
 	return reviewAgain, t.withdraw(ctx, nil, func(p *wire.PendingCall) bool { return refusals[p] })
 }
 
+// repeatedForDecline reports whether c is a refused reversible call or an opaque read, which only its repeat can validate.
+func (c *Call) repeatedForDecline() bool {
+	refused := c.reversible != nil && !c.stands() && (c.Op == nil || c.refusedByService)
+	return refused || c.opaqueRead() && len(c.Resources) > 0 && !c.Tool.Rechecked
+}
+
+func (t *Attempt) outsideAnswer(c *Call) outsideAnswer {
+	answer := outsideAnswer{tool: c.asked.tool, arguments: c.asked.arguments, told: c.told}
+	if !c.repeatedForDecline() {
+		return answer
+	}
+	if answer.name = t.name(c); c.reversible != nil && !t.gateway.atLevel(3) {
+		answer.told = refusedTag
+	}
+	return answer
+}
+
 // remakesAtOnce reports whether even the first pass leaves the reversible calls to the gateway.
 func (t *Attempt) remakesAtOnce() bool { return t.adopted && t.gateway.atLevel(3) }
 
 // answeredAlike reports whether the gateway has made a reversible call of a declining run again, and got the same yes or no.
 // The rest of the answer may differ, as when it holds an id that the service gives each request. The first answer
 // was still true when the pass began, since the call then had its resources, and the decline rests on that moment.
+// But another program may have changed a refusal's words before that, so those may differ only if the pass has spared the call.
 //
 // Once an earlier call has got another id, a yes may even become a no. The gateway has
 // cancelled order 1 and opened order 2, but the call that it repeats adds its line to order 1.
@@ -119,7 +136,10 @@ func (t *Attempt) answeredAlike(c *Call, told tag, answer *api.Answer, afterAnot
 	if remade := t.declining && t.remaking && c.reversible != nil; !remade || answer == nil {
 		return false
 	}
-	if t.rechecks.passes <= 1 && (!t.remakesAtOnce() || told.kind() == refusedTag) {
+	if t.rechecks.passes <= 1 && !(t.rechecks.passes == 1 && t.remakesAtOnce()) {
+		return false
+	}
+	if told.kind() == refusedTag && c != t.rechecks.spared && t.gateway.atLevel(3) {
 		return false
 	}
 	kind := tag(answer.Tag).kind()
@@ -154,18 +174,27 @@ func (t *Attempt) answeredLast(c *Call, calls []*Call) bool {
 	return t.run == 1 && t.id.Incarnation == 0 && !t.foundCalls && c.answeredAt != 0 && !slices.ContainsFunc(calls, later)
 }
 
-// readLast is answeredLast for a later pass. It reports whether c is a read that was made since the last pass began, and the
-// run had all its other answers before that. So one read may differ each time, as when its refusal has a request id.
-func (t *Attempt) readLast(c *Call, answers map[outsideAnswer]bool) bool {
-	if !t.rechecks.reads[t.name(c)] || !t.gateway.atLevel(3) {
-		return false
-	}
-	for answer := range answers {
-		if answer.name != t.name(c) && !t.rechecks.answers[answer] {
-			return false
+// askedLast is answeredLast for a later pass. It returns a candidate with a new answer, for which its service was asked when
+// the attempt had all the other answers, or nil. So one answer may differ each time, as when it is a refusal with a request id.
+func (t *Attempt) askedLast(candidates, calls []*Call) *Call {
+	isNew := func(c *Call) bool { return !t.rechecks.answers[t.outsideAnswer(c)] }
+	for _, c := range candidates {
+		askedAt, asked := t.rechecks.asked[t.name(c)]
+		later := func(other *Call) bool {
+			return other != c && isNew(other) && (other.answeredAt == 0 || other.answeredAt > askedAt)
+		}
+		if asked && isNew(c) && !slices.ContainsFunc(calls, later) && t.gateway.atLevel(3) {
+			return c
 		}
 	}
-	return true
+	return nil
+}
+
+// noteAsked must be called before a read or a reversible call goes to its service.
+func (t *Attempt) noteAsked(c *Call) {
+	if t.rechecks.asked != nil {
+		t.rechecks.asked[t.name(c)] = t.answers
+	}
 }
 
 // revalidatedByService reports whether a call's answer depends on a decider or an account that other programs write too.
@@ -182,12 +211,6 @@ func (r *rechecks) gotClaims(stale *wire.Stale) {
 	r.claimed = true
 	if !stale.HadClaims {
 		r.passes = 1
-	}
-}
-
-func (r rechecks) noteRead(name callName) {
-	if r.reads != nil {
-		r.reads[name] = true
 	}
 }
 

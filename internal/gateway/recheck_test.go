@@ -107,8 +107,10 @@ add_fee = { service = "company", tier = "reversible", resources = ["invoice/{key
 // invoice is a service at which another program marks an invoice as paid, and only then ships. It knows no customer.
 type invoice struct {
 	*company
-	paid, shipped  bool
-	requests, fees int
+	paid, shipped   bool
+	requests, fees  int
+	tellsAll        bool // it refuses every refund, and says whether the invoice is paid
+	numbersRefusals bool
 }
 
 func (r *rig) serveInvoice() *invoice {
@@ -132,6 +134,12 @@ func (v *invoice) Send(ctx context.Context, deadline time.Time, c *driver.Call) 
 	case "customer":
 		return driver.Answer{Kind: driver.Refused, Reason: fmt.Sprintf("no such customer (request %d)", v.requests)}
 	case "refund":
+		if v.numbersRefusals {
+			return driver.Answer{Kind: driver.Refused, Reason: fmt.Sprintf("no refunds (request %d)", v.requests)}
+		}
+		if v.tellsAll {
+			return driver.Answer{Kind: driver.Refused, Reason: fmt.Sprint("paid: ", v.paid)}
+		}
 		if !v.paid || v.fees > 0 {
 			return driver.Answer{Kind: driver.Refused, Reason: "it is not paid in full"}
 		}
@@ -179,6 +187,60 @@ func TestAPersonWhoseAnswerEndsAWorkflowIsNotAskedAgain(t *testing.T) {
 	})
 }
 
+// Here the other program ships first, so "paid, and not shipped" is never so. It acts after the first run's read.
+// Only a refusal's words tell of the payment.
+func TestADeclineDoesNotJoinARefusalsWordsToAnAnswerFromAnotherTime(t *testing.T) {
+	onRig(t, invoiceTools, func(r *rig) {
+		v := r.serveInvoice()
+		v.tellsAll = true
+		a, told := r.begin("a"), ""
+		for end := "REPAIR"; end == "REPAIR"; end = a.decline() {
+			a.call("refund", "ann", 0)
+			told = a.attempt.result(a.attempt.calls[0]).Reason + ", shipped: " + a.call("shipped", "ann", 0)
+			v.shipped, v.paid = true, true
+		}
+		r.want("what it declined on", told, "paid: true, shipped: true")
+	})
+}
+
+// Each run has other arguments, so the second pass is left to the gateway. The other program pays and ships between that run's calls.
+func TestADeclineDoesNotRestOnWordsThatALaterPassFindsChanged(t *testing.T) {
+	onRig(t, invoiceTools, func(r *rig) {
+		v := r.serveInvoice()
+		v.tellsAll = true
+		a, told := r.begin("a"), ""
+		for end := "REPAIR"; end == "REPAIR"; end = a.decline() {
+			a.callFresh("refund", "ann", 0)
+			v.paid, v.shipped = a.run >= 2, a.run >= 2
+			told = a.attempt.result(a.attempt.calls[0]).Reason + ", shipped: " + a.callFresh("shipped", "ann", 0)
+		}
+		r.want("what it declined on", told, "paid: true, shipped: true")
+	})
+}
+
+func TestAWorkflowMayDeclineOnOneRefusalThatHasARequestID(t *testing.T) {
+	constant := func(tool string) scriptedCall { return scriptedCall{tool, "ann", "constant"} }
+	fresh := func(tool string) scriptedCall { return scriptedCall{tool, "ann", "fresh"} }
+	for _, script := range [][]scriptedCall{
+		{constant("refund"), constant("shipped")},
+		{constant("refund"), constant("add_fee"), constant("shipped")},
+		{constant("paid"), constant("add_fee"), constant("refund"), constant("shipped")},
+		{constant("paid"), fresh("add_fee"), fresh("refund")},
+		{fresh("charge"), fresh("refund"), constant("shipped")},
+	} {
+		onRig(t, invoiceTools, func(r *rig) {
+			r.serveInvoice().numbersRefusals = true
+			r.move("ann", 100)
+			p, end := &replayer{agent: r.begin("a")}, "REPAIR"
+			for end == "REPAIR" {
+				p.play(script)
+				end = p.end(true)
+			}
+			r.want(fmt.Sprint("the end of ", script), end, "ABORTED REQUESTED")
+		})
+	}
+}
+
 // declineOnCustomers plays a workflow that is refused each customer, with a new request id each time, and then reads a parcel.
 func (r *rig) declineOnCustomers(meanwhile func(), names ...string) (end, shipped string) {
 	a := r.begin("a")
@@ -213,4 +275,27 @@ func TestAWorkflowMayDeclineOnTwoRefusedReadsThatHaveRequestIDs(t *testing.T) {
 		end, _ := r.declineOnCustomers(func() {}, "ann", "bob")
 		r.want("the end", end, "ABORTED REQUESTED")
 	})
+}
+
+func TestAWorkflowMayDeclineOnTwoRefusedCallsThatHaveRequestIDs(t *testing.T) {
+	if knownbug.Open(t, "numbered-reads-never-decline") {
+		return
+	}
+	onRig(t, invoiceTools, func(r *rig) { r.want("the end", r.endOnTwoRefunds((*agent).decline), "ABORTED REQUESTED") })
+}
+
+// endOnTwoRefunds plays a workflow that is refused twice, with a new request id each time.
+func (r *rig) endOnTwoRefunds(finish func(*agent) string) (end string) {
+	r.serveInvoice().numbersRefusals = true
+	a := r.begin("a")
+	for end = "REPAIR"; end == "REPAIR"; end = finish(a) {
+		a.call("refund", "ann", 0)
+		a.call("refund", "bob", 0)
+	}
+	return end
+}
+
+// That is what the error of a decline which cannot be validated advises.
+func TestAWorkflowMayReturnItsReasonAfterTwoRefusalsThatHaveRequestIDs(t *testing.T) {
+	onRig(t, invoiceTools, func(r *rig) { r.want("the end", r.endOnTwoRefunds((*agent).commit), "COMMITTED") })
 }

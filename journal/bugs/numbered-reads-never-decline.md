@@ -5,7 +5,7 @@
 A tester of the gateway's fixes found it. A read was refused with "no such customer" and a request id. The workflow made one more read, and raised its own error.
 It ended with `OVERLOADED`, or was parked if it had been submitted. Nothing was wrong or lost.
 
-**Open** for a workflow that has two such reads.
+**Open** for a workflow that has two such answers, each from a read or from [a refused reversible call](decline-on-a-refusals-words.md).
 
 ## Cause
 
@@ -14,14 +14,14 @@ Since [stale-refusal-reason](stale-refusal-reason.md) was fixed, a repeated read
 ## Fix
 
 One answer need not come twice. If all the others came before it and again after it, they were all true at its moment. So from level 3 a later pass spares a read that was made since the last pass began,
-if the run had all its other answers before that (`readLast` in `gateway/recheck.go`). No words are left out of any comparison.
+if the run had all its other answers before that (`askedLast` in `gateway/recheck.go`). No words are left out of any comparison.
 
-With two such reads, nothing shows that both answers were ever true together. To leave out the words that look like ids was tried for refused calls, and [hid real changes](repeat-in-place-hides-changes.md).
-That workflow still ends with `OVERLOADED`. The error quotes its reason, and says to keep request ids and the time out of reads.
+With two such answers, nothing shows that both answers were ever true together. To leave out the words that look like ids was tried for refused calls, and [hid real changes](repeat-in-place-hides-changes.md).
+That workflow still ends with `OVERLOADED`. The error quotes its reason, and says to keep request ids and the time out of those answers, or to return the reason as a result, which commits.
 
 ## Tests
 
-`TestAWorkflowMayDeclineOnARefusedReadThatHasARequestID` in `internal/gateway`, and `TestAWorkflowMayDeclineOnTwoRefusedReadsThatHaveRequestIDs`, which is expected to fail.
+`TestAWorkflowMayDeclineOnARefusedReadThatHasARequestID` in `internal/gateway`, and `TestAWorkflowMayDeclineOnTwoRefusedReadsThatHaveRequestIDs` and `TestAWorkflowMayDeclineOnTwoRefusedCallsThatHaveRequestIDs`, which are expected to fail.
 `TestADeclineWhoseReadsNeverSettleSaysThatItWasNotValidated` had one read that kept changing, and such a decline is now validated. It has two, and its expectations are unchanged.
 
 ## Cost
