@@ -173,6 +173,7 @@ func (d *Driver) look(w *lockWait, last string) (lock string, err error) {
 func (d *Driver) openCanceller(ctx context.Context) (*pgconn.PgConn, error) {
 	config := d.pool.Config().ConnConfig.Config.Copy()
 	config.RuntimeParams["application_name"] = "sluice canceller"
+	d.configure(config, poolLockTimeout, cancellerTimeout, nil)
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
 		return nil, err

@@ -99,7 +99,7 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 		}
 		if session.conn.TxStatus() != 'I' && !session.conn.IsClosed() {
 			// A table that was taken for plain may have run the user's code, and a rollback does not undo all of that.
-			rollBack := append([]query{{sql: "ROLLBACK"}}, resetSession()...)
+			rollBack := append([]query{{sql: "ROLLBACK"}}, resetSession(session.conn)...)
 			if _, rollbackErr := exchange(ctx, session.conn, rollBack...); rollbackErr != nil {
 				err = rollbackErr
 			}
@@ -394,7 +394,7 @@ func (d *Driver) takeSession(ctx context.Context, batch *driver.Batch) (*laneSes
 func (d *Driver) openSession(ctx context.Context, batch *driver.Batch) (*laneSession, error) {
 	config := d.pool.Config().ConnConfig.Config.Copy()
 	config.RuntimeParams["application_name"] = sessionPrefix(batch.Lane) + number(batch.Grant)
-	d.configure(config, laneLockTimeout, d.longLimit())
+	d.configure(config, laneLockTimeout, d.longLimit(), traceSettings)
 	s := &laneSession{lane: batch.Lane, grant: batch.Grant}
 	s.notifiers.trace(config)
 	conn, err := pgconn.ConnectConfig(ctx, config)

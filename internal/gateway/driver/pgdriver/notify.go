@@ -44,9 +44,11 @@ type notifiers struct {
 	intents int  // how many of the current transaction's accepted intents have notified
 }
 
-// trace has the server report each of a session's notifications to n.
+// traceSettings have the server report each of a session's notifications.
+var traceSettings = map[string]string{"trace_notify": "on", "client_min_messages": "debug1"}
+
+// trace passes those reports to n.
 func (n *notifiers) trace(config *pgconn.Config) {
-	config.RuntimeParams["trace_notify"], config.RuntimeParams["client_min_messages"] = "on", "debug1"
 	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
 		n.heard = n.heard || notice.Routine == "Async_Notify"
 	}

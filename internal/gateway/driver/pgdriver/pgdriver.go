@@ -84,7 +84,7 @@ func New(service *catalog.Service) (*Driver, error) {
 			d.timeZone = value
 		}
 	}
-	d.configure(&config.ConnConfig.Config, poolLockTimeout, service.Timeout)
+	d.configure(&config.ConnConfig.Config, poolLockTimeout, service.Timeout, nil)
 	config.AfterConnect, config.PrepareConn = notePooledTypes, d.renewPooledPlans
 	d.pool, err = pgxpool.NewWithConfig(context.Background(), config)
 	if err != nil {
@@ -148,7 +148,7 @@ func (d *Driver) resetAndRelease(ctx context.Context, conn *pgxpool.Conn) {
 		state.isReset = false // the next user may go past exchange
 		return
 	}
-	if _, err := exchange(ctx, conn.Conn().PgConn(), resetSession()...); err != nil {
+	if _, err := exchange(ctx, conn.Conn().PgConn(), resetSession(conn.Conn().PgConn())...); err != nil {
 		_ = conn.Conn().Close(ctx) // the socket is closed in any case
 	}
 }

@@ -2,6 +2,7 @@ package pgdriver
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -12,11 +13,12 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 )
 
-// configure gives a connection its settings as start-up parameters, which are what RESET ALL goes back to.
+// configure gives a connection its settings, and any more that it needs. They are set once it is open, and again
+// after each RESET ALL. Start-up parameters would not do: a pooler refuses most, and turns the others into SETs, which RESET ALL undoes.
 //
 // Rows are compared as text, so whatever shapes that text is fixed. The time-outs keep a gateway
 // that freezes or vanishes from holding locks for long.
-func (d *Driver) configure(config *pgconn.Config, lockTimeout, statementTimeout time.Duration) {
+func (d *Driver) configure(config *pgconn.Config, lockTimeout, statementTimeout time.Duration, more map[string]string) {
 	settings := map[string]string{
 		"timezone": d.timeZone, "datestyle": "ISO", "intervalstyle": "postgres", "extra_float_digits": "3",
 		"bytea_output": "hex", "default_transaction_isolation": "read committed",
@@ -24,9 +26,30 @@ func (d *Driver) configure(config *pgconn.Config, lockTimeout, statementTimeout 
 		"idle_in_transaction_session_timeout": milliseconds(d.service.Timeout),
 		"tcp_user_timeout":                    milliseconds(d.service.Timeout), "tcp_keepalives_idle": "5",
 	}
-	maps.DeleteFunc(config.RuntimeParams, func(name, _ string) bool { return settings[strings.ToLower(name)] != "" })
-	maps.Copy(config.RuntimeParams, settings)
+	maps.Copy(settings, more)
+	for name, value := range config.RuntimeParams {
+		if settings[strings.ToLower(name)] != "" {
+			delete(config.RuntimeParams, name)
+		} else if slices.Contains(pooledParameters, strings.ToLower(name)) {
+			settings[strings.ToLower(name)] = value
+		}
+	}
+	var calls []string
+	var restore query
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		restore.params = append(restore.params, []byte(settings[name]))
+		calls = append(calls, fmt.Sprintf("pg_catalog.set_config('%s', $%d, false)", name, len(restore.params)))
+	}
+	restore.sql = "SELECT " + strings.Join(calls, ", ")
+	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		preparedOn(conn).settings = restore
+		_, err := exchange(ctx, conn, restore)
+		return err
+	}
 }
+
+// pooledParameters are the other start-up parameters that a pooler may turn into SETs.
+var pooledParameters = []string{"application_name", "client_encoding", "search_path", "standard_conforming_strings"}
 
 // durableSQL makes the current transaction's COMMIT wait for the disk, whatever the server's default is.
 const durableSQL = `SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off'`
@@ -34,9 +57,9 @@ const durableSQL = `SELECT set_config('synchronous_commit', 'on', true) WHERE cu
 // resetSession returns the statements that remove what the user's code may have left in a session. Workflows share
 // sessions and transactions, so one that sets app.tenant or its role would otherwise set them for the next one too.
 // DISCARD ALL does the same, but not within a transaction, and it drops the prepared statements.
-func resetSession() []query {
+func resetSession(conn *pgconn.PgConn) []query {
 	return []query{
-		{sql: "RESET ALL"}, {sql: "RESET SESSION AUTHORIZATION"}, {sql: "RESET ROLE"}, {sql: "CLOSE ALL"},
+		{sql: "RESET ALL"}, preparedOn(conn).settings, {sql: "RESET SESSION AUTHORIZATION"}, {sql: "RESET ROLE"}, {sql: "CLOSE ALL"},
 		{sql: "DISCARD TEMP"}, {sql: "DISCARD SEQUENCES"}, {sql: "SELECT pg_advisory_unlock_all()"},
 	}
 }
@@ -80,6 +103,7 @@ const maxPrepared = 1000
 type prepared struct {
 	statements map[string]*pgconn.StatementDescription
 	names      int
+	settings   query  // gives the session the driver's settings
 	isReset    bool   // the connection's last exchange ended with a reset
 	planDoubts uint64 // Driver.planDoubts when the session last discarded its plans
 	types      string // typesSQL when the session was opened
@@ -196,7 +220,7 @@ func (d *Driver) borrowBy(ctx context.Context, acquire func(context.Context) (*p
 
 // exchangeAndReset runs queries and resets the session in one round trip, and so spares borrow another.
 func exchangeAndReset(ctx context.Context, conn *pgconn.PgConn, queries ...query) error {
-	_, err := exchange(ctx, conn, slices.Concat(queries, resetSession())...)
+	_, err := exchange(ctx, conn, slices.Concat(queries, resetSession(conn))...)
 	preparedOn(conn).isReset = err == nil
 	return err
 }

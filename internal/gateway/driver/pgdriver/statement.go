@@ -72,7 +72,7 @@ func (d *Driver) sendOnce(ctx context.Context, deadline time.Time, call *driver.
 			return answer, err
 		}
 		// The statement may have set a role or a search path under which Sluice's own table cannot be written.
-		queries := append(resetSession(), query{sql: waitForLocksSQL}, query{sql: durableSQL},
+		queries := append(resetSession(tx.Conn().PgConn()), query{sql: waitForLocksSQL}, query{sql: durableSQL},
 			query{sql: answerSQL, params: texts(call.Key, encodeAnswer(answer))})
 		if mayAge {
 			queries = append(queries, sameTypes(tx.Conn().PgConn()))

@@ -129,7 +129,7 @@ func (t *transaction) rollBack() {
 func (t *transaction) reset(accepted bool) []query {
 	limits := t.limits() // the first of which returns a row
 	limits[0].onRow = func([]pgconn.FieldDescription, [][]byte) { t.notifiers.endAttempt(accepted) }
-	return append(resetSession(), limits...)
+	return append(resetSession(t.conn), limits...)
 }
 
 // limits returns the statements that limit the waits of an intent's first attempt.

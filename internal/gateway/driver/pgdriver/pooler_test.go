@@ -1,0 +1,78 @@
+//go:build integration
+
+package pgdriver_test
+
+import (
+	"io"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"sluice/internal/gateway/driver"
+)
+
+func TestSettingsHoldBehindAPooler(t *testing.T) {
+	runAll(t, map[string]func(*lab){"that refuses other parameters": behindPooler(true), "that ignores them": behindPooler(false)})
+}
+
+func behindPooler(strict bool) func(*lab) {
+	return func(l *lab) {
+		const settings = `concat_ws(' ', current_setting('timezone'), current_setting('intervalstyle'), left(current_setting('application_name'), 6))`
+		l.db.Run(l, "ALTER DATABASE "+l.db.Text(l, "SELECT current_database()")+" SET timezone = 'America/New_York'")
+		l.url = strings.Replace(l.url, l.db.Address, l.pooler(strict), 1)
+		l.start("CREATE TABLE seen (settings text)", statement("note", "bufferable", "INSERT INTO seen SELECT "+settings, ""),
+			statement("look", "read", "SELECT "+settings, ""))
+		note := steps{l.call("note", "{}")}
+		for range 2 {
+			l.decide("accepted accepted", note, note)
+			answer := l.driver.Send(l.Context(), soon(), &driver.Call{Tool: l.catalog.Tools["look"], Arguments: []byte("{}")})
+			l.wantIn(string(answer.Value), "UTC postgres sluice")
+		}
+		l.want("SELECT DISTINCT settings FROM seen", "UTC postgres sluice")
+	}
+}
+
+// pooler returns the address of a proxy that, like PgBouncer, gives the server none of a client's settings as start-up parameters.
+// If it is strict, it hangs up on those that PgBouncer does not know.
+func (l *lab) pooler(strict bool) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	l.must(err)
+	l.Cleanup(func() { listener.Close() })
+	known := []string{"user", "database", "application_name", "client_encoding", "datestyle", "timezone", "standard_conforming_strings"}
+	serve := func(client net.Conn) {
+		defer client.Close()
+		message, _ := pgproto3.NewBackend(client, client).ReceiveStartupMessage()
+		startup, ok := message.(*pgproto3.StartupMessage)
+		if !ok {
+			return
+		}
+		for name := range startup.Parameters {
+			if strict && !slices.Contains(known, name) {
+				return
+			}
+		}
+		maps.DeleteFunc(startup.Parameters, func(name, _ string) bool { return name != "user" && name != "database" })
+		server, err := net.Dial("tcp", l.db.Address)
+		if err != nil {
+			return
+		}
+		defer server.Close()
+		encoded, _ := startup.Encode(nil)
+		_, _ = server.Write(encoded) // the driver notices any failure
+		go func() {
+			_, _ = io.Copy(server, client)
+			server.Close()
+		}()
+		_, _ = io.Copy(client, server)
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go serve(client)
+		}
+	}()
+	return listener.Addr().String()
+}
