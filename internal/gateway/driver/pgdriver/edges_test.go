@@ -32,6 +32,7 @@ func TestEdgesOfTheLane(t *testing.T) {
 		"a citext key outside the search path finds its row":     citextElsewhere,
 		"a workflow's search path does not move its records":     pathWithinAnIntent,
 		"nor does it change their types":                         typesUnderAnotherPath,
+		"a function follows an enum's label":                     relabelledEnum,
 		"a table is followed into another schema":                tableChangesSchema,
 		"a check's notifications are not merged":                 notifications("ALTER TABLE stock ADD CHECK (" + tellSQL + ") NOT VALID"),
 		"nor are those of a check's function": notifications("CREATE FUNCTION tell() RETURNS bool LANGUAGE sql AS $$ SELECT " + tellSQL +
@@ -70,6 +71,16 @@ func repeatedColumns(l *lab) {
 	look := l.read("look")
 	l.wantIn(string(look.Result.Value), `[{"id":1,"id_3":2,"id_2":3,"id_4":4}]`)
 	l.one("accepted", look)
+}
+
+func relabelledEnum(l *lab) {
+	l.start(`CREATE TYPE plan AS ENUM ('pro'); CREATE TABLE accounts (plan plan);
+		CREATE FUNCTION upgrade() RETURNS void LANGUAGE plpgsql AS $$ BEGIN INSERT INTO accounts VALUES ('pro'); END $$`,
+		statement("upgrade", "bufferable", "SELECT upgrade()", ""))
+	l.one("accepted", l.call("upgrade", "{}"))
+	l.db.Run(l, "ALTER TYPE plan RENAME VALUE 'pro' TO 'legacy'; ALTER TYPE plan ADD VALUE 'pro'")
+	l.one("accepted", l.call("upgrade", "{}"))
+	l.want("SELECT plan FROM accounts ORDER BY plan", "legacy;pro")
 }
 
 func absentRowDeleted(l *lab) {

@@ -15,14 +15,15 @@ import (
 // So a session is used only while the database's types are those that it was opened with. That is checked before it runs the
 // user's code, and again before it commits what that code has written. A session that has aged is replaced, and the work is redone.
 
-// typesSQL is an expression that changes with any of the user's columns, types, functions and schemas, and with a table's name.
-// Temporary ones do not count. It is empty, and costs little, while the user has no function in a procedural language.
+// typesSQL is an expression that changes with any of the user's columns, types, enums' labels, functions and schemas, and with a
+// table's name. Temporary ones do not count. It is empty, and costs little, while the user has no function in a procedural language.
 const typesSQL = `CASE WHEN EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND proname <> 'sluice_unexpected'
 		AND prolang IN (SELECT oid FROM pg_language WHERE lanispl))
 	THEN (SELECT concat(count(*), '/', sum(hashint8extended(written_by::text::int8, name + n.xmin::text::int8)))
 		FROM (SELECT relnamespace, a.xmin, hashnameextended(relname, 0) / 2 FROM pg_class c JOIN pg_attribute a ON attrelid = c.oid
 				WHERE c.oid >= 16384 AND attrelid >= 16384 AND attnum > 0 AND relkind IN ('r', 'p', 'v', 'm', 'f', 'c') AND NOT relispartition
 			UNION ALL SELECT typnamespace, xmin, 0 FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND typcategory <> 'A'
+			UNION ALL SELECT typnamespace, e.xmin, 0 FROM pg_enum e JOIN pg_type t ON t.oid = enumtypid
 			UNION ALL SELECT pronamespace, xmin, 0 FROM pg_proc WHERE oid >= 16384) parts (schema, written_by, name)
 		JOIN pg_namespace n ON n.oid = schema WHERE NOT starts_with(nspname, 'pg_'))
 	ELSE '' END`
