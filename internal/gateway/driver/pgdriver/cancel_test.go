@@ -3,9 +3,12 @@
 package pgdriver_test
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
 )
 
 const (
@@ -60,7 +63,7 @@ func caughtSlowStep(action string) func(*lab) {
 func caughtInRehearsal(l *lab) {
 	l.startRollup("", "others "+reraise)
 	l.outsider("UPDATE total SET n = n")
-	if answer := l.driver.Rehearse(l.Context(), soon(), steps{l.add("stock/a", 1), l.saw("stock/a", "")}); answer.Kind != driver.Retry {
+	if answer := l.driver.Rehearse(l.Context(), soon(), steps{l.add("stock/a", 1), l.step("stock/a", &wire.Op{Kind: wire.Op_GET})}); answer.Kind != driver.Retry {
 		l.Fatalf("got %+v", answer)
 	}
 }
@@ -81,5 +84,39 @@ func caughtInDomain(l *lab) {
 	l.outsider("LOCK rights")
 	if answer := l.driver.Vet(l.Context(), soon(), new(l.put("stock/c", `{"n":1}`))); answer.Kind != driver.Done {
 		l.Fatalf("got %+v", answer)
+	}
+}
+
+func TestABusyRowStarvesNobody(t *testing.T) {
+	runAll(t, map[string]func(*lab){
+		"a write":     onBusyRow(func(l *lab) { l.eventually(l.add("stock/a", 1)) }),
+		"a statement": onBusyRow(func(l *lab) { l.eventually(l.call("take", "{}")) }),
+		"a rehearsal": onBusyRow(func(l *lab) {
+			l.await(func() bool {
+				return l.driver.Rehearse(l.Context(), soon(), steps{l.add("stock/a", 1), l.step("stock/a", &wire.Op{Kind: wire.Op_GET})}).Kind == driver.Done
+			})
+		}),
+	})
+}
+
+// onBusyRow has three other programs take turns with a row. They queue for the table's lock, which is granted strictly in order.
+func onBusyRow(check func(*lab)) func(*lab) {
+	return func(l *lab) {
+		l.start(stockSchema, stockConfig, statement("take", "bufferable", "UPDATE stock SET n = n - 1", ""))
+		var others sync.WaitGroup
+		defer others.Wait()
+		var stop atomic.Bool
+		defer stop.Store(true)
+		for range 3 {
+			others.Go(func() {
+				for !stop.Load() {
+					_, _ = l.db.Exec(l.Context(), "LOCK stock IN EXCLUSIVE MODE; UPDATE stock SET n = n; SELECT pg_sleep(0.1)") // only the load matters
+				}
+			})
+		}
+		l.await(func() bool {
+			return l.db.Text(l, "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'") == "2"
+		})
+		check(l)
 	}
 }
