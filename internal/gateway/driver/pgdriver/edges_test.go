@@ -33,6 +33,7 @@ func TestEdgesOfTheLane(t *testing.T) {
 		"a workflow's search path does not move its records":     pathWithinAnIntent,
 		"nor does it change their types":                         typesUnderAnotherPath,
 		"a function follows an enum's label":                     relabelledEnum,
+		"intarray and implicit casts to text confuse no query":   ambiguousOperators,
 		"a table is followed into another schema":                tableChangesSchema,
 		"a check's notifications are not merged":                 notifications("ALTER TABLE stock ADD CHECK (" + tellSQL + ") NOT VALID"),
 		"nor are those of a check's function": notifications("CREATE FUNCTION tell() RETURNS bool LANGUAGE sql AS $$ SELECT " + tellSQL +
@@ -81,6 +82,22 @@ func relabelledEnum(l *lab) {
 	l.db.Run(l, "ALTER TYPE plan RENAME VALUE 'pro' TO 'legacy'; ALTER TYPE plan ADD VALUE 'pro'")
 	l.one("accepted", l.call("upgrade", "{}"))
 	l.want("SELECT plan FROM accounts ORDER BY plan", "legacy;pro")
+}
+
+// ambiguousSchema has the operators of intarray, and the implicit casts that PostgreSQL had before version 8.3.
+const ambiguousSchema = `CREATE EXTENSION intarray; DO $$ DECLARE t text; BEGIN
+	FOREACH t IN ARRAY '{oid, int2, int4, int8, float4, float8, numeric, date, time, timetz, timestamp, timestamptz, interval,
+		regclass, regnamespace, xid, uuid}'::text[] LOOP
+		EXECUTE format('CREATE CAST (%s AS text) WITH INOUT AS IMPLICIT', t);
+	END LOOP; END $$;`
+
+func ambiguousOperators(l *lab) {
+	l.start(ambiguousSchema+stockSchema+`CREATE TYPE size AS ENUM ('s'); CREATE TABLE boxes (k int PRIMARY KEY, size size);`+
+		trigger("pass", "BEFORE INSERT ON boxes", "NULL"), stockConfig, collection("boxes", "size"))
+	l.decide("accepted accepted", steps{l.get("stock/a"), l.add("stock/a", 1)}, steps{l.put("boxes/1", `{"size":"s"}`)})
+	if mistakes := l.driver.Check(l.Context(), l.catalog); len(mistakes) > 0 {
+		l.Fatal(mistakes)
+	}
 }
 
 func absentRowDeleted(l *lab) {

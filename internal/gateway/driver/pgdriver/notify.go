@@ -34,7 +34,7 @@ const codeSQL = `(SELECT xmin, p::text FROM pg_proc p WHERE oid >= 16384
 // notifiersSQL returns a version of that code. Unless that version is $1, it also searches the code.
 const notifiersSQL = `SELECT version, CASE WHEN version <> $1 THEN EXISTS (SELECT FROM ` + codeSQL + ` WHERE body ~ pattern) END
 	FROM (SELECT (SELECT concat(count(*), '/', sum(written_by::text::int8)) FROM ` + codeSQL + `) AS version,
-		'` + notifyPattern + `|:funcid ' || 'pg_catalog.pg_notify'::regproc::oid || ' ' AS pattern OFFSET 0) present`
+		'` + notifyPattern + `|:funcid ' || 'pg_catalog.pg_notify'::regproc::oid::text || ' ' AS pattern OFFSET 0) present`
 
 // notifiers is what a session has found out about the database's code.
 type notifiers struct {

@@ -28,7 +28,7 @@ const triggersSQL = `(EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal AND 
 
 // typeSchemaSQL is the schema that format_type leaves out of the name of the type b, although a search path could change it.
 const typeSchemaSQL = `CASE WHEN b.typnamespace <> 'pg_catalog'::regnamespace AND pg_type_is_visible(b.oid)
-	THEN b.typnamespace::regnamespace || '.' ELSE '' END`
+	THEN b.typnamespace::regnamespace::text || '.' ELSE '' END`
 
 // usersTypesSQL lists the user's types in the table c, and those below its domains.
 const usersTypesSQL = `WITH RECURSIVE chain (type) AS (SELECT atttypid FROM pg_attribute WHERE attrelid = c.oid AND atttypid >= 16384
@@ -61,7 +61,7 @@ const describeSQL = `SELECT json_build_object(
 	'MayLockTable', has_table_privilege(c.oid, 'UPDATE, DELETE'),
 	'MayDelete', has_table_privilege(c.oid, 'DELETE'),
 	'Unique', EXISTS (SELECT FROM pg_index i WHERE indrelid = c.oid AND indisunique AND indisvalid AND indpred IS NULL
-		AND (indkey::int2[])[0:indnkeyatts - 1] <@ ARRAY(SELECT attnum FROM pg_attribute
+		AND (indkey::int2[])[0:indnkeyatts - 1] OPERATOR(pg_catalog.<@) ARRAY(SELECT attnum FROM pg_attribute
 			WHERE attrelid = c.oid AND attname IN (SELECT json_array_elements_text($2::json)))),
 	'Alias', (SELECT min(key) FROM json_each_text($3::json), to_regclass(value) other WHERE other = c.oid
 		OR other IN (SELECT pg_partition_ancestors(c.oid)) OR c.oid IN (SELECT pg_partition_ancestors(other))),
