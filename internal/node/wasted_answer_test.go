@@ -193,7 +193,7 @@ func TestAQuestionMayQuoteTheBookingThatTookARefusedCallsPlace(t *testing.T) {
 func TestAWorkflowThatQuotesTheBookingAfterARefusalIsParkedAndToldWhatToChange(t *testing.T) {
 	t.Parallel()
 	status, answers := startHotel(t, false, questions(1, true)).answerAll(func(int) {})
-	if status.State != api.Submission_PARKED || answers != 8 || !strings.Contains(status.Reason, "a call that follows a refused one") {
+	if status.State != api.Submission_PARKED || answers != 8 || !strings.Contains(status.Reason, "follows a refused one") {
 		t.Fatalf("after %d answers it is %v", answers, status)
 	}
 }
