@@ -17,9 +17,8 @@ Nothing noticed that an answer had been of no use.
 None is possible that is always right. While the later booking stands, no request shows what the refused call would get without it: two more rooms do not make five while three are booked.
 Only the undo tells, and that changes the id. To repeat the call with the booking in place was tried in three forms, and [committed on refusals that no longer held](repeat-in-place-hides-changes.md). It has been removed.
 
-What remains is the bound, from level 3. Each SDK says which question of its run it asks. A run that has made refused calls again, and pauses with no more calls and questions than the last, has wasted an answer.
+What remains is the bound, from level 3. Each SDK says which question of its run it asks. A run that pauses with no more calls and questions than the last has wasted an answer.
 After eight of those with no progress the workflow is parked. An attempt that needs approval aborts after four yeses. Both errors name the two ways out: leave the id out, or ask with a read and make only the call that will be accepted.
-A workflow with no refused call is never parked for this: a person may be mending one thing after another.
 
 ## Tests
 
