@@ -1,4 +1,6 @@
 """The other builds of Sluice that some trials need. Neither changes the checkout."""
+import json
+import re
 import subprocess
 import sys
 import tempfile
@@ -6,6 +8,18 @@ import tempfile
 from cluster import HERE
 
 LAST_RELEASE = "1ecd375"
+POISON = """package txn
+
+import ("bytes"; "os"; "google.golang.org/protobuf/proto")
+
+func poisonOnPurpose(entry proto.Message) {
+	if poison := os.Getenv("POISON"); poison != "" {
+		if text, _ := proto.Marshal(entry); bytes.Contains(text, []byte(poison)) {
+			panic("poisoned on purpose")
+		}
+	}
+}
+"""
 
 
 def last_release(c):
@@ -21,3 +35,16 @@ def with_steppable_clock(c):
     sys.path.append(str(HERE.parent / "repro/scripts"))
     from rig import build_with_steppable_clock
     return build_with_steppable_clock(c.tools.checkout, str(c.folder))
+
+
+def with_poison(c):
+    """Its state machine panics at the very end of an entry that holds $POISON, when it has made all its changes and replies."""
+    original = c.tools.checkout / "internal/txn/machine.go"
+    text, found = re.subn(r"(?m)^func \(\w+ \*Machine\) Apply\((\w+) .*\{$", r"\g<0>\n\tdefer poisonOnPurpose(\1)", original.read_text())
+    assert found == 1, "the state machine applies its entries in another way"
+    files = {original: text, original.with_name("zz_poison.go"): POISON}
+    for i, text in enumerate(files.values()):
+        (c.folder / f"overlay{i}.txt").write_text(text)
+    (c.folder / "overlay.json").write_text(json.dumps({"Replace": {str(path): str(c.folder / f"overlay{i}.txt") for i, path in enumerate(files)}}))
+    subprocess.run(["go", "build", "-overlay", c.folder / "overlay.json", "-o", c.folder / "sluice", "./cmd/sluice"], cwd=c.tools.checkout, check=True)
+    return c.folder / "sluice"

@@ -12,6 +12,7 @@ from types import SimpleNamespace
 
 HELD = {"note", "mail", "fax", "wire", "pay", "book", "h_set", "h_once", "h_pay"}
 REVERSIBLE = {"debit", "credit", "swap", "bump", "hold", "h_swap", "h_poke"}
+SERVICE_OF = {"debit": "bank", "credit": "bank", "swap": "board", "bump": "board", "h_swap": "h_swap"}
 UNKEYED = {"fax", "h_poke", "h_once"}
 READS = {"get", "safe_get", "check", "pad_get", "count_get", "balance", "covers", "tally", "notes", "h_get", "pg_get", "pg_orders", "docs.get", "docs.find", "ask", "child", "spoil"}
 FIRST = {"s": 20, "a": 5000, "p": 40, "q": 20, "f": 20, "t": 0, "e": 0, "n": 0}
@@ -33,7 +34,7 @@ def lines(path):
 def read(folder):
     def whole(name):
         return json.loads((folder / name).read_text()) if (folder / name).exists() else None
-    clients = [event | {"worker": path.stem} for path in sorted(folder.glob("[gpt][oys][0-9].jsonl")) for event in lines(path)]
+    clients = [event | {"worker": path.stem} for path in sorted(folder.glob("[gpth][oyst][0-9].jsonl")) for event in lines(path)]
     return SimpleNamespace(harness=lines(folder / "harness.jsonl"), clients=clients, services=lines(folder / "services.jsonl"), state=whole("state.json"),
                            outcomes={outcome["id"]: outcome for outcome in lines(folder / "outcomes.jsonl")},
                            restored=lines(folder / "restored.jsonl"), restored_state=whole("restored.json"))
@@ -159,7 +160,7 @@ class Check:
                 self.first_begin[begin["id"]] = begin["t"]
             self.figures |= {"workflows": len(record.outcomes), "committed": len(self.commits), "calls": sum(len(o["result"]["calls"]) for o in self.commits)}
             self.figures.update("committed by " + o["result"]["by"][:2] for o in self.commits)
-            for part in (self.answers, self.real_time, self.replay, self.effects, self.database, self.people, self.parked, self.endings, self.history, self.backup):
+            for part in (self.answers, self.real_time, self.replay, self.effects, self.undo_order, self.database, self.people, self.parked, self.endings, self.history, self.backup):
                 part()
 
     def rule(self, name, held, *detail):
@@ -197,6 +198,8 @@ class Check:
                 self.rule("a submitted workflow ends once", not outcome, end)
             elif end["error"] != "UnknownOutcomeError":
                 self.rule("a caller is told the truth", trace.get("call") != end["call"], "it committed", end)
+        for lost in of(self.r.clients, "lost_track"):
+            self.rule("a plain caller's calls are counted", not lost.get("careful") or lost["reply"]["code"] == "NOT_FOUND", "it neither hung up nor began again", lost)
         for asked in of(self.r.clients, "asked"):
             self.rule("an id commits once, and all hear the same", asked["state"] == "COMMITTED" and asked["epoch"] == self.committed.get(asked["id"], {}).get("epoch"), "stale", asked)
         children = {told: args["id"] for o in self.commits for tool, args, told in o["result"]["calls"] if tool == "child"}
@@ -360,6 +363,25 @@ class Check:
         for unheld in of(self.r.services, "unheld"):
             self.rule("no purchase leaves without its hold", False, unheld)
 
+    def undo_order(self):
+        """Takes the runs that declined with nothing that a repair would repeat, so that all their calls stood until the abort."""
+        made, undone = defaultdict(list), {undo["id"]: undo for undo in of(self.r.services, "undo")}
+        refused, self.undo_pairs = {event["id"] for event in of(self.r.services, "undo_refused")}, []
+        for effect in of(self.r.services, "effect"):
+            made[effect["tool"], effect["args"]["memo"]].append(effect)
+        for end in self.ends:
+            calls = end["trace"]["calls"] if end.get("error") == "declined" else []
+            if any(told == "refused" or tool in ("tally", "notes", "h_get", "pg_orders") for tool, _, told in calls):
+                continue
+            effects = [found[0] for tool, args, _ in calls if tool in SERVICE_OF and len(found := made.get((tool, args["memo"]), ())) == 1 and found[0]["id"] in undone and found[0]["id"] not in refused]
+            groups = [{args.get("memo") for _, args, _ in calls[start:stop]} for start, stop in end.get("trace", {}).get("groups", ())]
+            for older, newer in itertools.combinations(effects, 2):
+                if older["t"] < newer["arrived"] and not any({older["args"]["memo"], newer["args"]["memo"]} <= group for group in groups):
+                    first, second = undone[newer["id"]], undone[older["id"]]
+                    lapsed = SERVICE_OF[older["tool"]] != SERVICE_OF[newer["tool"]] and second["t"] > newer["t"] + self.r.harness[0].get("retry_timeout", 30)
+                    self.rule("undos go newest first", first["t"] < second["t"] or lapsed, older, second, newer, first)
+                    self.undo_pairs.append((first, second))
+
     def database(self):
         tables, due, holds = self.r.state["tables"], defaultdict(Counter), set()
         for outcome in self.commits:
@@ -408,6 +430,12 @@ class Check:
         for parked in of(self.r.harness, "parked"):
             self.figures["parked"] += 1
             self.rule("a recovered home needs only a resend" if of(self.r.harness, "recover") else "only calls without a key are parked", parked.get("tool") in UNKEYED, {k: v for k, v in parked.items() if k not in ("k", "followers")})
+        stopped = {(parked["workflow"], parked["effect"]) for parked in of(self.r.harness, "parked")}
+        left = {(parked["workflow"], parked["effect"]) for parked in self.r.state.get("parked", ())}
+        for call in of(self.r.harness, "resent"):
+            self.figures["listed while resent"] += 1
+            keyed = call["tool"] in (REVERSIBLE | {"pg_hold"}) - UNKEYED and not call["compensation"]
+            self.rule("a call that is listed and resent needs no operator", keyed and (call["workflow"], call["effect"]) not in stopped | left, call)
         self.figures["parked submissions"] += len({event["workflow"] for event in of(self.r.harness, "parked_submission")})
 
     def endings(self):

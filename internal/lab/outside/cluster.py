@@ -22,12 +22,13 @@ GATEWAYS = ["g1", "g2", "g3"]
 EXT4_SHUTDOWN, WITHOUT_FLUSHING, LOOP_DEVICES = 0x8004587D, 2, 7
 SPAWNER = ThreadPoolExecutor(1)  # a child dies with the thread that started it, so one that lasts starts them all
 RESERVED = []  # the UDP twin of each picked port, so that no other cluster picks it
+PORTS = [int(port) for port in os.environ.get("CHECK_PORTS", "11000-18999").split("-")]
 
 
 def free_port():
     """Picks below the ephemeral range, so that no outgoing socket takes the port while its process is down."""
     while True:
-        port = random.SystemRandom().randrange(11000, 19000)
+        port = random.SystemRandom().randint(*PORTS)
         with socket.socket() as probe:
             try:
                 probe.bind(("127.0.0.1", port))
@@ -58,6 +59,10 @@ def until(condition, patience, pause=0.1):
     while not (result := condition()) and time.time() < end:
         time.sleep(pause)
     return result
+
+
+def remove(path):
+    shutil.rmtree(path) if path.is_dir() else path.unlink(missing_ok=True)
 
 
 def members(group):
@@ -181,7 +186,7 @@ class Cluster:
                      LAB_URL="http://" + self.link("local", "services"), LAB_POSTGRES=self.database(self.link("local", "postgres")))
             env = {"LOCAL_GATEWAY": self.link(name, "local")}
         common = [self.folder, name, self.address("services"), ",".join(self.link(name, gateway) for gateway in gateways)]
-        self.run(name, *{"go": [self.tools.lab, "worker", *common], "py": [self.tools.python, HERE / "worker.py", *common],
+        self.run(name, *{"go": [self.tools.lab, "worker", *common], "py": [self.tools.python, HERE / "worker.py", *common], "ht": [self.tools.python, HERE / "plain.py", *common],
                          "ts": ["node", HERE / "worker.mjs", *common, self.tools.checkout / "sdk/typescript"]}[name[:2]], **env)
         self.workers.append(name)
         assert until(lambda: self.last_word(name), 60), self.tail(name)

@@ -66,6 +66,11 @@ class People:
 
     def resolve(self):
         def resolve(parked):
+            if "still being resent" in parked["reason"]:  # every failure here is an outage, so it must go away with nobody's help
+                if (name := (parked["effect"], "resent")) not in self.words:
+                    self.words[name] = True
+                    self.c.log("resent", **parked)
+                return
             undo, memo = parked.get("compensation", False), (parked.get("arguments") or {}).get("memo")
             if (name := (parked["effect"], parked["round"])) not in self.words:
                 self.words[name] = True

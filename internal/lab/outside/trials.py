@@ -8,13 +8,15 @@ import traceback
 from signal import SIGCONT, SIGSTOP, SIGTERM
 
 import builds
+import corners
 import probes
-from cluster import GATEWAYS, Cluster, members, until
+from cluster import GATEWAYS, Cluster, members, remove, until
 from faults import Clocks, Gateways, OneAtATime, Replicas, Services, Starved, Workers
 from people import People
 
 WORKERS = ["go1", "go2", "go3", "py1", "ts1"]
 DRAIN_LIMIT = 150
+PROBES = probes.PROBES | corners.PROBES
 
 
 def load(c, rate, noise, postgres=0.15, keys=None, **mix):
@@ -83,6 +85,28 @@ def recovery(c, seconds):
     side_by_side(c, seconds, added_home(c, 1, 0, menu=["recover"], rest=(8, 15)), added_home(c, 2, 0.1, menu=["pause", "kill"], rest=(3, 10)), Workers(c, rest=(3, 8)))
 
 
+def survivor(c, seconds):
+    """The orderer loses its majority under load, with no home and then with one. A recovery leaves deciders, blind writes and functions in doubt, so these are left out.
+    So are ids that run twice at once, whose calls the operator could not tell apart."""
+    load(c, 150, 0, postgres=0, without=["twice", "pay", "h_pay", "safe_row", "safe_skew", "safe_stock", "blind", "hosted", "overlap", "unkeyed", "fax"])
+    for turn in range(3):
+        if turn == 1:
+            c.boot_group(1)
+        time.sleep(seconds / 8)
+        Replicas(c, 0, ["recover_orderer"]).play(time.time() + 0.1)
+    time.sleep(seconds / 8)
+
+
+def backups(c, seconds):
+    """A cluster with two homes is backed up again and again while its nodes fail, and the last backup that succeeded is restored."""
+    load(c, 150, 0.002)
+    for group in (1, 2):
+        c.boot_group(group)
+    copies = Replicas(c, 0, ["back_up"], rest=(1, 3))
+    copies.name, copies.settle = "backups", lambda _: None
+    side_by_side(c, seconds, copies, *(Replicas(c, group, ["kill", "restart", "hand_around"], rest=(5, 12)) for group in c.groups), Gateways(c, ["kill", "restart"], rest=(4, 10)))
+
+
 def database(c, seconds):
     """The collections are in PostgreSQL, and most workflows are decided there."""
     load(c, 250, 0.005, postgres=0.8, RecordsInPostgres=True)
@@ -146,6 +170,43 @@ def holds(c, seconds):
                  Replicas(c, 0, ["kill", "restart", "kill_all"], rest=(6, 12)), Gateways(c, ["kill", "restart"], rest=(3, 8)), Workers(c, ["kill"], rest=(3, 8)))
 
 
+def outages(c, seconds):
+    """Most workflows are submitted, and services are down for many times their `retry_timeout`. So calls are kept from run to run, and undos wait."""
+    load(c, 60, 0.002, keys=600, submits=0.6)
+    side_by_side(c, seconds, Services(c, 0.002, ["long_outage"], down=["shop", "shop", "depot", "bank", "board", "host"], rest=(3, 6)), Replicas(c, 0, ["kill", "restart"], rest=(10, 20)),
+                 Gateways(c, ["kill", "restart"], rest=(6, 12)), Workers(c, ["kill"], rest=(10, 20)))
+
+
+def slow_reads(c, seconds):
+    """A tenth of the reads take longer than `record_memory`, while others write what they have read."""
+    load(c, 80, 0.001, keys=400, wild=0.3)
+    c.services("/control", slowReads=0.1)
+    side_by_side(c, seconds, Replicas(c, 0, ["kill", "restart"], rest=(8, 16)), added_home(c, 1, 0.5, menu=["kill"], rest=(8, 16)), Gateways(c, ["kill", "restart"], rest=(4, 10)))
+
+
+def retyped(c, seconds):
+    """Most workflows are decided in PostgreSQL, whose columns keep changing their types."""
+    load(c, 80, 0.001, keys=500, postgres=0.8)
+    side_by_side(c, seconds, Services(c, 0.001, ["retype", "retype", "alter"], rest=(0.5, 2)), Gateways(c, ["kill", "restart"], rest=(8, 16)))
+
+
+def plain(c, seconds):
+    """Careless callers without an SDK share few keys with the other workers, while gateways and links fail."""
+    load(c, 20, 0.005, keys=150, wild=0.3)
+    for name in ("ht1", "ht2", "ht3"):
+        c.boot_worker(name)
+    c.services("/plan", rates={"http": 20})
+    side_by_side(c, seconds, Replicas(c, 0, ["kill", "restart", "pause"], rest=(6, 12)), added_home(c, 1, 0.5, menu=["kill"], rest=(6, 12)),
+                 Gateways(c, ["kill", "restart", "pause", "resets", "slow_links", "starve", "lose_replicas"], rest=(1, 4)), Workers(c, ["resets", "slow_links"], rest=(2, 5)))
+
+
+def bounded(c, seconds):
+    """The bounds on open attempts, approvals and backlogs are so low that they are met all the time."""
+    load(c, 120, 0.003, keys=400, waits=0.05, wild=0.2)
+    side_by_side(c, seconds, Services(c, 0.003, ["outage"], rest=(2, 5)), Replicas(c, 0, ["kill", "restart", "pause"], rest=(6, 12)), added_home(c, 1, 0.4, menu=["kill"], rest=(6, 12)),
+                 Gateways(c, ["kill", "restart", "resets"], rest=(3, 8)), Workers(c, ["kill", "resets"], rest=(4, 10)))
+
+
 def clocks(c, seconds):
     """The time of day steps on one node at a time."""
     c.binary = builds.with_steppable_clock(c)
@@ -194,18 +255,21 @@ def upgrade(c, seconds):
 
 
 def overload(c, seconds):
-    """The leader has a quarter of its CPU time, under far more load than it can take. A plain caller goes on beside the SDKs."""
-    load(c, 5000, 0, postgres=0, keys=50000, without=["register", "together", "document", "fax", "unkeyed", "approval"])
+    """The orderer's leader, a home's or a gateway has a quarter of its CPU time, under far more load than it can take. A plain caller goes on beside the SDKs."""
+    load(c, 100, 0, postgres=0, keys=50000, without=["register", "together", "document", "fax", "unkeyed", "approval"])
+    if at_home := c.folder.name == "overload_home":
+        c.boot_group(1)
+    set_rate(c, 5000)
     c.services("/plan", rates={"python": 2, "typescript": 2})
     leases, refusals = lambda: {lease["id"]: lease["worker"] for lease in c.insist("ListLeases").get("leases", [])}, []
-    before, leader = leases(), c.leader(0)
+    before, victim = leases(), "g1" if c.folder.name == "overload_gateway" else c.leader(int(at_home))
 
     def throttle(end):
-        c.log("fault", lane="orderer", fault="throttle")
+        c.log("fault", lane="nodes", fault="throttle")
         while time.time() < end:
-            c.signal(SIGSTOP, leader)
+            c.signal(SIGSTOP, victim)
             time.sleep(0.03)
-            c.signal(SIGCONT, leader)
+            c.signal(SIGCONT, victim)
             time.sleep(0.01)
 
     def call(end):
@@ -230,6 +294,8 @@ TRIALS = {
     "chaos": (chaos, {}),
     "homes": (homes, {}),
     "recovery": (recovery, {}),
+    "survivor": (survivor, {}),
+    "backups": (backups, {}),
     "database": (database, {"words": {"# RUNTIME": 'records = "db"'}}),
     "crowded": (crowded, {"words": {"MEMORY": "2s", "LEDGER": "exact_bounds = true, sole_writer = true"}}),
     "wild": (wild, {"words": {"LEDGER": "sole_writer = true"}}),
@@ -240,10 +306,17 @@ TRIALS = {
     "waits": (waits, {}),
     "wild_waits": (wild_waits, {"words": {"HOLD": "6s"}}),
     "holds": (holds, {"words": {"HOLD": "6s"}}),
+    "outages": (outages, {"words": corners.IMPATIENT}),
+    "slow_reads": (slow_reads, {"words": {"MEMORY": "500ms"}}),
+    "retyped": (retyped, {}),
+    "plain": (plain, {"words": {"IDLE": "5s"}}),
+    "bounded": (bounded, {"words": {"# RUNTIME": "max_open = 60\nmax_cluster_open = 120\nmax_approvals = 4", 'timeout = "1500ms"': 'timeout = "1500ms"\nmax_backlog = 15'}}),
     "clocks": (clocks, {}),
     "upgrade": (upgrade, {}),
     "overload": (overload, {}),
-    **probes.PROBES,
+    "overload_home": (overload, {}),
+    "overload_gateway": (overload, {}),
+    **PROBES,
 }
 
 
@@ -300,34 +373,37 @@ def collect(c):
             ids |= fresh
     tables = {table: json.loads(c.sql(f"SELECT coalesce(json_agg(t), '[]') FROM (SELECT * FROM {table} ORDER BY 1) t").stdout) for table in ("versions", "registers", "stock", "orders", "sent", "holds")}
     shown = [json.dumps(c.ask("GetHistory", workflow=id)) for id, _ in listed if id.endswith("7") and random.random() < 2000 / len(listed)]
-    state = {"listed": listed, "documents": documents(c), "tables": tables, "histories": shown} | c.services("/state")
+    state = {"listed": listed, "documents": documents(c), "tables": tables, "histories": shown, "parked": c.insist("ListParked", limit=1000).get("parked", [])} | c.services("/state")
     (c.folder / "state.json").write_text(json.dumps(state))
 
 
 def restore(c):
     """Loses every disk, and restores the last backup beside the same services."""
-    c.kill(*c.workers, "local", *GATEWAYS, *members(0))
-    for name in members(0):
-        subprocess.run(["rm", "-rf", c.data(name)], check=True)
-    assert (done := c.cli("restore", c.folder / "backup", "--id", 1, "--data", c.data("r1"), patience=60))[0], done
+    backup, replicas = c.folder / "backup", [name for group in c.groups for name in members(group)]
+    c.kill(*c.workers, "local", *GATEWAYS, *replicas)
+    for name in replicas:
+        remove(c.data(name))
+    for group in c.groups:
+        file = backup / (f"home-{group}" if group else "orderer") if backup.is_dir() else backup
+        assert (done := c.cli("restore", file, "--id", 1, "--data", c.data(members(group)[0]), patience=60))[0], done
     c.log("restoring")
-    c.start(*members(0), *GATEWAYS)
+    c.start(*replicas, *GATEWAYS)
     until(lambda: all(c.cli("ready", c.address(name))[0] for name in GATEWAYS), 60)
     ids = [json.loads(line)["id"] for line in open(c.folder / "outcomes.jsonl")]
     (c.folder / "restored.jsonl").write_text(outcomes(c, ids, GATEWAYS))
     (c.folder / "restored.json").write_text(json.dumps({"documents": documents(c), "epoch": c.workflow("first-after", [])[1].get("outcome", {}).get("epoch")}))
     time.sleep(3)
     c.services("/state")
-    (c.folder / "backup").unlink()
+    remove(backup)
 
 
 def run(tools, folder, name, seed, seconds):
     trial, options = TRIALS[name]
     c = Cluster(tools, folder, seed, **options | {"power": options.get("power", False) and tools.can_mount})
     try:
-        c.log("trial", name=name, seed=seed, power=c.power)
+        c.log("trial", name=name, seed=seed, power=c.power, retry_timeout=corners.RETRY_TIMEOUT if options.get("words") is corners.IMPATIENT else 30)
         trial(c, seconds)
-        if name not in probes.PROBES:
+        if name not in PROBES:
             drain(c)
             collect(c)
             if (folder / "backup").exists():

@@ -1,10 +1,15 @@
 """Small programs on the Python SDK, for probes.py. Each prints what happened."""
 import asyncio
 import contextlib
+import functools
+import itertools
 import json
 import os
 import signal
 import sys
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
 import sluice
@@ -91,6 +96,43 @@ def stale_global():
         print("right" if client.run(sell, id="sell").value == 4 else "wrong")
     except sluice.SluiceError:
         print("aborted")
+
+
+def steps(seconds):
+    """Workflows that share nothing, so that only a fault could make one of them repeat a step."""
+    client, end, ran = sluice.Client([first, second]), time.time() + float(seconds), Counter()
+
+    def think(name):
+        ran[name] += 1
+        time.sleep(0.3)
+
+    def work(tx, id):
+        tx.call("docs.get", {"key": id})
+        tx.step("first", id, lambda: think(id + "/first"))
+        tx.call("debit", {"key": "a" + id, "n": 1, "memo": id + "#debit"})
+        tx.step("second", id, lambda: think(id + "/second"))
+        tx.call("mail", {"key": id, "n": 1, "memo": id + "#mail"})
+
+    def caller(number):
+        for i in itertools.takewhile(lambda _: time.time() < end, itertools.count()):
+            client.run(functools.partial(work, id=f"s{number}-{i}"), id=f"s{number}-{i}")
+
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(caller, range(16)))
+    print(json.dumps(ran))
+
+
+def offer(version, contract, seconds):
+    """Offers a reversible function for a while, and prints which version's undo it has run."""
+    @app.reversible(name="lend", version=int(version), dedupe="key", resources=[contract], undo=lambda receipt, n: print("undo", version, receipt, flush=True))
+    def lend(n: int) -> str:
+        return "of" + version
+
+    try:
+        with app:
+            time.sleep(float(seconds))
+    except Exception:
+        print("refused")
 
 
 def subtract():

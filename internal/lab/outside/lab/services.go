@@ -46,7 +46,10 @@ type settings struct {
 	Noise        float64 // the share of requests that are lost, late, unanswered and so on
 	Down         []string
 	HoldLifetime float64
-	OneHold      bool // a seat that is held cannot be held again
+	OneHold      bool              // a seat that is held cannot be held again
+	SlowReads    float64           // the share of reads whose answer is about a second old when it arrives
+	Failing      map[string]string // by a call's memo, the mishap that each of its requests meets
+	Refusing     []string          // the memos of calls that are refused
 }
 
 // world is the outside services. Each protects itself only as far as its dedupe setting says that it must.
@@ -85,6 +88,7 @@ func services(args []string) {
 		return w.enter(entry.Key, entry.N)
 	})
 	locked("/settle", w.settle)
+	locked("/look", w.look)
 	locked("/state", func([]byte) any {
 		w.log.Flush()
 		return object{"records": w.records, "counters": w.counters}
@@ -117,12 +121,22 @@ func (w *world) serve(out http.ResponseWriter, r *http.Request) {
 	if slices.Contains(w.Down, service) {
 		mishap = []string{"lost", "busy"}[rand.IntN(2)]
 	}
+	if memo, _ := body["memo"].(string); w.Failing[memo] != "" {
+		mishap = w.Failing[memo]
+	}
+	slow := slices.Contains([]string{"load", "count"}, r.PathValue("op")) && rand.Float64() < w.SlowReads
 	if mishap != "" {
 		w.counters["mishap/"+mishap]++
 	}
 	w.Unlock()
 	before, after := between(1, 12), between(0, 8)
+	if slow {
+		after = between(700, 1300)
+	}
 	switch mishap {
+	case "error":
+		out.WriteHeader(500)
+		return
 	case "busy":
 		out.WriteHeader(503)
 		return
@@ -285,6 +299,9 @@ func (w *world) apply(tool string, args object, arrived float64) reply {
 	if w.fenced[memo] {
 		return reply{504, object{}}
 	}
+	if slices.Contains(w.Refusing, memo) {
+		return reply{422, object{"why": "not now"}}
+	}
 	if last := w.byMemo[tool+memo]; w.OneHold && tool == "hold" && last != nil && !last.undone && now()-last.at < w.HoldLifetime {
 		return reply{422, object{"why": "the seat is held"}}
 	}
@@ -346,6 +363,16 @@ func (w *world) undo(e *effect, byHand bool) reply {
 	e.undone = true
 	w.note("undo", object{"id": e.id, "by_hand": byHand})
 	return reply{200, answer}
+}
+
+// look tells an operator what has become of the last call with a memo, and changes nothing.
+func (w *world) look(body []byte) any {
+	var ask struct{ Tool, Memo string }
+	json.Unmarshal(body, &ask)
+	if made := w.byMemo[ask.Tool+ask.Memo]; made != nil {
+		return object{"answer": made.answer, "undone": made.undone}
+	}
+	return object{}
 }
 
 // settle tells an operator for good what became of a call that has no key, or of its undo, which it makes by hand if need be.
