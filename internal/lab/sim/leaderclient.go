@@ -64,11 +64,22 @@ func isUrgent(id uint64) bool { return id&link.UrgentID != 0 }
 // watch moves to the newest leader that it can reach. One that it cannot reach
 // may have been deposed long ago, and it stays with that one all the same.
 func (u *leaderClient) watch() {
+	u.wakeCancelled()
 	for _, s := range u.group.sites {
 		if r := s.replica; r.status.Leading && r.status.Term >= u.term && u.talks(r.process) {
 			u.term = r.status.Term
 			u.follow(&u.ordered, r)
 			u.follow(&u.urgent, r)
+		}
+	}
+}
+
+// wakeCancelled ends the waits that the runtime's own code has cancelled, as the router does a lookup in a home
+// that is down. The real client selects on the context, but here nothing else would wake the task.
+func (u *leaderClient) wakeCancelled() {
+	for _, r := range slices.Concat(u.ordered.unanswered, u.urgent.unanswered) {
+		if r.waiter != nil && r.ctx.Err() != nil {
+			u.world.wake(r.waiter)
 		}
 	}
 }
