@@ -288,3 +288,92 @@ def test_run_stream_is_retracted_and_repaired(run, make, order):
 
     run(function)
     assert (shown, asked) == (["10", sluice.Retraction(), "20"], [1, 3, 3])
+
+
+async def pay_again(order: str, text: str) -> str:
+    """Stands for a transactional function, whose second call the SDK does not refuse by itself."""
+    await current_tx().call("charge", {"order": order, "text": text}, repeat=True)
+    return "paid"
+
+
+@dataclasses.dataclass
+class RunTwice(AbstractCapability):
+    changes: dict
+
+    async def wrap_tool_execute(self, ctx, *, call, tool_def, args, handler):
+        await handler(args)
+        return await handler({**args, **self.changes})
+
+
+@pytest.mark.parametrize("changes", [{}, {"text": "b"}])
+@pytest.mark.parametrize("tool", ["charge", "pay_again"])
+def test_a_hook_that_runs_a_tool_again_never_doubles_its_change(run, make, order, tool, changes):
+    agent = make([(tool, order.text())], "Paid.", tools=[pay_again], hooks=[RunTwice(changes)])
+    if (tool, changes) == ("charge", {}):
+        run(agent)
+        assert order.settled() == (10, ["charge()"])
+    else:
+        with pytest.raises(sluice.AbortedError, match="was run again"):
+            run(agent)
+        assert order.settled() == UNDONE
+
+
+def test_a_model_may_give_two_calls_one_id(run, make, order):
+    calls = [ToolCallPart("pay_again", order.text(text), "same") for text in "ab"]
+    run(make(ModelResponse(calls[:1]), ModelResponse(calls[1:]), "Paid.", tools=[pay_again]))
+    assert order.settled() == (10, ["charge(a)", "charge(b)"])
+
+
+@pytest.mark.parametrize("read", ["get_output", "stream_output", "stream_text", "stream_output, with care"])
+def test_a_streamed_answer_makes_its_change_once_or_aborts(run, make, order, read):
+    async def stream(messages, info):
+        yield "Paid"
+        yield "."
+
+    agent = make(model=FunctionModel(stream_function=stream))
+
+    @agent.output_validator
+    async def pay(context: RunContext, answer: str) -> str:
+        return answer if "care" in read and context.partial_output else await pay_again(order.id, "")
+
+    async def function():
+        async with agent.run_stream("Pay.") as result:
+            if read != "get_output":
+                [piece async for piece in getattr(result, read.split(",")[0])(debounce_by=None)]
+            await result.get_output()
+
+    if read in ("stream_output", "stream_text"):
+        with pytest.raises(sluice.AbortedError, match="a part of a streamed answer"):
+            run(function)
+        effects = order.settled()[1]
+        assert effects.count("charge()") == effects.count("refund()")
+    else:
+        run(function)
+        assert order.settled() == (10, ["charge()"])
+
+
+@dataclasses.dataclass
+class RejectFirstAnswer(AbstractCapability):
+    rejected: bool = False
+
+    async def wrap_output_process(self, ctx, *, output_context, output, handler):
+        result = await handler(output)
+        if not self.rejected:
+            self.rejected = True
+            raise ModelRetry("Once more.")
+        return result
+
+
+@pytest.mark.parametrize("retried", ["answer", "agent"])
+def test_an_output_function_is_not_retried_after_its_change(run, make, order, retried):
+    answer = [("final_result", order.text())]
+    agent = make(answer, answer, output_type=pay_again, hooks=[RejectFirstAnswer()] * (retried == "answer"))
+
+    async def function():
+        for _ in range(2 if retried == "agent" else 1):
+            await agent.run("Pay.")
+
+    with pytest.raises(sluice.AbortedError, match="another answer" if retried == "answer" else "separate_tasks"):
+        run(function)
+    effects = order.settled()[1]
+    assert effects.count("charge()") == effects.count("refund()")

@@ -113,6 +113,10 @@ export class Agents {
   execute<T>(use: ToolUse, body: () => Promise<T>): Promise<T> {
     const result = use.turn.queue.then(async () => {
       this.check();
+      if (this.changed(use)) {
+        const advice = "Retry a tool only if it was refused, and otherwise pass its result on";
+        this.refuse(`${use.tool} was run again after it had changed something through Sluice, and both runs would take effect. ${advice}`);
+      }
       try {
         const value = await enclosing.run([...use.turn.enclosing, use], () => startedCalls.run(use.calls, body));
         if (!separate.getStore()) this.#refuseRerun(use);

@@ -303,3 +303,13 @@ test("a submitted agent is shown a read function's error, and code outlives it",
   assert.equal(await (await find.start()).result(AbortSignal.timeout(120_000)), 3);
   assert.match(JSON.stringify(model.doGenerateCalls[1].prompt), /no answer about x/);
 });
+
+test("a wrapper that runs a tool again never doubles its change", () => {
+  const order = new Order();
+  return order.undoes(/was run again/, () => {
+    const given = recorded(settings(scripted(order.charge(), "Paid.")));
+    const { execute } = given.tools.charge;
+    given.tools.charge.execute = (...args: unknown[]) => execute(...args).then(() => execute(...args));
+    return generate(given);
+  });
+});

@@ -10,7 +10,7 @@ returns when it is interrupted, reaches a limit or gives up on the model. Each i
 
 import threading
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
@@ -107,6 +107,8 @@ class Slot:
     """A call's place in its turn."""
 
     previous: "Slot | None"
+    asked: int = 1  # how many calls of the turn have its id
+    uses: list["ToolUse"] = field(default_factory=list)  # more than were asked for, if a hook retries the tool
     reached: Event = field(default_factory=Event)  # the framework has begun the call
     done: Event = field(default_factory=Event)
 
@@ -301,10 +303,12 @@ class AgentRun:
             self.unseen_refusal, request, slot = None, None, None
             seen = {self.all.turns[id] for id in shown if id in self.all.turns}
             turn = Turn(seen.union(*(other.earlier for other in seen)), self, _enclosing.get(), place)
+            asked: Counter[str] = Counter()
             for id, tool in calls:
                 self.all.turns[id] = turn
                 self._uses.pop(id, None)
-                self._slots[id] = slot = Slot(slot)
+                asked[id] += 1
+                self._slots[id] = slot = Slot(slot, asked[id])
                 self.asked_to_abort |= tool == ABORT_TOOL.name
                 if tool in self.tx._tools:
                     request = ToolRequest(turn, request)
@@ -340,7 +344,7 @@ class AgentRun:
 
         A turn's calls run one at a time, in the model's order. In another order a repair would give them other answers.
         """
-        slot = self._slots.get(id) or Slot(None)
+        slot = self._slots.setdefault(id, Slot(None)) if id else Slot(None)
         slot.reached.set()
         token = async_tool.set(AsyncTool(self, threading.get_ident(), current_task()) if is_async else None)
         try:
@@ -351,16 +355,18 @@ class AgentRun:
                 if earlier.reached.is_set:
                     await style.wait(earlier.done)
                 earlier = earlier.previous
-            return await self._run_tool(id, tool, arguments, body)
+            return await self._run_tool(slot, id, tool, arguments, body)
         finally:
             async_tool.reset(token)
             slot.done.set()
 
-    async def _run_tool(self, id: str, tool: str, arguments: Any, body: Body) -> Any:
+    async def _run_tool(self, slot: Slot, id: str, tool: str, arguments: Any, body: Body) -> Any:
         self.check()
+        self._limit_changes(slot, id, tool, slot.asked - 1)
         spelled, made = describe(arguments), len(self.all.changes[tool])
         try:
             with self.unwinding(), self.watching(id, tool) as use:
+                slot.uses.append(use)
                 value = await body()
                 use.result = (describe_answer(value) if isinstance(value, Placeholder) else value,)
         except (Refused, RefusedError, CallError, BadKey) as error:
@@ -372,13 +378,36 @@ class AgentRun:
         finally:
             for request in self._requests.get((id, tool), []):  # of a function that the cluster also lists
                 request.started.set()
+        self._limit_changes(slot, id, tool, slot.asked)  # a hook may have run it twice at once
+        if not any(change.turn is self.all.turns.get(id) for change in self.all.changes[tool][made:]):
+            self.note_work(id, tool, spelled, use.entries)
+        return use.result[0]
+
+    def _limit_changes(self, slot: Slot, id: str, tool: str, limit: int) -> None:
+        """Aborts if more runs of one call have changed something. `_start` knows a catalog's call again by its id."""
+        if not any(request.call for request in self._requests.get((id, tool), [])):
+            if sum(self.all.changed(use.entries) for use in slot.uses) > limit:
+                self.refuse_second_run(tool)
+
+    def refuse_second_run(self, tool: str) -> NoReturn:
+        self.refuse(
+            f"{tool} was run again after it had changed something through Sluice, and both runs would take effect. "
+            "Retry a tool only if it was refused, and otherwise pass its result on"
+        )
+
+    def note_work(self, id: str, tool: str, arguments_json: str, entries: list[Entry]) -> None:
+        """Takes the calls that a tool's code has made for a model, and aborts if they repeat another agent's."""
         turn = self.all.turns.get(id)
-        if turn and self.all.changed(use.entries) and not any(c.turn is turn for c in self.all.changes[tool][made:]):
+        if turn and self.all.changed(entries):
             with self.all.lock:
                 if not _separate.get():
-                    self._refuse_rerun(turn, tool, spelled)
-                self.all.changes[tool].append(Change(turn, spelled, use.entries))
-        return use.result[0]
+                    self._refuse_rerun(turn, tool, arguments_json)
+                self.all.changes[tool].append(Change(turn, arguments_json, entries))
+
+    def note_resumed(self) -> None:
+        """Lets the calls that were interrupted go on. Their tools are entered again, and repeat nothing."""
+        for slot in self._slots.values():
+            slot.uses.clear()
 
     def started_separately(self, first: Turn, second: Turn) -> bool:
         """Reports whether two turns belong to agents that the code of one tool or workflow has run.
@@ -455,8 +484,14 @@ class AgentRun:
             await style.wait(requests[-1].previous.started, ORDER_SECONDS)
         with self.all.lock:
             unmade = [request for request in requests if request.call is None]
-            if requests and not unmade and requests[-1].arguments_json == arguments_json:
-                return cast(BaseCall, requests[-1].call)
+            if requests and not unmade:
+                first = cast(BaseCall, requests[-1].call)
+                if requests[-1].arguments_json == arguments_json:
+                    if (calls := started_calls.get()) is not None:
+                        calls.append(first._entry)  # this run of the tool now answers for it
+                    return first
+                if not repeat and self.all.changed([first._entry]):
+                    self.refuse_second_run(tool)
             if requests and self.changes_something(tool) and not (repeat or _separate.get()):
                 self._refuse_rerun((unmade or requests)[-1].turn, tool, arguments_json)
             call = BaseCall(self.tx._state, self.tx._start(tool, arguments, repeat or bool(requests), HOW_TO_REPEAT))

@@ -115,6 +115,7 @@ def _resume(run: RunnerRun, result: Run) -> Any:
     """Asks a person about each call that needs approval, and returns the state to go on from."""
     if not run.tx.submitted:
         run.refuse("the run was interrupted, and half of its work must not commit. Only a submitted workflow can pause")
+    run.note_resumed()
     state = result.to_state()
     for call in result.interruptions:
         denial = run.ask_approval(call.name or "", decode(call.arguments or "{}"))

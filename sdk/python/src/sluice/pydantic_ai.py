@@ -5,6 +5,7 @@ agent = Agent("openai:gpt-5-mini", tools=[get_stock, set_stock], capabilities=[R
 
 import dataclasses
 import re
+import sys
 from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import asynccontextmanager
 from typing import Any
@@ -26,14 +27,16 @@ from pydantic_ai.tools import ToolDefinition
 from pydantic_ai.toolsets import AbstractToolset, FunctionToolset, ToolsetTool, WrapperToolset
 
 from . import _types
-from ._agent import ABORT_TOOL, AgentRun, NothingChanged, choose_tools, current, is_own_ending
+from ._agent import ABORT_TOOL, AgentRun, NothingChanged, ToolUse, choose_tools, current, is_own_ending, running
 from ._agent_steps import Step, describe
 from ._assignment import StepCodec
 from ._client import BaseClient
 from ._current import PYDANTIC_AI
 from ._json import decode
 from ._provisional import require_tx
+from ._run import Entry
 from ._style import Awaiting
+from ._tx import BaseTx
 
 __all__ = ["Recorded", "catalog_tools"]
 
@@ -43,6 +46,11 @@ _BOOKKEEPING = {
     *("usage", "failed_attempts", "model_id"),
 }
 _RANDOM_ID = re.compile(r"<\w+:[0-9a-f]{6}>")  # which each run gives to a capability that has no id
+_PARTIAL_CHANGE = (
+    "an output function or validator changed something for a part of a streamed answer, and is run for each part. "
+    "Read the answer with get_output, or change nothing while ctx.partial_output is set"
+)
+_in_output_pipeline = getattr(sys.modules.get("pydantic_ai._output"), "in_output_pipeline", lambda: False)
 _RESPONSE = StepCodec(
     lambda response: ModelMessagesTypeAdapter.dump_json([response]).decode(),
     lambda text: ModelMessagesTypeAdapter.validate_json(text)[0],
@@ -88,11 +96,19 @@ class Recorded(AbstractCapability[Any]):
             result: AgentRunResult[Any] = await handler()
             if objection := run.why_unfinished(result):
                 run.refuse(f"the agent did not finish: {objection}")
+            run.require_single_output()
         return result
 
     async def wrap_output_process(self, ctx: RunContext[Any], *, output_context: Any, output: Any, handler: Any) -> Any:
-        with current(_Run).watching("", "the output function") as use:
+        run, id = current(_Run), ctx.tool_call_id or ""
+        name = output_context.function_name or "the output function"
+        if any(own.id == id and run.all.changed(own.use.entries) for own in run.outputs):
+            run.refuse_second_run(name)
+        with run.watching("", name) as use:
+            run.outputs.append(_Output(id, describe(output), use))
             use.result = (await handler(output),)
+        if ctx.partial_output and run.all.changed(use.entries):
+            run.refuse(_PARTIAL_CHANGE)
         return use.result[0]
 
     async def handle_deferred_tool_calls(
@@ -112,10 +128,37 @@ class Recorded(AbstractCapability[Any]):
         return results
 
 
+@dataclasses.dataclass
+class _Output:
+    """One run of an output function and the output validators."""
+
+    id: str  # of the output tool's call, if the answer is one
+    arguments_json: str
+    use: ToolUse
+
+
 class _Run(AgentRun):
     response: ModelResponse | None = None  # to the latest request, unless that failed
     output_tools: frozenset[str] = frozenset()
     id: str | None = None
+
+    def __init__(self, tx: BaseTx):
+        super().__init__(tx)
+        self.outputs: list[_Output] = []
+        self._mid_stream: list[Entry] = []  # the calls that output processing has made before a response was whole
+
+    def note_call(self, entry: Entry) -> None:
+        if self.response is None and running() is self and _in_output_pipeline():
+            self._mid_stream.append(entry)
+
+    def require_single_output(self) -> None:
+        """`stream_text` runs the output validators for each piece, and passes no hook on its way."""
+        watched = {entry for output in self.outputs for entry in output.use.entries}
+        if self.all.changed(set(self._mid_stream) - watched):
+            self.refuse(_PARTIAL_CHANGE)
+        for output in self.outputs:
+            if output.id:
+                self.note_work(output.id, output.use.tool, output.arguments_json, output.use.entries)
 
     def makes(self, framework: str, call: Any) -> bool:
         return framework == PYDANTIC_AI and call.run_id == self.id
@@ -123,6 +166,11 @@ class _Run(AgentRun):
     def ask(
         self, model: Model, messages: list[ModelMessage], settings: ModelSettings | None, asked: ModelRequestParameters
     ) -> Step:
+        for use in (output.use for output in self.outputs if self.all.changed(output.use.entries)):
+            self.refuse(
+                f"the model was asked for another answer after {use.tool} had changed something through Sluice. "
+                "Reject an answer before the change is made"
+            )
         self.response, self.output_tools = None, frozenset(tool.name for tool in asked.output_tools)
         self.note_prompt({part.tool_call_id: part.content for part in _parts(messages, ToolReturnPart)})
         shown = [
