@@ -140,6 +140,56 @@ func (Answer_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_api_sluice_proto_rawDescGZIP(), []int{22, 0}
 }
 
+// What kind of tool answered. A client's list of tools lacks those that were declared, or changed, after it connected.
+type Answer_ToolKind int32
+
+const (
+	Answer_TOOL_KIND_UNSPECIFIED Answer_ToolKind = 0 // the client made the answer itself, or an older gateway did
+	Answer_READS                 Answer_ToolKind = 1
+	Answer_CHANGES               Answer_ToolKind = 2
+)
+
+// Enum value maps for Answer_ToolKind.
+var (
+	Answer_ToolKind_name = map[int32]string{
+		0: "TOOL_KIND_UNSPECIFIED",
+		1: "READS",
+		2: "CHANGES",
+	}
+	Answer_ToolKind_value = map[string]int32{
+		"TOOL_KIND_UNSPECIFIED": 0,
+		"READS":                 1,
+		"CHANGES":               2,
+	}
+)
+
+func (x Answer_ToolKind) Enum() *Answer_ToolKind {
+	p := new(Answer_ToolKind)
+	*p = x
+	return p
+}
+
+func (x Answer_ToolKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Answer_ToolKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_sluice_proto_enumTypes[2].Descriptor()
+}
+
+func (Answer_ToolKind) Type() protoreflect.EnumType {
+	return &file_api_sluice_proto_enumTypes[2]
+}
+
+func (x Answer_ToolKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Answer_ToolKind.Descriptor instead.
+func (Answer_ToolKind) EnumDescriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{22, 1}
+}
+
 type Outcome_State int32
 
 const (
@@ -178,11 +228,11 @@ func (x Outcome_State) String() string {
 }
 
 func (Outcome_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[2].Descriptor()
+	return file_api_sluice_proto_enumTypes[3].Descriptor()
 }
 
 func (Outcome_State) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[2]
+	return &file_api_sluice_proto_enumTypes[3]
 }
 
 func (x Outcome_State) Number() protoreflect.EnumNumber {
@@ -245,11 +295,11 @@ func (x Submission_State) String() string {
 }
 
 func (Submission_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[3].Descriptor()
+	return file_api_sluice_proto_enumTypes[4].Descriptor()
 }
 
 func (Submission_State) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[3]
+	return &file_api_sluice_proto_enumTypes[4]
 }
 
 func (x Submission_State) Number() protoreflect.EnumNumber {
@@ -297,11 +347,11 @@ func (x SteerRequest_Action) String() string {
 }
 
 func (SteerRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[4].Descriptor()
+	return file_api_sluice_proto_enumTypes[5].Descriptor()
 }
 
 func (SteerRequest_Action) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[4]
+	return &file_api_sluice_proto_enumTypes[5]
 }
 
 func (x SteerRequest_Action) Number() protoreflect.EnumNumber {
@@ -349,11 +399,11 @@ func (x Release_Kind) String() string {
 }
 
 func (Release_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[5].Descriptor()
+	return file_api_sluice_proto_enumTypes[6].Descriptor()
 }
 
 func (Release_Kind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[5]
+	return &file_api_sluice_proto_enumTypes[6]
 }
 
 func (x Release_Kind) Number() protoreflect.EnumNumber {
@@ -453,11 +503,11 @@ func (x Error_Code) String() string {
 }
 
 func (Error_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[6].Descriptor()
+	return file_api_sluice_proto_enumTypes[7].Descriptor()
 }
 
 func (Error_Code) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[6]
+	return &file_api_sluice_proto_enumTypes[7]
 }
 
 func (x Error_Code) Number() protoreflect.EnumNumber {
@@ -508,11 +558,11 @@ func (x Replica_State) String() string {
 }
 
 func (Replica_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[7].Descriptor()
+	return file_api_sluice_proto_enumTypes[8].Descriptor()
 }
 
 func (Replica_State) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[7]
+	return &file_api_sluice_proto_enumTypes[8]
 }
 
 func (x Replica_State) Number() protoreflect.EnumNumber {
@@ -575,11 +625,11 @@ func (x Event_Kind) String() string {
 }
 
 func (Event_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[8].Descriptor()
+	return file_api_sluice_proto_enumTypes[9].Descriptor()
 }
 
 func (Event_Kind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[8]
+	return &file_api_sluice_proto_enumTypes[9]
 }
 
 func (x Event_Kind) Number() protoreflect.EnumNumber {
@@ -632,11 +682,11 @@ func (x ResolveRequest_Action) String() string {
 }
 
 func (ResolveRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[9].Descriptor()
+	return file_api_sluice_proto_enumTypes[10].Descriptor()
 }
 
 func (ResolveRequest_Action) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[9]
+	return &file_api_sluice_proto_enumTypes[10]
 }
 
 func (x ResolveRequest_Action) Number() protoreflect.EnumNumber {
@@ -681,11 +731,11 @@ func (x ApprovalDecision_Kind) String() string {
 }
 
 func (ApprovalDecision_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[10].Descriptor()
+	return file_api_sluice_proto_enumTypes[11].Descriptor()
 }
 
 func (ApprovalDecision_Kind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[10]
+	return &file_api_sluice_proto_enumTypes[11]
 }
 
 func (x ApprovalDecision_Kind) Number() protoreflect.EnumNumber {
@@ -736,11 +786,11 @@ func (x ListHistoryRequest_State) String() string {
 }
 
 func (ListHistoryRequest_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[11].Descriptor()
+	return file_api_sluice_proto_enumTypes[12].Descriptor()
 }
 
 func (ListHistoryRequest_State) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[11]
+	return &file_api_sluice_proto_enumTypes[12]
 }
 
 func (x ListHistoryRequest_State) Number() protoreflect.EnumNumber {
@@ -791,11 +841,11 @@ func (x HistoryDelivery_Result) String() string {
 }
 
 func (HistoryDelivery_Result) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[12].Descriptor()
+	return file_api_sluice_proto_enumTypes[13].Descriptor()
 }
 
 func (HistoryDelivery_Result) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[12]
+	return &file_api_sluice_proto_enumTypes[13]
 }
 
 func (x HistoryDelivery_Result) Number() protoreflect.EnumNumber {
@@ -3075,8 +3125,9 @@ type Answer struct {
 	Waits            []*ServiceWait `protobuf:"bytes,7,rep,name=waits,proto3" json:"waits,omitempty"`            // the requests to a service that this call waited for
 	Status           *uint32        `protobuf:"varint,260,opt,name=status,proto3,oneof" json:"status,omitempty"` // for REFUSED: the HTTP status of a service's refusal, whose body is value_json
 	// For OK: a hosted function has taken effect, but this is why its result is not known. The workflow must not go on.
-	Lost          string      `protobuf:"bytes,261,opt,name=lost,proto3" json:"lost,omitempty"`
-	Headroom      []*Headroom `protobuf:"bytes,8,rep,name=headroom,proto3" json:"headroom,omitempty"` // on a stream, after a check of a record that was true
+	Lost          string          `protobuf:"bytes,261,opt,name=lost,proto3" json:"lost,omitempty"`
+	ToolKind      Answer_ToolKind `protobuf:"varint,262,opt,name=tool_kind,json=toolKind,proto3,enum=sluice.v1.Answer_ToolKind" json:"tool_kind,omitempty"` // for OK and HELD
+	Headroom      []*Headroom     `protobuf:"bytes,8,rep,name=headroom,proto3" json:"headroom,omitempty"`                                                   // on a stream, after a check of a record that was true
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3172,6 +3223,13 @@ func (x *Answer) GetLost() string {
 		return x.Lost
 	}
 	return ""
+}
+
+func (x *Answer) GetToolKind() Answer_ToolKind {
+	if x != nil {
+		return x.ToolKind
+	}
+	return Answer_TOOL_KIND_UNSPECIFIED
 }
 
 func (x *Answer) GetHeadroom() []*Headroom {
@@ -8921,7 +8979,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x03tag\x18\x04 \x01(\x06R\x03tag\"g\n" +
 	"\fCallResponse\x12)\n" +
 	"\x06answer\x18\x01 \x01(\v2\x11.sluice.v1.AnswerR\x06answer\x12,\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\"\xba\x03\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\"\xb3\x04\n" +
 	"\x06Answer\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.sluice.v1.Answer.KindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -8932,7 +8990,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\areceipt\x18\x06 \x01(\fR\areceipt\x12,\n" +
 	"\x05waits\x18\a \x03(\v2\x16.sluice.v1.ServiceWaitR\x05waits\x12\x1c\n" +
 	"\x06status\x18\x84\x02 \x01(\rH\x00R\x06status\x88\x01\x01\x12\x13\n" +
-	"\x04lost\x18\x85\x02 \x01(\tR\x04lost\x12/\n" +
+	"\x04lost\x18\x85\x02 \x01(\tR\x04lost\x128\n" +
+	"\ttool_kind\x18\x86\x02 \x01(\x0e2\x1a.sluice.v1.Answer.ToolKindR\btoolKind\x12/\n" +
 	"\bheadroom\x18\b \x03(\v2\x13.sluice.v1.HeadroomR\bheadroom\"G\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x06\n" +
@@ -8940,7 +8999,11 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\aREFUSED\x10\x02\x12\b\n" +
 	"\x04HELD\x10\x03\x12\n" +
 	"\n" +
-	"\x06FAILED\x10\x04B\t\n" +
+	"\x06FAILED\x10\x04\"=\n" +
+	"\bToolKind\x12\x19\n" +
+	"\x15TOOL_KIND_UNSPECIFIED\x10\x00\x12\t\n" +
+	"\x05READS\x10\x01\x12\v\n" +
+	"\aCHANGES\x10\x02B\t\n" +
 	"\a_status\"O\n" +
 	"\bHeadroom\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1d\n" +
@@ -9536,294 +9599,296 @@ func file_api_sluice_proto_rawDescGZIP() []byte {
 	return file_api_sluice_proto_rawDescData
 }
 
-var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 13)
+var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 14)
 var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 102)
 var file_api_sluice_proto_goTypes = []any{
 	(Return_Kind)(0),                // 0: sluice.v1.Return.Kind
 	(Answer_Kind)(0),                // 1: sluice.v1.Answer.Kind
-	(Outcome_State)(0),              // 2: sluice.v1.Outcome.State
-	(Submission_State)(0),           // 3: sluice.v1.Submission.State
-	(SteerRequest_Action)(0),        // 4: sluice.v1.SteerRequest.Action
-	(Release_Kind)(0),               // 5: sluice.v1.Release.Kind
-	(Error_Code)(0),                 // 6: sluice.v1.Error.Code
-	(Replica_State)(0),              // 7: sluice.v1.Replica.State
-	(Event_Kind)(0),                 // 8: sluice.v1.Event.Kind
-	(ResolveRequest_Action)(0),      // 9: sluice.v1.ResolveRequest.Action
-	(ApprovalDecision_Kind)(0),      // 10: sluice.v1.ApprovalDecision.Kind
-	(ListHistoryRequest_State)(0),   // 11: sluice.v1.ListHistoryRequest.State
-	(HistoryDelivery_Result)(0),     // 12: sluice.v1.HistoryDelivery.Result
-	(*Welcome)(nil),                 // 13: sluice.v1.Welcome
-	(*Shortcut)(nil),                // 14: sluice.v1.Shortcut
-	(*ArgumentRule)(nil),            // 15: sluice.v1.ArgumentRule
-	(*WorkRequest)(nil),             // 16: sluice.v1.WorkRequest
-	(*WorkResponse)(nil),            // 17: sluice.v1.WorkResponse
-	(*Request)(nil),                 // 18: sluice.v1.Request
-	(*Response)(nil),                // 19: sluice.v1.Response
-	(*Heartbeat)(nil),               // 20: sluice.v1.Heartbeat
-	(*Lease)(nil),                   // 21: sluice.v1.Lease
-	(*Register)(nil),                // 22: sluice.v1.Register
-	(*Declaration)(nil),             // 23: sluice.v1.Declaration
-	(*CollectionDeclaration)(nil),   // 24: sluice.v1.CollectionDeclaration
-	(*ToolDeclaration)(nil),         // 25: sluice.v1.ToolDeclaration
-	(*Invocation)(nil),              // 26: sluice.v1.Invocation
-	(*Return)(nil),                  // 27: sluice.v1.Return
-	(*Returned)(nil),                // 28: sluice.v1.Returned
-	(*BeginRequest)(nil),            // 29: sluice.v1.BeginRequest
-	(*BeginResponse)(nil),           // 30: sluice.v1.BeginResponse
-	(*CallRequest)(nil),             // 31: sluice.v1.CallRequest
-	(*Note)(nil),                    // 32: sluice.v1.Note
-	(*MadeCall)(nil),                // 33: sluice.v1.MadeCall
-	(*CallResponse)(nil),            // 34: sluice.v1.CallResponse
-	(*Answer)(nil),                  // 35: sluice.v1.Answer
-	(*Headroom)(nil),                // 36: sluice.v1.Headroom
-	(*ServiceWait)(nil),             // 37: sluice.v1.ServiceWait
-	(*CommitRequest)(nil),           // 38: sluice.v1.CommitRequest
-	(*CommitResponse)(nil),          // 39: sluice.v1.CommitResponse
-	(*Repair)(nil),                  // 40: sluice.v1.Repair
-	(*Change)(nil),                  // 41: sluice.v1.Change
-	(*AbortRequest)(nil),            // 42: sluice.v1.AbortRequest
-	(*GetOutcomeRequest)(nil),       // 43: sluice.v1.GetOutcomeRequest
-	(*Outcome)(nil),                 // 44: sluice.v1.Outcome
-	(*SubmitRequest)(nil),           // 45: sluice.v1.SubmitRequest
-	(*GetSubmissionRequest)(nil),    // 46: sluice.v1.GetSubmissionRequest
-	(*Submission)(nil),              // 47: sluice.v1.Submission
-	(*Question)(nil),                // 48: sluice.v1.Question
-	(*SteerRequest)(nil),            // 49: sluice.v1.SteerRequest
-	(*Take)(nil),                    // 50: sluice.v1.Take
-	(*Assignments)(nil),             // 51: sluice.v1.Assignments
-	(*Assignment)(nil),              // 52: sluice.v1.Assignment
-	(*RecordedStep)(nil),            // 53: sluice.v1.RecordedStep
-	(*RecordSteps)(nil),             // 54: sluice.v1.RecordSteps
-	(*Release)(nil),                 // 55: sluice.v1.Release
-	(*Acknowledgement)(nil),         // 56: sluice.v1.Acknowledgement
-	(*ListSubmissionsRequest)(nil),  // 57: sluice.v1.ListSubmissionsRequest
-	(*ListSubmissionsResponse)(nil), // 58: sluice.v1.ListSubmissionsResponse
-	(*Error)(nil),                   // 59: sluice.v1.Error
-	(*ListToolsRequest)(nil),        // 60: sluice.v1.ListToolsRequest
-	(*ListToolsResponse)(nil),       // 61: sluice.v1.ListToolsResponse
-	(*Tool)(nil),                    // 62: sluice.v1.Tool
-	(*GetStatusRequest)(nil),        // 63: sluice.v1.GetStatusRequest
-	(*Status)(nil),                  // 64: sluice.v1.Status
-	(*Home)(nil),                    // 65: sluice.v1.Home
-	(*AddHomeRequest)(nil),          // 66: sluice.v1.AddHomeRequest
-	(*AddHomeResponse)(nil),         // 67: sluice.v1.AddHomeResponse
-	(*Replica)(nil),                 // 68: sluice.v1.Replica
-	(*UpgradeRequest)(nil),          // 69: sluice.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),         // 70: sluice.v1.UpgradeResponse
-	(*Gateway)(nil),                 // 71: sluice.v1.Gateway
-	(*ServiceStatus)(nil),           // 72: sluice.v1.ServiceStatus
-	(*GetActivityRequest)(nil),      // 73: sluice.v1.GetActivityRequest
-	(*Activity)(nil),                // 74: sluice.v1.Activity
-	(*HotResource)(nil),             // 75: sluice.v1.HotResource
-	(*GetTimelineRequest)(nil),      // 76: sluice.v1.GetTimelineRequest
-	(*Timeline)(nil),                // 77: sluice.v1.Timeline
-	(*Event)(nil),                   // 78: sluice.v1.Event
-	(*ListLeasesRequest)(nil),       // 79: sluice.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),      // 80: sluice.v1.ListLeasesResponse
-	(*ListWorkflowsRequest)(nil),    // 81: sluice.v1.ListWorkflowsRequest
-	(*ListWorkflowsResponse)(nil),   // 82: sluice.v1.ListWorkflowsResponse
-	(*Workflow)(nil),                // 83: sluice.v1.Workflow
-	(*Wait)(nil),                    // 84: sluice.v1.Wait
-	(*ListParkedRequest)(nil),       // 85: sluice.v1.ListParkedRequest
-	(*ListParkedResponse)(nil),      // 86: sluice.v1.ListParkedResponse
-	(*Parked)(nil),                  // 87: sluice.v1.Parked
-	(*ResolveRequest)(nil),          // 88: sluice.v1.ResolveRequest
-	(*ResolveResponse)(nil),         // 89: sluice.v1.ResolveResponse
-	(*GetConfigurationRequest)(nil), // 90: sluice.v1.GetConfigurationRequest
-	(*Configuration)(nil),           // 91: sluice.v1.Configuration
-	(*ForgetRequest)(nil),           // 92: sluice.v1.ForgetRequest
-	(*Revision)(nil),                // 93: sluice.v1.Revision
-	(*ConfigureRequest)(nil),        // 94: sluice.v1.ConfigureRequest
-	(*ListResolutionsRequest)(nil),  // 95: sluice.v1.ListResolutionsRequest
-	(*ListResolutionsResponse)(nil), // 96: sluice.v1.ListResolutionsResponse
-	(*Resolution)(nil),              // 97: sluice.v1.Resolution
-	(*ListApprovalsRequest)(nil),    // 98: sluice.v1.ListApprovalsRequest
-	(*ListApprovalsResponse)(nil),   // 99: sluice.v1.ListApprovalsResponse
-	(*Approval)(nil),                // 100: sluice.v1.Approval
-	(*Preview)(nil),                 // 101: sluice.v1.Preview
-	(*Effect)(nil),                  // 102: sluice.v1.Effect
-	(*ApprovalDecision)(nil),        // 103: sluice.v1.ApprovalDecision
-	(*JudgeResponse)(nil),           // 104: sluice.v1.JudgeResponse
-	(*ListHistoryRequest)(nil),      // 105: sluice.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),     // 106: sluice.v1.ListHistoryResponse
-	(*Finished)(nil),                // 107: sluice.v1.Finished
-	(*GetHistoryRequest)(nil),       // 108: sluice.v1.GetHistoryRequest
-	(*History)(nil),                 // 109: sluice.v1.History
-	(*HistoryRun)(nil),              // 110: sluice.v1.HistoryRun
-	(*HistoryCall)(nil),             // 111: sluice.v1.HistoryCall
-	(*HistoryStep)(nil),             // 112: sluice.v1.HistoryStep
-	(*HistoryDelivery)(nil),         // 113: sluice.v1.HistoryDelivery
-	nil,                             // 114: sluice.v1.Welcome.ShortcutsEntry
+	(Answer_ToolKind)(0),            // 2: sluice.v1.Answer.ToolKind
+	(Outcome_State)(0),              // 3: sluice.v1.Outcome.State
+	(Submission_State)(0),           // 4: sluice.v1.Submission.State
+	(SteerRequest_Action)(0),        // 5: sluice.v1.SteerRequest.Action
+	(Release_Kind)(0),               // 6: sluice.v1.Release.Kind
+	(Error_Code)(0),                 // 7: sluice.v1.Error.Code
+	(Replica_State)(0),              // 8: sluice.v1.Replica.State
+	(Event_Kind)(0),                 // 9: sluice.v1.Event.Kind
+	(ResolveRequest_Action)(0),      // 10: sluice.v1.ResolveRequest.Action
+	(ApprovalDecision_Kind)(0),      // 11: sluice.v1.ApprovalDecision.Kind
+	(ListHistoryRequest_State)(0),   // 12: sluice.v1.ListHistoryRequest.State
+	(HistoryDelivery_Result)(0),     // 13: sluice.v1.HistoryDelivery.Result
+	(*Welcome)(nil),                 // 14: sluice.v1.Welcome
+	(*Shortcut)(nil),                // 15: sluice.v1.Shortcut
+	(*ArgumentRule)(nil),            // 16: sluice.v1.ArgumentRule
+	(*WorkRequest)(nil),             // 17: sluice.v1.WorkRequest
+	(*WorkResponse)(nil),            // 18: sluice.v1.WorkResponse
+	(*Request)(nil),                 // 19: sluice.v1.Request
+	(*Response)(nil),                // 20: sluice.v1.Response
+	(*Heartbeat)(nil),               // 21: sluice.v1.Heartbeat
+	(*Lease)(nil),                   // 22: sluice.v1.Lease
+	(*Register)(nil),                // 23: sluice.v1.Register
+	(*Declaration)(nil),             // 24: sluice.v1.Declaration
+	(*CollectionDeclaration)(nil),   // 25: sluice.v1.CollectionDeclaration
+	(*ToolDeclaration)(nil),         // 26: sluice.v1.ToolDeclaration
+	(*Invocation)(nil),              // 27: sluice.v1.Invocation
+	(*Return)(nil),                  // 28: sluice.v1.Return
+	(*Returned)(nil),                // 29: sluice.v1.Returned
+	(*BeginRequest)(nil),            // 30: sluice.v1.BeginRequest
+	(*BeginResponse)(nil),           // 31: sluice.v1.BeginResponse
+	(*CallRequest)(nil),             // 32: sluice.v1.CallRequest
+	(*Note)(nil),                    // 33: sluice.v1.Note
+	(*MadeCall)(nil),                // 34: sluice.v1.MadeCall
+	(*CallResponse)(nil),            // 35: sluice.v1.CallResponse
+	(*Answer)(nil),                  // 36: sluice.v1.Answer
+	(*Headroom)(nil),                // 37: sluice.v1.Headroom
+	(*ServiceWait)(nil),             // 38: sluice.v1.ServiceWait
+	(*CommitRequest)(nil),           // 39: sluice.v1.CommitRequest
+	(*CommitResponse)(nil),          // 40: sluice.v1.CommitResponse
+	(*Repair)(nil),                  // 41: sluice.v1.Repair
+	(*Change)(nil),                  // 42: sluice.v1.Change
+	(*AbortRequest)(nil),            // 43: sluice.v1.AbortRequest
+	(*GetOutcomeRequest)(nil),       // 44: sluice.v1.GetOutcomeRequest
+	(*Outcome)(nil),                 // 45: sluice.v1.Outcome
+	(*SubmitRequest)(nil),           // 46: sluice.v1.SubmitRequest
+	(*GetSubmissionRequest)(nil),    // 47: sluice.v1.GetSubmissionRequest
+	(*Submission)(nil),              // 48: sluice.v1.Submission
+	(*Question)(nil),                // 49: sluice.v1.Question
+	(*SteerRequest)(nil),            // 50: sluice.v1.SteerRequest
+	(*Take)(nil),                    // 51: sluice.v1.Take
+	(*Assignments)(nil),             // 52: sluice.v1.Assignments
+	(*Assignment)(nil),              // 53: sluice.v1.Assignment
+	(*RecordedStep)(nil),            // 54: sluice.v1.RecordedStep
+	(*RecordSteps)(nil),             // 55: sluice.v1.RecordSteps
+	(*Release)(nil),                 // 56: sluice.v1.Release
+	(*Acknowledgement)(nil),         // 57: sluice.v1.Acknowledgement
+	(*ListSubmissionsRequest)(nil),  // 58: sluice.v1.ListSubmissionsRequest
+	(*ListSubmissionsResponse)(nil), // 59: sluice.v1.ListSubmissionsResponse
+	(*Error)(nil),                   // 60: sluice.v1.Error
+	(*ListToolsRequest)(nil),        // 61: sluice.v1.ListToolsRequest
+	(*ListToolsResponse)(nil),       // 62: sluice.v1.ListToolsResponse
+	(*Tool)(nil),                    // 63: sluice.v1.Tool
+	(*GetStatusRequest)(nil),        // 64: sluice.v1.GetStatusRequest
+	(*Status)(nil),                  // 65: sluice.v1.Status
+	(*Home)(nil),                    // 66: sluice.v1.Home
+	(*AddHomeRequest)(nil),          // 67: sluice.v1.AddHomeRequest
+	(*AddHomeResponse)(nil),         // 68: sluice.v1.AddHomeResponse
+	(*Replica)(nil),                 // 69: sluice.v1.Replica
+	(*UpgradeRequest)(nil),          // 70: sluice.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),         // 71: sluice.v1.UpgradeResponse
+	(*Gateway)(nil),                 // 72: sluice.v1.Gateway
+	(*ServiceStatus)(nil),           // 73: sluice.v1.ServiceStatus
+	(*GetActivityRequest)(nil),      // 74: sluice.v1.GetActivityRequest
+	(*Activity)(nil),                // 75: sluice.v1.Activity
+	(*HotResource)(nil),             // 76: sluice.v1.HotResource
+	(*GetTimelineRequest)(nil),      // 77: sluice.v1.GetTimelineRequest
+	(*Timeline)(nil),                // 78: sluice.v1.Timeline
+	(*Event)(nil),                   // 79: sluice.v1.Event
+	(*ListLeasesRequest)(nil),       // 80: sluice.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),      // 81: sluice.v1.ListLeasesResponse
+	(*ListWorkflowsRequest)(nil),    // 82: sluice.v1.ListWorkflowsRequest
+	(*ListWorkflowsResponse)(nil),   // 83: sluice.v1.ListWorkflowsResponse
+	(*Workflow)(nil),                // 84: sluice.v1.Workflow
+	(*Wait)(nil),                    // 85: sluice.v1.Wait
+	(*ListParkedRequest)(nil),       // 86: sluice.v1.ListParkedRequest
+	(*ListParkedResponse)(nil),      // 87: sluice.v1.ListParkedResponse
+	(*Parked)(nil),                  // 88: sluice.v1.Parked
+	(*ResolveRequest)(nil),          // 89: sluice.v1.ResolveRequest
+	(*ResolveResponse)(nil),         // 90: sluice.v1.ResolveResponse
+	(*GetConfigurationRequest)(nil), // 91: sluice.v1.GetConfigurationRequest
+	(*Configuration)(nil),           // 92: sluice.v1.Configuration
+	(*ForgetRequest)(nil),           // 93: sluice.v1.ForgetRequest
+	(*Revision)(nil),                // 94: sluice.v1.Revision
+	(*ConfigureRequest)(nil),        // 95: sluice.v1.ConfigureRequest
+	(*ListResolutionsRequest)(nil),  // 96: sluice.v1.ListResolutionsRequest
+	(*ListResolutionsResponse)(nil), // 97: sluice.v1.ListResolutionsResponse
+	(*Resolution)(nil),              // 98: sluice.v1.Resolution
+	(*ListApprovalsRequest)(nil),    // 99: sluice.v1.ListApprovalsRequest
+	(*ListApprovalsResponse)(nil),   // 100: sluice.v1.ListApprovalsResponse
+	(*Approval)(nil),                // 101: sluice.v1.Approval
+	(*Preview)(nil),                 // 102: sluice.v1.Preview
+	(*Effect)(nil),                  // 103: sluice.v1.Effect
+	(*ApprovalDecision)(nil),        // 104: sluice.v1.ApprovalDecision
+	(*JudgeResponse)(nil),           // 105: sluice.v1.JudgeResponse
+	(*ListHistoryRequest)(nil),      // 106: sluice.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),     // 107: sluice.v1.ListHistoryResponse
+	(*Finished)(nil),                // 108: sluice.v1.Finished
+	(*GetHistoryRequest)(nil),       // 109: sluice.v1.GetHistoryRequest
+	(*History)(nil),                 // 110: sluice.v1.History
+	(*HistoryRun)(nil),              // 111: sluice.v1.HistoryRun
+	(*HistoryCall)(nil),             // 112: sluice.v1.HistoryCall
+	(*HistoryStep)(nil),             // 113: sluice.v1.HistoryStep
+	(*HistoryDelivery)(nil),         // 114: sluice.v1.HistoryDelivery
+	nil,                             // 115: sluice.v1.Welcome.ShortcutsEntry
 }
 var file_api_sluice_proto_depIdxs = []int32{
-	62,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
-	114, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
-	15,  // 2: sluice.v1.Shortcut.arguments:type_name -> sluice.v1.ArgumentRule
-	18,  // 3: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
-	19,  // 4: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
-	20,  // 5: sluice.v1.Request.heartbeat:type_name -> sluice.v1.Heartbeat
-	29,  // 6: sluice.v1.Request.begin:type_name -> sluice.v1.BeginRequest
-	31,  // 7: sluice.v1.Request.call:type_name -> sluice.v1.CallRequest
-	38,  // 8: sluice.v1.Request.commit:type_name -> sluice.v1.CommitRequest
-	42,  // 9: sluice.v1.Request.abort:type_name -> sluice.v1.AbortRequest
-	45,  // 10: sluice.v1.Request.submit:type_name -> sluice.v1.SubmitRequest
-	46,  // 11: sluice.v1.Request.submission:type_name -> sluice.v1.GetSubmissionRequest
-	49,  // 12: sluice.v1.Request.steer:type_name -> sluice.v1.SteerRequest
-	50,  // 13: sluice.v1.Request.take:type_name -> sluice.v1.Take
-	54,  // 14: sluice.v1.Request.record_steps:type_name -> sluice.v1.RecordSteps
-	55,  // 15: sluice.v1.Request.release:type_name -> sluice.v1.Release
-	43,  // 16: sluice.v1.Request.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	32,  // 17: sluice.v1.Request.note:type_name -> sluice.v1.Note
-	22,  // 18: sluice.v1.Request.register:type_name -> sluice.v1.Register
-	27,  // 19: sluice.v1.Request.return:type_name -> sluice.v1.Return
-	21,  // 20: sluice.v1.Response.lease:type_name -> sluice.v1.Lease
-	30,  // 21: sluice.v1.Response.begin:type_name -> sluice.v1.BeginResponse
-	34,  // 22: sluice.v1.Response.call:type_name -> sluice.v1.CallResponse
-	39,  // 23: sluice.v1.Response.commit:type_name -> sluice.v1.CommitResponse
-	44,  // 24: sluice.v1.Response.abort:type_name -> sluice.v1.Outcome
-	47,  // 25: sluice.v1.Response.submission:type_name -> sluice.v1.Submission
-	51,  // 26: sluice.v1.Response.assignments:type_name -> sluice.v1.Assignments
-	56,  // 27: sluice.v1.Response.acknowledgement:type_name -> sluice.v1.Acknowledgement
-	59,  // 28: sluice.v1.Response.error:type_name -> sluice.v1.Error
-	44,  // 29: sluice.v1.Response.outcome:type_name -> sluice.v1.Outcome
-	13,  // 30: sluice.v1.Response.registered:type_name -> sluice.v1.Welcome
-	28,  // 31: sluice.v1.Response.returned:type_name -> sluice.v1.Returned
-	26,  // 32: sluice.v1.Response.invoke:type_name -> sluice.v1.Invocation
-	23,  // 33: sluice.v1.Register.declarations:type_name -> sluice.v1.Declaration
-	25,  // 34: sluice.v1.Declaration.tool:type_name -> sluice.v1.ToolDeclaration
-	24,  // 35: sluice.v1.Declaration.collection:type_name -> sluice.v1.CollectionDeclaration
+	63,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
+	115, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
+	16,  // 2: sluice.v1.Shortcut.arguments:type_name -> sluice.v1.ArgumentRule
+	19,  // 3: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
+	20,  // 4: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
+	21,  // 5: sluice.v1.Request.heartbeat:type_name -> sluice.v1.Heartbeat
+	30,  // 6: sluice.v1.Request.begin:type_name -> sluice.v1.BeginRequest
+	32,  // 7: sluice.v1.Request.call:type_name -> sluice.v1.CallRequest
+	39,  // 8: sluice.v1.Request.commit:type_name -> sluice.v1.CommitRequest
+	43,  // 9: sluice.v1.Request.abort:type_name -> sluice.v1.AbortRequest
+	46,  // 10: sluice.v1.Request.submit:type_name -> sluice.v1.SubmitRequest
+	47,  // 11: sluice.v1.Request.submission:type_name -> sluice.v1.GetSubmissionRequest
+	50,  // 12: sluice.v1.Request.steer:type_name -> sluice.v1.SteerRequest
+	51,  // 13: sluice.v1.Request.take:type_name -> sluice.v1.Take
+	55,  // 14: sluice.v1.Request.record_steps:type_name -> sluice.v1.RecordSteps
+	56,  // 15: sluice.v1.Request.release:type_name -> sluice.v1.Release
+	44,  // 16: sluice.v1.Request.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	33,  // 17: sluice.v1.Request.note:type_name -> sluice.v1.Note
+	23,  // 18: sluice.v1.Request.register:type_name -> sluice.v1.Register
+	28,  // 19: sluice.v1.Request.return:type_name -> sluice.v1.Return
+	22,  // 20: sluice.v1.Response.lease:type_name -> sluice.v1.Lease
+	31,  // 21: sluice.v1.Response.begin:type_name -> sluice.v1.BeginResponse
+	35,  // 22: sluice.v1.Response.call:type_name -> sluice.v1.CallResponse
+	40,  // 23: sluice.v1.Response.commit:type_name -> sluice.v1.CommitResponse
+	45,  // 24: sluice.v1.Response.abort:type_name -> sluice.v1.Outcome
+	48,  // 25: sluice.v1.Response.submission:type_name -> sluice.v1.Submission
+	52,  // 26: sluice.v1.Response.assignments:type_name -> sluice.v1.Assignments
+	57,  // 27: sluice.v1.Response.acknowledgement:type_name -> sluice.v1.Acknowledgement
+	60,  // 28: sluice.v1.Response.error:type_name -> sluice.v1.Error
+	45,  // 29: sluice.v1.Response.outcome:type_name -> sluice.v1.Outcome
+	14,  // 30: sluice.v1.Response.registered:type_name -> sluice.v1.Welcome
+	29,  // 31: sluice.v1.Response.returned:type_name -> sluice.v1.Returned
+	27,  // 32: sluice.v1.Response.invoke:type_name -> sluice.v1.Invocation
+	24,  // 33: sluice.v1.Register.declarations:type_name -> sluice.v1.Declaration
+	26,  // 34: sluice.v1.Declaration.tool:type_name -> sluice.v1.ToolDeclaration
+	25,  // 35: sluice.v1.Declaration.collection:type_name -> sluice.v1.CollectionDeclaration
 	0,   // 36: sluice.v1.Return.kind:type_name -> sluice.v1.Return.Kind
-	44,  // 37: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
-	33,  // 38: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
-	33,  // 39: sluice.v1.Note.made:type_name -> sluice.v1.MadeCall
-	35,  // 40: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
-	44,  // 41: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
+	45,  // 37: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
+	34,  // 38: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
+	34,  // 39: sluice.v1.Note.made:type_name -> sluice.v1.MadeCall
+	36,  // 40: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
+	45,  // 41: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
 	1,   // 42: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
-	59,  // 43: sluice.v1.Answer.error:type_name -> sluice.v1.Error
-	37,  // 44: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
-	36,  // 45: sluice.v1.Answer.headroom:type_name -> sluice.v1.Headroom
-	33,  // 46: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
-	45,  // 47: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
-	112, // 48: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
-	44,  // 49: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
-	40,  // 50: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
-	35,  // 51: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
-	41,  // 52: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
-	2,   // 53: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
-	59,  // 54: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
-	3,   // 55: sluice.v1.Submission.state:type_name -> sluice.v1.Submission.State
-	44,  // 56: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
-	48,  // 57: sluice.v1.Submission.question:type_name -> sluice.v1.Question
-	4,   // 58: sluice.v1.SteerRequest.action:type_name -> sluice.v1.SteerRequest.Action
-	52,  // 59: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
-	53,  // 60: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
-	53,  // 61: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
-	5,   // 62: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
-	48,  // 63: sluice.v1.Release.question:type_name -> sluice.v1.Question
-	3,   // 64: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
-	47,  // 65: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
-	6,   // 66: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
-	62,  // 67: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
-	72,  // 68: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
-	68,  // 69: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
-	71,  // 70: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
-	65,  // 71: sluice.v1.Status.homes:type_name -> sluice.v1.Home
-	68,  // 72: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
-	72,  // 73: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
-	7,   // 74: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
-	75,  // 75: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
-	78,  // 76: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
-	8,   // 77: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
-	21,  // 78: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
-	83,  // 79: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
-	84,  // 80: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
-	100, // 81: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
-	87,  // 82: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
-	9,   // 83: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
-	93,  // 84: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
-	23,  // 85: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
-	97,  // 86: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
-	9,   // 87: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
-	100, // 88: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
-	103, // 89: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
-	101, // 90: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
-	102, // 91: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
-	10,  // 92: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
-	11,  // 93: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
-	107, // 94: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
-	44,  // 95: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
-	44,  // 96: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
-	110, // 97: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
-	113, // 98: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
-	87,  // 99: sluice.v1.History.parked:type_name -> sluice.v1.Parked
-	97,  // 100: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
-	111, // 101: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
-	112, // 102: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
-	111, // 103: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
-	44,  // 104: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
-	1,   // 105: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
-	59,  // 106: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
-	12,  // 107: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
-	14,  // 108: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
-	29,  // 109: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
-	31,  // 110: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
-	38,  // 111: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
-	42,  // 112: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
-	45,  // 113: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
-	46,  // 114: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
-	49,  // 115: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
-	43,  // 116: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
-	60,  // 117: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
-	63,  // 118: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
-	73,  // 119: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
-	76,  // 120: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
-	79,  // 121: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
-	81,  // 122: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
-	105, // 123: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
-	108, // 124: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
-	57,  // 125: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
-	85,  // 126: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
-	88,  // 127: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
-	95,  // 128: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
-	98,  // 129: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
-	103, // 130: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
-	90,  // 131: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
-	94,  // 132: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
-	92,  // 133: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
-	66,  // 134: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
-	69,  // 135: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
-	30,  // 136: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
-	34,  // 137: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
-	39,  // 138: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
-	44,  // 139: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
-	47,  // 140: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
-	47,  // 141: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
-	47,  // 142: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
-	44,  // 143: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
-	61,  // 144: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
-	64,  // 145: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
-	74,  // 146: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
-	77,  // 147: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
-	80,  // 148: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
-	82,  // 149: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
-	106, // 150: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
-	109, // 151: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
-	58,  // 152: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
-	86,  // 153: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
-	89,  // 154: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
-	96,  // 155: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
-	99,  // 156: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
-	104, // 157: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
-	91,  // 158: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
-	91,  // 159: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
-	91,  // 160: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
-	67,  // 161: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
-	70,  // 162: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
-	136, // [136:163] is the sub-list for method output_type
-	109, // [109:136] is the sub-list for method input_type
-	109, // [109:109] is the sub-list for extension type_name
-	109, // [109:109] is the sub-list for extension extendee
-	0,   // [0:109] is the sub-list for field type_name
+	60,  // 43: sluice.v1.Answer.error:type_name -> sluice.v1.Error
+	38,  // 44: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
+	2,   // 45: sluice.v1.Answer.tool_kind:type_name -> sluice.v1.Answer.ToolKind
+	37,  // 46: sluice.v1.Answer.headroom:type_name -> sluice.v1.Headroom
+	34,  // 47: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
+	46,  // 48: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
+	113, // 49: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
+	45,  // 50: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
+	41,  // 51: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
+	36,  // 52: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
+	42,  // 53: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
+	3,   // 54: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
+	60,  // 55: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
+	4,   // 56: sluice.v1.Submission.state:type_name -> sluice.v1.Submission.State
+	45,  // 57: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
+	49,  // 58: sluice.v1.Submission.question:type_name -> sluice.v1.Question
+	5,   // 59: sluice.v1.SteerRequest.action:type_name -> sluice.v1.SteerRequest.Action
+	53,  // 60: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
+	54,  // 61: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
+	54,  // 62: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
+	6,   // 63: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
+	49,  // 64: sluice.v1.Release.question:type_name -> sluice.v1.Question
+	4,   // 65: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
+	48,  // 66: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
+	7,   // 67: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
+	63,  // 68: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
+	73,  // 69: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
+	69,  // 70: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
+	72,  // 71: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
+	66,  // 72: sluice.v1.Status.homes:type_name -> sluice.v1.Home
+	69,  // 73: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
+	73,  // 74: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
+	8,   // 75: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
+	76,  // 76: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
+	79,  // 77: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
+	9,   // 78: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
+	22,  // 79: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
+	84,  // 80: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
+	85,  // 81: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
+	101, // 82: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
+	88,  // 83: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
+	10,  // 84: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
+	94,  // 85: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
+	24,  // 86: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
+	98,  // 87: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
+	10,  // 88: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
+	101, // 89: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
+	104, // 90: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
+	102, // 91: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
+	103, // 92: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
+	11,  // 93: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
+	12,  // 94: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
+	108, // 95: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
+	45,  // 96: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
+	45,  // 97: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
+	111, // 98: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
+	114, // 99: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
+	88,  // 100: sluice.v1.History.parked:type_name -> sluice.v1.Parked
+	98,  // 101: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
+	112, // 102: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
+	113, // 103: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
+	112, // 104: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
+	45,  // 105: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
+	1,   // 106: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
+	60,  // 107: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
+	13,  // 108: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
+	15,  // 109: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
+	30,  // 110: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
+	32,  // 111: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
+	39,  // 112: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
+	43,  // 113: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
+	46,  // 114: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
+	47,  // 115: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
+	50,  // 116: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
+	44,  // 117: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
+	61,  // 118: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
+	64,  // 119: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
+	74,  // 120: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
+	77,  // 121: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
+	80,  // 122: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
+	82,  // 123: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
+	106, // 124: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
+	109, // 125: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
+	58,  // 126: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
+	86,  // 127: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
+	89,  // 128: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
+	96,  // 129: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
+	99,  // 130: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
+	104, // 131: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
+	91,  // 132: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
+	95,  // 133: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
+	93,  // 134: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
+	67,  // 135: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
+	70,  // 136: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
+	31,  // 137: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
+	35,  // 138: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
+	40,  // 139: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
+	45,  // 140: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
+	48,  // 141: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
+	48,  // 142: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
+	48,  // 143: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
+	45,  // 144: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
+	62,  // 145: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
+	65,  // 146: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
+	75,  // 147: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
+	78,  // 148: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
+	81,  // 149: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
+	83,  // 150: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
+	107, // 151: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
+	110, // 152: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
+	59,  // 153: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
+	87,  // 154: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
+	90,  // 155: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
+	97,  // 156: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
+	100, // 157: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
+	105, // 158: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
+	92,  // 159: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
+	92,  // 160: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
+	92,  // 161: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
+	68,  // 162: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
+	71,  // 163: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
+	137, // [137:164] is the sub-list for method output_type
+	110, // [110:137] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_api_sluice_proto_init() }
@@ -9877,7 +9942,7 @@ func file_api_sluice_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_sluice_proto_rawDesc), len(file_api_sluice_proto_rawDesc)),
-			NumEnums:      13,
+			NumEnums:      14,
 			NumMessages:   102,
 			NumExtensions: 0,
 			NumServices:   2,

@@ -2225,6 +2225,13 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ToolKind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ToolKind))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.Lost) > 0 {
 		i -= len(m.Lost)
 		copy(dAtA[i:], m.Lost)
@@ -8331,6 +8338,9 @@ func (m *Answer) SizeVT() (n int) {
 	l = len(m.Lost)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ToolKind != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ToolKind))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15861,6 +15871,25 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Lost = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 262:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToolKind", wireType)
+			}
+			m.ToolKind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ToolKind |= Answer_ToolKind(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
+	"path"
 	"slices"
 
 	"sluice/api"
@@ -22,19 +23,59 @@ func Repeat(ctx context.Context) context.Context { return context.WithValue(ctx,
 // A function stops waiting for a goroutine's charge without cancelling it, and charges again. The SDK
 // sees just what it would see of two charges that were both meant, so the function has to say when they are.
 func (tx *Tx) checkRepeat(ctx context.Context, next *call) error {
-	if tool := tx.attempt.client.tools[next.tool]; tool == nil || tool.Tier == "read" {
+	if ctx.Value(repeatKey{}) != nil {
 		return nil
 	}
-	mayStand := func(c *call) bool {
-		kind := c.answer.GetKind()
-		return c.tool == next.tool && kind != api.Answer_REFUSED && kind != api.Answer_FAILED &&
-			(c.arguments == next.arguments || sameValue(c.decodedArguments(), next.decodedArguments()))
+	if tool := tx.attempt.client.tools[next.tool]; tool == nil || tool.Tier == "read" {
+		next.unchecked = true
+		return nil
 	}
-	if ctx.Value(repeatKey{}) != nil || !slices.ContainsFunc(tx.calls, mayStand) {
+	return next.checkAgainst(tx.calls)
+}
+
+// checkLateRepeats is checkRepeat for a tool that was declared, or stopped being a read, after the client
+// had connected. Only its answer says that it changes something, so the check waits for the end of the run.
+func (tx *Tx) checkLateRepeats() error {
+	for i, c := range tx.calls {
+		if !c.unchecked || !c.mayStand() || isCollectionTool(c.tool) {
+			continue
+		}
+		kind := c.answer.GetToolKind()
+		if kind == api.Answer_READS || kind != api.Answer_CHANGES && tx.attempt.client.tools[c.tool] != nil {
+			continue
+		}
+		if err := c.checkAgainst(tx.calls[:i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isCollectionTool reports whether a tool came with a collection. No list has those, and a repeat of one doubles nothing.
+func isCollectionTool(name string) bool {
+	switch path.Ext(name) {
+	case ".get", ".find", ".put", ".delete":
+		return true
+	}
+	return false
+}
+
+func (c *call) checkAgainst(earlier []*call) error {
+	isSame := func(made *call) bool {
+		return made.tool == c.tool && made.mayStand() &&
+			(made.arguments == c.arguments || sameValue(made.decodedArguments(), c.decodedArguments()))
+	}
+	if !slices.ContainsFunc(earlier, isSame) {
 		return nil
 	}
 	return api.Errorf(api.Error_INVALID, "%s was called twice with the same arguments, and both calls would take effect. "+
-		"If that is meant, pass client.Repeat(ctx). To limit a call's time, give its context a deadline", next.tool)
+		"If that is meant, pass client.Repeat(ctx). To limit a call's time, give its context a deadline", c.tool)
+}
+
+// mayStand reports whether the call has taken effect, or still may.
+func (c *call) mayStand() bool {
+	kind := c.answer.GetKind()
+	return kind != api.Answer_REFUSED && kind != api.Answer_FAILED
 }
 
 // decodedArguments decodes at most once, and only in a run that calls the same tool again.

@@ -37,13 +37,14 @@ type Tx struct {
 
 type call struct {
 	signature
-	decoded  any // see decodedArguments
-	index    uint32
-	answer   *api.Answer
-	answered chan struct{} // nil if the SDK answered
-	recalled bool          // from the transcript
-	guessed  bool          // by rule 3 of api.Repair
-	stream   *stream       // the last on which it was sent or reported
+	decoded   any // see decodedArguments
+	index     uint32
+	answer    *api.Answer
+	answered  chan struct{} // nil if the SDK answered
+	recalled  bool          // from the transcript
+	guessed   bool          // by rule 3 of api.Repair
+	unchecked bool          // see checkLateRepeats
+	stream    *stream       // the last on which it was sent or reported
 }
 
 type signature struct{ tool, arguments string }
@@ -228,10 +229,13 @@ func (tx *Tx) seal() {
 	t.mu.Lock()
 	tx.sealed = true
 	unfinished := tx.inProgress.Load() > 0
+	repeated := tx.checkLateRepeats()
 	t.mu.Unlock()
 	switch {
 	case unfinished:
 		t.cancel(errUnfinished)
+	case repeated != nil:
+		t.cancel(repeated)
 	case t.workflow.inputChanged():
 		t.cancel(errInputChanged)
 	}

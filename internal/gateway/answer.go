@@ -224,6 +224,17 @@ func resultAnswer(call *catalog.Call, result *wire.Result) *api.Answer {
 	return answer
 }
 
+// toolKind tells an SDK whether a second call like c would double a change.
+func toolKind(c *Call, answer *api.Answer) api.Answer_ToolKind {
+	switch {
+	case answer.Kind != api.Answer_OK && answer.Kind != api.Answer_HELD:
+		return api.Answer_TOOL_KIND_UNSPECIFIED
+	case c.Search != nil || c.Tool.Tier == catalog.Read:
+		return api.Answer_READS
+	}
+	return api.Answer_CHANGES
+}
+
 func ok(value []byte) *api.Answer { return tagged(api.Answer_OK, okTag, value) }
 
 func refused(value []byte, format string, args ...any) *api.Answer {

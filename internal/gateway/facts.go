@@ -21,6 +21,7 @@ func (t *Attempt) resolve(ctx context.Context, c *Call, mayLogCall bool) (*api.A
 		var err error
 		switch answer, need := t.evaluate(c); need {
 		case needNothing:
+			answer.ToolKind = toolKind(c, answer)
 			return t.tagValue(answer), nil
 		case needBase:
 			err = t.load(ctx, c)

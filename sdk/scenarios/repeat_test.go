@@ -54,3 +54,34 @@ func TestAGoCallThatIsSpelledDifferentlyIsStillARepeat(t *testing.T) {
 		}
 	}
 }
+
+func TestAGoClientSeesTheRepeatOfAToolThatWasDeclaredLater(t *testing.T) {
+	t.Parallel()
+	rig, _ := StartShop(t, Build(t, "sluice/cmd/sluice"), time.Minute)
+	config := client.Config{Gateways: rig.GatewayAddrs()[:1]} // which knows the functions once it has accepted them
+	early, err := client.Dial(t.Context(), config)
+	must(t, err)
+	defer early.Close()
+	app, five := &client.App{}, func(context.Context, struct{}) (int, error) { return 5, nil }
+	client.Read(app, client.Tool{Name: "price"}, five)
+	client.Irreversible(app, client.Tool{Name: "send", Keyed: true, Resources: []string{}, NeverRefuses: true}, five)
+	_, err = app.Start(t.Context(), config)
+	must(t, err)
+	defer app.Stop(t.Context())
+	twice := func(id, tool string, mark func(context.Context) context.Context) error {
+		_, err := client.Run(t.Context(), early, client.Workflow{ID: id}, func(ctx context.Context, tx *client.Tx) (any, error) {
+			if _, err := tx.Call(ctx, tool, []byte("{}")); err != nil {
+				return nil, err
+			}
+			_, err := tx.Call(mark(ctx), tool, []byte("{}"))
+			return nil, err
+		})
+		return err
+	}
+	unmarked := func(ctx context.Context) context.Context { return ctx }
+	must(t, twice("read", "price", unmarked))
+	must(t, twice("meant", "send", client.Repeat))
+	if err := twice("retried", "send", unmarked); err == nil || !strings.Contains(err.Error(), "called twice") {
+		t.Errorf("got %v", err)
+	}
+}

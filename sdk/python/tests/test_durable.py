@@ -10,7 +10,7 @@ import uuid
 from dataclasses import dataclass
 
 import pytest
-from conftest import MAX_WAIT_SECONDS, until
+from conftest import MAX_WAIT_SECONDS, connect, until
 
 import sluice
 
@@ -230,3 +230,26 @@ def test_a_step_runs_again_if_there_was_no_room_for_its_events(name):
         app.answer(paused(handle), "yes")
         handle.result()
     assert screen == sizes
+
+
+def test_a_client_sees_the_repeat_of_a_tool_that_was_declared_after_it_connected(name):
+    app = make_app()
+    app.read(name=name + "_price")(lambda: 5)
+    app.irreversible(name=name + "_send", never_refuses=True, dedupe="key", resources=[])(lambda: None)
+
+    def twice(tool, repeat=False):
+        calls = lambda tx: [tx.start(name + tool), tx.start(name + tool, repeat=repeat)]  # noqa: E731
+        return early.run(lambda tx: len([call.result() for call in calls(tx)]), id=uuid.uuid4().hex).value
+
+    with connect() as early, app:
+        until(lambda: is_declared(early, name + "_price"))
+        assert (twice("_price"), twice("_send", repeat=True)) == (2, 2)
+        with pytest.raises(sluice.AbortedError, match="called twice"):
+            twice("_send")
+
+
+def is_declared(client, tool):
+    try:
+        return client.run(lambda tx: tx.call(tool), id=uuid.uuid4().hex)
+    except sluice.SluiceError:
+        return False

@@ -131,6 +131,8 @@ export interface Call extends Signature {
   stream?: Stream; // the last on which it was sent or reported
 }
 
+const collectionTool = /\.(get|find|put|delete)$/; // no list has these, and a repeat of one doubles nothing
+
 export class Run implements Tx {
   readonly calls: Call[] = [];
   readonly submissions: pb.SubmitRequest[] = []; // which its commit makes
@@ -145,6 +147,7 @@ export class Run implements Tx {
   readonly #owner: OpenAttempt;
   readonly #transcript?: Transcript;
   readonly #work = new Set<Work<unknown>>(); // the calls and steps that the function has not finished awaiting
+  readonly #unchecked: Call[] = []; // which may turn out to be repeats of a change
   readonly #unhandled = new Set<Promise<unknown>>(); // rejected with a call's error
   /** Once it is set, the run ends with this error, whatever its function does. */
   declined?: { error: unknown };
@@ -278,8 +281,9 @@ export class Run implements Tx {
     return new Work(name, watched, this.#work, mayChange);
   }
 
-  /** Reports whether a call is not a read, and has taken effect or still may. */
+  /** Reports whether a call is not a read, and has taken effect or still may. Its answer knows better than the client's list. */
   mayHaveChanged(call: Call): boolean {
+    if (call.answer?.toolKind) return call.answer.toolKind === pb.Answer_ToolKind.CHANGES;
     const tier = this.#owner.job.tools.get(call.tool)?.tier;
     return mayStand(call) && !(tier ? tier === "read" : /\.(get|find)$/.test(call.tool));
   }
@@ -291,7 +295,7 @@ export class Run implements Tx {
     this.check();
     requireAdapter(this, tool);
     if (signal?.aborted) abandon();
-    if (!repeat) this.#refuseRepeat(call);
+    if (!repeat) this.#checkRepeat(call);
     this.check();
     this.calls.push(call);
     startedCalls.getStore()?.push(call);
@@ -316,13 +320,18 @@ export class Run implements Tx {
     throw this.#owner.aborted();
   }
 
+  /** Only its answer says that a tool changes something, if it was declared, or stopped being a read, after the client had connected. */
+  #checkRepeat(call: Call): void {
+    if ((this.#owner.job.tools.get(call.tool)?.tier ?? "read") !== "read") this.#refuseRepeat(call);
+    else if (!collectionTool.test(call.tool)) this.#unchecked.push(call);
+  }
+
   /**
    * Aborts at a change that the run has made already. A charge loses a Promise.race to a timer, and the function
    * charges again. A promise cannot tell a race from an await, so the function has to say when it means both.
    */
-  #refuseRepeat({ tool, argumentsJson }: Call): void {
-    if ((this.#owner.job.tools.get(tool)?.tier ?? "read") === "read") return;
-    if (!this.calls.some((made) => made.tool === tool && mayStand(made) && sameValue(made.argumentsJson, argumentsJson))) return;
+  #refuseRepeat({ tool, argumentsJson, index }: Call): void {
+    if (!this.calls.some((made) => made.index < index && made.tool === tool && mayStand(made) && sameValue(made.argumentsJson, argumentsJson))) return;
     const advice = "If that is meant, pass { repeat: true }. To limit a call's time, pass { signal: AbortSignal.timeout(ms) }";
     this.#owner.life.cancel(new SluiceError("INVALID", `${tool} was called twice with the same arguments, and both calls would take effect. ${advice}`));
   }
@@ -341,6 +350,7 @@ export class Run implements Tx {
     }
     const left = unfinished?.name ?? (this.#usedAfterSeal ? "code that went on to use tx" : undefined);
     if (left) this.#owner.life.cancel(new SluiceError("INVALID", `the function returned before it had awaited ${left}: await every call and step, or throw`));
+    for (const call of this.#unchecked) if (this.mayHaveChanged(call)) this.#refuseRepeat(call);
     if (this.#unhandled.size > 0) {
       this.#owner.life.cancel(new SluiceError("INVALID", "a call was refused or failed, and nothing handled its error: await every promise that makes a call"));
     }

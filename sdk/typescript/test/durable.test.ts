@@ -272,3 +272,18 @@ test("a step runs again if there was no room for its events", async (t) => {
   await handle.result();
   assert.deepEqual(screen, sizes);
 });
+
+test("a client sees the repeat of a tool that was declared after it connected", async (t) => {
+  const [first, app, price, send] = [makeApp(), makeApp(), unique(), unique()];
+  t.after(() => Promise.all([first.stop(), app.stop()]));
+  const early = await first.client();
+  app.read(price, z.object({}), () => 5);
+  app.irreversible(send, z.object({}), () => {}, { dedupe: "key", resources: [], neverRefuses: true });
+  await app.start();
+  const twice = (tool: string, repeat = false) => early.run({ id: unique() }, async (tx) => (await Promise.all([tx.call(tool), tx.call(tool, {}, { repeat })])).length);
+  const declared = () => early.run({ id: unique() }, (tx) => tx.call(price)).catch(() => false); // its gateway may hear of it late
+  for (const deadline = Date.now() + maxWaitMs; !(await declared()); ) assert.ok(Date.now() < deadline);
+  await twice(price);
+  await twice(send, true);
+  await assert.rejects(twice(send), /called twice/);
+});

@@ -178,11 +178,7 @@ class Agents:
 
     def changed(self, entries: Iterable[Entry]) -> bool:
         """Reports whether any of the calls changes something, and has taken effect or still may."""
-        return any(entry.may_stand() and not self._reads(entry.made.tool) for entry in entries)
-
-    def _reads(self, tool: str) -> bool:
-        declared = self._tx._tools.get(tool)
-        return declared.tier == "read" if declared else tool.endswith((".get", ".find"))
+        return self._tx._changed(entries)
 
     def lost_work(self) -> str | None:
         """Finds a tool that charged and then failed or timed out. Its model is told of a failure, and charges again."""

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from . import sluice_pb2 as pb
-from ._errors import SluiceError
+from ._errors import Code, SluiceError
 from ._event import Event
 from ._given import Given, Mark
 from ._history import NotedStep
@@ -42,6 +42,14 @@ class Entry:
         """Reports whether the call has taken effect, or still may."""
         return self.answer is None or self.answer.kind in (pb.Answer.OK, pb.Answer.HELD)
 
+    def may_change(self, declared: pb.Tool | None) -> bool:
+        """Reports whether the call is not a read, and may stand. The answer knows better than the client's list."""
+        if not self.may_stand():
+            return False
+        if self.answer is not None and self.answer.tool_kind:
+            return self.answer.tool_kind == pb.Answer.CHANGES
+        return declared.tier != "read" if declared else not self.made.tool.endswith((".get", ".find"))
+
     def settle(self, answer: pb.Answer | None) -> None:
         if answer is not None:
             self.answer = answer
@@ -57,6 +65,7 @@ class Run:
         self.number = number
         self.repair = repair or pb.Repair()
         self.calls: list[Entry] = []
+        self.unchecked: list[tuple[Entry, pb.Tool | None, str]] = []  # see `late_repeat`
         self.sealed = False
         self.declined: Exception | None = None  # what `Tx.abort` raised
         self.abandoned: SluiceError | None = None  # set once a wait for an answer is cancelled: it must not commit
@@ -127,12 +136,23 @@ class Run:
                 return f"the task {task.get_name()} had changed something, and was cancelled before its end"
         return self.agents.unfinished() if self.agents else None
 
-    def has_made(self, tool: str, arguments_json: str) -> bool:
+    def has_made(self, tool: str, arguments_json: str, before: int | None = None) -> bool:
         """Reports whether the same call has taken effect in this run, or still may."""
         return any(
             entry.made.tool == tool and entry.may_stand() and same_value(entry.made.arguments_json, arguments_json)
-            for entry in self.calls
+            for entry in self.calls[:before]
         )
+
+    def late_repeat(self) -> SluiceError | None:
+        """Finds a change that was made twice by a tool which the client did not know to change anything.
+
+        The tool was declared, or stopped being a read, after the client had connected.
+        """
+        for entry, declared, how_to_repeat in self.unchecked:
+            call = entry.made
+            if entry.may_change(declared) and self.has_made(call.tool, call.arguments_json, call.index):
+                return repeat_error(call.tool, how_to_repeat)
+        return None
 
     def add(self, tool: str, arguments_json: str, declared: pb.Tool | None) -> Entry:
         entry = Entry(MadeCall(len(self.calls), tool, arguments_json))
@@ -207,6 +227,14 @@ class Run:
             return None
         entry.guessed = True
         return _held(prefix, call.index, 0) if declared.held else _ok(0)
+
+
+def repeat_error(tool: str, how_to_repeat: str) -> SluiceError:
+    message = (
+        f"{tool} was called twice with the same arguments, and both calls would take effect. "
+        f"If that is meant, {how_to_repeat}. To limit a call's time, use asyncio.timeout or the attempt's timeout"
+    )
+    return SluiceError(message, Code.INVALID)
 
 
 def _last_answer_on(record: str | None, calls: Sequence[Entry], shortcuts: Mapping[str, Shortcut]) -> pb.Answer | None:

@@ -1,7 +1,7 @@
 """What a workflow's function is given."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextvars import ContextVar
 from typing import Any, NoReturn, TypeVar, cast
 
@@ -10,7 +10,7 @@ from ._assignment import PLAIN, StepCodec, digest
 from ._attempt import AttemptState
 from ._errors import AbortedError, CallError, Code, RefusedError, SluiceError, from_wire
 from ._json import decode, encode
-from ._run import Entry, MadeCall
+from ._run import Entry, MadeCall, repeat_error
 from ._step_record import StepRecord, differs
 from ._style import Awaiting, Blocking, Job, Style, finish
 from ._submissions import Delay, Moment, submit_request
@@ -18,6 +18,8 @@ from ._types import Attempt, Change, Placeholder, ServiceWait
 
 T = TypeVar("T")
 Arguments = Mapping[str, Any] | None
+
+COLLECTION_TOOLS = (".get", ".find", ".put", ".delete")  # no list has them, and a repeat of one doubles nothing
 
 started_calls: ContextVar[list[Entry] | None] = ContextVar("sluice.started_calls", default=None)
 """If it is set, each call that this code starts is added to it."""
@@ -191,9 +193,13 @@ class BaseTx:
         self._state.link.check_process()
         with self._state.link.lock:
             self._check_open()
-            if not repeat:
+            declared = self._tools.get(tool)
+            known_to_change = declared is not None and declared.tier != "read"
+            if known_to_change and not repeat:
                 self._refuse_repeat(tool, arguments_json, how_to_repeat)
-            entry = self._run.add(tool, arguments_json, self._tools.get(tool))
+            entry = self._run.add(tool, arguments_json, declared)
+            if not (known_to_change or repeat or tool.endswith(COLLECTION_TOOLS)):
+                self._run.unchecked.append((entry, declared, how_to_repeat))
             if entry.answer is None and not self._state.take_shortcut(entry):
                 self._state.advance()
         if (calls := started_calls.get()) is not None:
@@ -206,13 +212,12 @@ class BaseTx:
         `asyncio.wait` times out without cancelling a charge, and the function charges again. The SDK sees just
         what it would see of two charges that were both meant, so the function has to say when they are.
         """
-        if tool in self._tools and self._tools[tool].tier != "read" and self._run.has_made(tool, arguments_json):
-            message = (
-                f"{tool} was called twice with the same arguments, and both calls would take effect. "
-                f"If that is meant, {how_to_repeat}. "
-                "To limit a call's time, use asyncio.timeout or the attempt's timeout"
-            )
-            self.abort(SluiceError(message, Code.INVALID))
+        if self._run.has_made(tool, arguments_json):
+            self.abort(repeat_error(tool, how_to_repeat))
+
+    def _changed(self, entries: Iterable[Entry]) -> bool:
+        """Reports whether any of the calls changes something, and has taken effect or still may."""
+        return any(entry.may_change(self._tools.get(entry.made.tool)) for entry in entries)
 
     def _step(
         self, name: str, spell_input: Callable[[], Any], body: Callable[[], Awaitable[T]], codec: StepCodec, pure: bool

@@ -321,11 +321,6 @@ class _Effects:
         started_calls.reset(self._token)
         if self._outer is not None:
             self._outer.extend(self._calls)
-        if error is not None and any(self._changes(entry) for entry in self._calls):
+        if error is not None and self._tx._changed(self._calls):
             interrupted = SluiceError("a transactional function was interrupted after it had called a tool")
             self._tx._run.declined = self._tx._run.declined or (error if isinstance(error, Exception) else interrupted)
-
-    def _changes(self, entry: Entry) -> bool:
-        tool = self._tx._tools.get(entry.made.tool)
-        reads = tool.tier == "read" if tool else entry.made.tool.endswith((".get", ".find"))
-        return entry.may_stand() and not reads
