@@ -7,6 +7,7 @@ import json
 
 import agents
 import pytest
+from agents.extensions.handoff_filters import remove_all_tools
 from agents.testing import ScriptedModel, assistant_message, function_call
 from langchain.agents import create_agent
 from langchain.agents.middleware import ToolCallLimitMiddleware, ToolRetryMiddleware, wrap_model_call, wrap_tool_call
@@ -148,6 +149,36 @@ def test_a_model_that_was_shown_a_charge_may_make_another(run, middleware, order
     assert order.settled() == (10, ["charge()", "charge()"])
 
 
+@pytest.mark.parametrize("trouble", ["malformed", "malformed, and answered", "dropped", "refused, and reworded"])
+def test_a_graph_commits_only_if_its_model_was_told_of_a_call_that_did_nothing(run, middleware, order, trouble):
+    calls = [{"name": "charge", "args": order.text(), "id": "1"}]
+    if "malformed" not in trouble:
+        calls.append({"name": "reserve", "args": order.key(qty=11), "id": "2"})
+    invalid = malformed("reserve").invalid_tool_calls if "malformed" in trouble else []
+    model = chat_model([AIMessage("", tool_calls=calls, invalid_tool_calls=invalid), "Done."])
+
+    def first(state):
+        turn = model.invoke(state["messages"])
+        return {
+            "messages": [turn.model_copy(update={"tool_calls": turn.tool_calls[:1]}) if trouble == "dropped" else turn]
+        }
+
+    def second(state):
+        shown = [m for m in state["messages"] if getattr(m, "tool_call_id", "") != "2"]
+        extra = {"malformed, and answered": "bad", "refused, and reworded": "2"}.get(trouble)
+        return {"messages": [model.invoke(shown + ([ToolMessage("Noted.", tool_call_id=extra)] if extra else []))]}
+
+    steps = [("first", first), ("tools", ToolNode(middleware.tools)), ("second", second)]
+    graph = StateGraph(MessagesState).add_sequence(steps).add_edge(START, "first").compile()
+    if "answered" in trouble:
+        run(graph)
+        assert order.settled() == (10, ["charge()"])
+    else:
+        with pytest.raises(sluice.AbortedError, match="did not finish"):
+            run(graph)
+        assert order.settled() == UNDONE
+
+
 def history(agent):
     return [message.text for message in agent.get_state(THREAD).values["messages"]]
 
@@ -270,3 +301,25 @@ def test_arguments_with_a_repeated_name_are_refused(runner, order):
     model = ScriptedModel([[function_call("reserve", arguments, call_id="1")], agents_output("I could not.")])
     runner.run_sync(agents.Agent(name="shipper", model=model, tools=runner.tools), "Ship it.", id=order.id)
     assert order.settled() == (10, [])
+
+
+@pytest.mark.parametrize("history", ["kept", "nested", "filtered"])
+@pytest.mark.parametrize("beside", ["nothing", "refusal", "charge"])
+def test_a_handoff_must_not_hide_what_became_of_the_calls_beside_it(runner, order, history, beside):
+    support = agents.Agent(name="support", model=agents_model(["Anything else?"]))
+    to = agents.handoff(support, input_filter=remove_all_tools if history == "filtered" else None)
+    charge, transfer = ("charge", order.text()), ("transfer_to_support", {})
+    script = {
+        "nothing": [[charge], [transfer]],
+        "refusal": [[charge], [("reserve", order.key(qty=11)), transfer]],
+        "charge": [[charge, transfer]],
+    }
+    clerk = agents.Agent(name="clerk", model=agents_model(script[beside]), tools=runner.tools, handoffs=[to])
+    config = {"nest_handoff_history": history == "nested"}
+    if history == "filtered" and beside != "nothing":
+        with pytest.raises(sluice.AbortedError, match="not told" if beside == "refusal" else "was dropped"):
+            runner.run_sync(clerk, "Buy.", id=order.id, run_config=config)
+        assert order.settled() == UNDONE
+    else:
+        runner.run_sync(clerk, "Buy.", id=order.id, run_config=config)
+        assert order.settled() == (10, ["charge()"])

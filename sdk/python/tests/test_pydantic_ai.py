@@ -377,3 +377,36 @@ def test_an_output_function_is_not_retried_after_its_change(run, make, order, re
         run(function)
     effects = order.settled()[1]
     assert effects.count("charge()") == effects.count("refund()")
+
+
+class OneCallATurn(AbstractCapability):
+    async def after_model_request(self, ctx, *, request_context, response):
+        return dataclasses.replace(response, parts=response.parts[:1])
+
+
+@dataclasses.dataclass
+class RewordRefusal(AbstractCapability):
+    template: str
+
+    async def after_tool_execute(self, ctx, *, call, tool_def, args, result):
+        return self.template.format(result) if call.tool_name == "reserve" else result
+
+
+@pytest.mark.parametrize("hook", [OneCallATurn(), RewordRefusal("ok")])
+def test_a_call_that_did_nothing_must_be_shown_to_the_model(run, make, order, charge, hook):
+    with pytest.raises(sluice.AbortedError, match="did not finish"):
+        run(make([*charge, ("reserve", order.key(qty=11))], "Done.", hooks=[hook]))
+    assert order.settled() == UNDONE
+
+
+class RejectFirstResponse(AbstractCapability):
+    async def after_model_request(self, ctx, *, request_context, response):
+        if len(request_context.messages) == 1:
+            raise ModelRetry("Once more.")
+        return response
+
+
+def test_a_hook_may_add_to_a_refusal_or_discard_a_whole_response(run, make, order, charge):
+    turn = [*charge, ("reserve", order.key(qty=11))]
+    run(make(turn, turn, "Charged.", hooks=[RejectFirstResponse(), RewordRefusal("Mind this: {}")]))
+    assert order.settled() == (10, ["charge()"])

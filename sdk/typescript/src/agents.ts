@@ -17,6 +17,8 @@ export interface ToolUse {
   /** The calls that the tool's code has made through Sluice. */
   readonly calls: Call[];
   succeeded?: boolean;
+  /** It did nothing, and output says why. */
+  refused?: boolean;
   failure?: { error: unknown };
   /** What the model is to be shown. */
   output?: unknown;

@@ -181,7 +181,7 @@ function watch(agents: Agents, name: string, tool: Marked, final: boolean, inWor
   const toModelOutput: Tool["toModelOutput"] = async (call) => {
     const output = await present(tool, call);
     const use = agents.use(call.toolCallId);
-    if (use) use.output = output;
+    if (use) [use.output, use.refused] = [output, call.output instanceof Refusal];
     return output;
   };
   return { ...tool, needsApproval: undefined, execute, toModelOutput } as Tool;

@@ -47,6 +47,9 @@ class Exchange {
       if (use?.turn.open && agents.changed(use) && !isDeepStrictEqual(gist(output), gist(use.output))) {
         agents.refuse(`the result of ${use.tool} was replaced, so the model cannot know what it changed. Pass such a result on as it is`);
       }
+      if (use?.turn.open && use.refused && !quotes(output, use.output)) {
+        agents.refuse(`the refusal of ${use.tool} was replaced, so the model cannot know that it did nothing. Pass a refusal on in its own words`);
+      }
       if (use) this.#shown.push(use);
     }
   }
@@ -157,4 +160,9 @@ function withDate<T extends { timestamp?: Date }>(value: T): T {
 /** Returns what can be compared of a tool's output. The SDK rewrites the parts of one that has files. */
 function gist(output: any): unknown {
   return output?.type === "content" ? output.type : [output?.type, toJson(output?.value)];
+}
+
+/** Reports whether an output has the text of another, perhaps with more words around it. */
+function quotes(output: any, original: any): boolean {
+  return toJson(output.value ?? null).includes(toJson(original.value).slice(1, -1));
 }

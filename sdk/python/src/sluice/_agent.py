@@ -82,6 +82,7 @@ class Turn:
     agent: "AgentRun | None" = None  # None for code
     enclosing: "Path" = ()
     place: Any = None  # where the framework asked the model, for `AgentRun.started_separately`
+    begun: bool = False  # the framework has acted on it. A hook may discard a whole response, and ask again
 
     def knows(self, other: "Turn") -> bool:
         return other is self or other in self.earlier
@@ -100,6 +101,17 @@ class ToolRequest:
     started: Event = field(default_factory=Event)
     arguments_json: str = ""
     call: BaseCall | None = None
+
+
+@dataclass(eq=False)
+class OpenCall:
+    """A model's call, until a model is shown what became of it."""
+
+    id: str
+    tool: str
+    turn: Turn
+    succeeded: bool = False
+    refusal: str | None = None
 
 
 @dataclass
@@ -208,6 +220,8 @@ class AgentRun:
         self._requests: dict[tuple[str, str], list[ToolRequest]] = {}  # by call id and tool; some models reuse ids
         self._uses: dict[str, ToolUse] = {}  # by call id, the latest
         self._slots: dict[str, Slot] = {}  # likewise
+        self._open: list[OpenCall] = []
+        self._refusal_counts: Counter[str] = Counter()  # by call id
 
     @contextmanager
     def entered(self) -> Iterator[None]:
@@ -303,12 +317,58 @@ class AgentRun:
             for id, tool in calls:
                 self.all.turns[id] = turn
                 self._uses.pop(id, None)
+                self._open.append(OpenCall(id, tool, turn))
                 asked[id] += 1
                 self._slots[id] = slot = Slot(slot, asked[id])
                 self.asked_to_abort |= tool == ABORT_TOOL.name
                 if tool in self.tx._tools:
                     request = ToolRequest(turn, request)
                     self._requests.setdefault((id, tool), []).append(request)
+
+    def open_calls(self, id: str) -> list[OpenCall]:
+        """Returns the calls that have an id in the latest turn that used it, unless their results have been shown."""
+        return [call for call in list(self._open) if call.id == id and call.turn is self.all.turns.get(id)]
+
+    def note_begun(self, id: str) -> None:
+        if turn := self.all.turns.get(id):
+            turn.begun = True
+
+    def note_success(self, id: str) -> None:
+        """Takes a call that has returned. If a hook has retried it, its earlier refusal no longer counts."""
+        calls = self.open_calls(id)
+        for call in calls[:1] if len(calls) == 1 else [c for c in calls if not (c.succeeded or c.refusal)][:1]:
+            call.succeeded, call.refusal = True, None
+
+    def note_shown(self, results: Sequence[tuple[str, Any]], others: Sequence[Any] = ()) -> None:
+        """Takes the id and content of each tool result in a prompt, and its other messages.
+
+        A refusal counts as shown only in its own words. Those may be quoted, as in a nested agent's answer.
+        """
+
+        def is_shown(call: OpenCall) -> bool:
+            own = [content for id, content in results if id == call.id]
+            if call.refusal is None:
+                return bool(own)
+            return any(_quotes(text, call.refusal) for text in own or [*others, *(content for _, content in results)])
+
+        with self.all.lock:
+            self._open = [call for call in self._open if not is_shown(call)]
+
+    def why_left_open(self, excused: Callable[[OpenCall], bool] = lambda call: False) -> str | None:
+        """Finds a call that did nothing, and that no model has heard of since.
+
+        A model asks for a charge and a reservation. A hook drops the reservation, or a filter drops its refusal.
+        The next answer is given without knowing that, and must not commit the charge.
+        """
+        for call in list(self._open):
+            if call.refusal is not None:
+                return f"the model was not told that {call.refusal}"
+            if call.turn.begun and not call.succeeded and not excused(call):
+                return (
+                    f"the model's call of {call.tool} failed or was never made, and no model was told so. "
+                    "Answer each call with a tool result"
+                )
+        return None
 
     @contextmanager
     def watching(self, id: str, tool: str) -> Iterator[ToolUse]:
@@ -359,6 +419,8 @@ class AgentRun:
     async def _run_tool(self, slot: Slot, id: str, tool: str, arguments: Any, body: Body) -> Any:
         self.check()
         self._limit_changes(slot, id, tool, slot.asked - 1)
+        self.note_begun(id)
+        refusals = self._refusal_counts[id]
         spelled, made = describe(arguments), len(self.all.changes[tool])
         try:
             with self.unwinding(), self.watching(id, tool) as use:
@@ -370,10 +432,12 @@ class AgentRun:
                 with self.unwinding():
                     self.tx.abort(error)
             self.check()
-            raise NothingChanged(self.tell_refusal(error)) from error
+            raise NothingChanged(self.tell_refusal(id, error)) from error
         finally:
             for request in self._requests.get((id, tool), []):  # of a function that the cluster also lists
                 request.started.set()
+        if self._refusal_counts[id] == refusals:  # a catalog's tool may return its refusal
+            self.note_success(id)
         self._limit_changes(slot, id, tool, slot.asked)  # a hook may have run it twice at once
         if not any(change.turn is self.all.turns.get(id) for change in self.all.changes[tool][made:]):
             self.note_work(id, tool, spelled, use.entries)
@@ -455,9 +519,12 @@ class AgentRun:
                     self.tx.abort(error)  # nothing a model can mend, so the workflow is tried again
                 raise
 
-    def tell_refusal(self, error: object) -> str:
+    def tell_refusal(self, id: str, error: object) -> str:
         """Returns what to tell the model of a call that did nothing, as JSON, with all that the service said."""
         self.unseen_refusal = str(error)
+        self._refusal_counts[id] += 1
+        for call in self.open_calls(id):
+            call.refusal = str(error)
         told: dict[str, Any] = {"error": f"{error}. The call changed nothing."}
         if isinstance(error, RefusedError):
             told |= {"status": error.status, "body": error.body}
@@ -585,6 +652,12 @@ async def transact(
     kind = Tx if isinstance(style, Blocking) else AsyncTx
     result = await client._run(style, kind, enter, id, input, {"begin_first": True, **options})
     return result, None if result.repeat else last[result.attempt_id]
+
+
+def _quotes(content: Any, words: str) -> bool:
+    """Reports whether a message has some words, however many times they have been escaped."""
+    text = str(content).replace("\\", "")
+    return any(spelled.replace("\\", "") in text for spelled in (words, encode(words)[1:-1]))
 
 
 def describe_denial(answer: Any) -> str:

@@ -31,7 +31,7 @@ from langchain_core.runnables import ensure_config
 from langgraph.errors import ParentCommand
 from langgraph.types import Command
 
-from ._agent import ABORT_TOOL, AgentRun, Turn, is_own_ending, running
+from ._agent import AgentRun, OpenCall, Turn, is_own_ending, running
 from ._agent_steps import Step
 from ._assignment import StepCodec
 from ._current import LANGGRAPH
@@ -68,7 +68,7 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         self._returned: dict[str, str] = {}  # by call id, the text that each tool returned
         self._requested: dict[str, ToolCall] = {}  # by id
         self._shown: set[str] = set()  # the ids of changes whose results a model has read
-        self._refusals: dict[str, str] = {}  # by call id, until a model is shown them
+        self._malformed: set[str] = set()  # the ids of the calls that LangChain could not parse
         self._lost_work: str | None = None
         self._objection: str | None = None  # any other reason why the run must not go on
 
@@ -92,6 +92,7 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             if self._is_decider(self._tool_tasks.get(id)):
                 self._lost_work = "a tool was run again after it had changed something through Sluice"
             self._tool_tasks[id] = run_id
+            self.note_begun(id)
 
     def on_tool_end(self, output: Any, **details: Any) -> None:
         self._returned |= {result.tool_call_id: result.text for result in _results_in(output)}
@@ -121,9 +122,8 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         for message in prompt:
             if isinstance(message, ToolMessage) and message.text == self._returned.get(message.tool_call_id):
                 self._shown.add(message.tool_call_id)
-        for id, refusal in list(self._refusals.items()):
-            if any(getattr(message, "tool_call_id", None) == id or refusal in message.text for message in prompt):
-                self._refusals.pop(id, None)
+        results = [(message.tool_call_id, message.text) for message in prompt if isinstance(message, ToolMessage)]
+        self.note_shown(results, [message.text for message in prompt])
 
     def _changed(self, call_id: str) -> bool:
         return call_id in self._changes or self._is_decider(self._tool_tasks.get(call_id))
@@ -155,9 +155,10 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             self._requesters |= {call["id"]: run_id for call in message.tool_calls}
             self._note_requested(message)
             self.last_calls = [{"tool": call["name"], "arguments": call["args"]} for call in message.tool_calls]
-            self.asked_to_abort |= any(call["name"] == ABORT_TOOL.name for call in message.invalid_tool_calls)
             calls = [(call["id"] or "", call["name"]) for call in message.tool_calls]
-            self.note_response(calls, self._prompted.pop(run_id, []), run_id)
+            malformed = [(call["id"] or "", call["name"] or "a tool") for call in message.invalid_tool_calls]
+            self._malformed = self._malformed.difference(id for id, _ in calls).union(id for id, _ in malformed)
+            self.note_response(calls + malformed, self._prompted.pop(run_id, []), run_id)
 
     def started_separately(self, first: Turn, second: Turn) -> bool:
         """Finds where the paths to two model requests part. At two nodes, a graph chose both, and not code."""
@@ -202,11 +203,6 @@ class GraphRun(AgentRun, BaseCallbackHandler):
     def note_result(self, result: ToolMessage) -> None:
         self._returned[result.tool_call_id] = result.text
 
-    def note_refusal(self, call_id: str, error: object) -> None:
-        """Takes a model's call that did nothing. The answer of a model that was not shown it does not settle it."""
-        if call_id in self._requesters:
-            self._refusals[call_id] = str(error)
-
     def _ancestors(self, task: UUID | None) -> Iterator[UUID]:
         while task is not None:
             yield task
@@ -234,13 +230,24 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         self._require(self._why_left_open(messages))
 
     def _why_left_open(self, messages: Sequence[BaseMessage]) -> str | None:
-        """Finds a loop that was cut off, after which another model, such as one that writes titles, spoke last."""
+        """Finds a loop that was cut off, after which another model, such as one that writes titles, spoke last.
+
+        Or a malformed call, which `ToolNode` passes over without a word while it runs the rest of the turn.
+        """
         answered = {message.tool_call_id for message in messages if isinstance(message, ToolMessage)}
         for message in messages:
             for call in message.tool_calls if isinstance(message, AIMessage) else []:
                 if call["id"] not in answered and not self.was_made(call["id"] or "", call["name"]):
                     return f"the model's call of {call['name']} was never made"
-        return next((f"the model was not told that {refusal}" for refusal in self._refusals.values()), None)
+            if isinstance(message, AIMessage) and message.id in self._responses:
+                for malformed in message.invalid_tool_calls:
+                    self.note_begun(malformed["id"] or "")
+
+        def was_handled(call: OpenCall) -> bool:
+            """A graph may run a tool without the middleware, or answer a call with its own code."""
+            return call.id not in self._malformed and (call.id in answered or call.id in self._tool_tasks)
+
+        return self.why_left_open(was_handled)
 
     def _require(self, objection: str | None) -> None:
         if objection and not self.declared_finished:

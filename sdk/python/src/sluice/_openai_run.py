@@ -4,7 +4,8 @@ import dataclasses
 import functools
 import inspect
 import json
-from collections.abc import AsyncIterator, Awaitable, Callable
+import re
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import aclosing, suppress
 from typing import Any
 
@@ -40,6 +41,7 @@ _RESPONSE = StepCodec(_dump_response, _load_response)
 _STREAMED = StepCodec(
     lambda response: response.to_json(indent=None), lambda text: responses.Response.model_construct(**json.loads(text))
 )
+_QUOTED_ITEM = re.compile(r"^\d+\. (\{.*\})$", re.MULTILINE)
 _STREAM_PARAMETERS = list(inspect.signature(agents.Model.stream_response).parameters)[1:]
 
 
@@ -51,6 +53,7 @@ class RunnerRun(AgentRun):
     def __init__(self, tx: BaseTx):
         super().__init__(tx)
         self._open_turns: list[set[str]] = []
+        self._handoffs: set[str] = set()  # the names of their tools
         self.tool_spans: list[object] = []  # of the calls that its recorded models have asked for
 
     def makes(self, framework: str, call: Any) -> bool:
@@ -62,6 +65,8 @@ class RunnerRun(AgentRun):
             if isinstance(tool, agents.FunctionTool):
                 _watch(tool)
         self._require_true_results(_items(request))
+        self._handoffs.update(to.tool_name for to in request["handoffs"])
+        self.note_shown(list(_results(_items(request))), [item.get("content") for item in _items(request)])
         name = getattr(model, "model", type(model).__name__)
         latest = request["input"] if isinstance(request["input"], str) else request["input"][-1:]
         return Step(self.tx, f"model {name}{' (streamed)' * (codec is _STREAMED)}", _key(model, request), codec, latest)
@@ -93,6 +98,8 @@ class RunnerRun(AgentRun):
         if calls:
             self._open_turns.append(set(calls))
         self.note_response(calls.items(), [item["call_id"] for item in items if "call_id" in item])
+        for id in calls:
+            self.note_begun(id)  # no hook can discard a response
 
     def require_watched(self, id: str, tool: str) -> None:
         if not self.was_requested(id, tool):
@@ -118,20 +125,38 @@ class RunnerRun(AgentRun):
         """Aborts unless the run finished. The SDK raises for most other endings, but not for a nested agent's."""
         if not result.raw_responses or _cut_short(result.raw_responses[-1]):
             self.refuse("the agent did not finish: the model's last answer was empty or cut short")
-        if self.unseen_refusal:  # the agent stops at a tool's result
-            self.refuse(f"the agent did not finish: the model was not told that {self.unseen_refusal}")
+        last = _calls(result.raw_responses[-1])  # if there are any, the agent has stopped at a tool's result
         results = {item.call_id: item.output for item in result.new_items if item.type == "tool_call_output_item"}
-        for id, tool in _calls(result.raw_responses[-1]).items():
+        for id, tool in last.items():
             returned = self._uses[id].result if id in self._uses else None
             if returned is None or results.get(id) is not returned[0]:
                 self.refuse(f"the agent did not finish: the call of {tool} in its last turn failed, or was rejected")
         own = {id for response in result.raw_responses for id in _calls(response)}
         if self._changes() - own and any(turn - own for turn in self._open_turns):
             self.refuse("a nested agent did not finish: it changed something, and its model gave no final answer")
+        if left_open := self.why_left_open(lambda call: call.tool in self._handoffs):
+            self.refuse(f"the agent did not finish: {left_open}")
+        for id in (self._changes() & own) - last.keys():
+            if self.open_calls(id):
+                self.refuse(
+                    f"the result of {self._uses[id].tool} was dropped, so no model can know what it changed. "
+                    "Let a handoff's filter keep the calls of its own turn, or turn parallel_tool_calls off"
+                )
 
 
 def _items(request: dict[str, Any]) -> list[Any]:
     return [] if isinstance(request["input"], str) else list(request["input"])
+
+
+def _results(items: list[Any]) -> Iterator[tuple[str, Any]]:
+    """Yields the id and output of each result. `nest_handoff_history` quotes them in a message, one to a line."""
+    for item in items:
+        if "call_id" in item and "output" in item:
+            yield item["call_id"], item["output"]
+        elif isinstance(item.get("content"), str):
+            for quoted in _QUOTED_ITEM.findall(item["content"]):
+                with suppress(ValueError):
+                    yield from _results([json.loads(quoted)])
 
 
 def _spells(output: Any, value: Any) -> bool:

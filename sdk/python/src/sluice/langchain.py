@@ -80,8 +80,7 @@ class _CatalogTool(BaseTool):
         except (RefusedError, CallError) as error:
             if not id:
                 raise  # to the graph's own code, which would not read a message
-            run.note_refusal(id, error)
-            return run.tell_refusal(error)
+            return run.tell_refusal(id, error)
         if run.changes_something(self.name):
             run.note_change(id)
         return told
@@ -190,7 +189,6 @@ async def _run_tool(style: Style, request: ToolCallRequest, handler: Callable[[T
     try:
         result = await run.run_tool(style, id, call["name"], call["args"], body, is_async)
     except NothingChanged as refusal:
-        run.note_refusal(id, refusal.__cause__)
         return ToolMessage(str(refusal), tool_call_id=id, name=call["name"], status="error")
     if isinstance(result, ParentCommand):
         raise result

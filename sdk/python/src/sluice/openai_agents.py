@@ -136,19 +136,19 @@ def _refuse_unsafe(input: object, settings: dict[str, Any]) -> None:
 
 def _function_tool(tool: Tool) -> agents.FunctionTool:
     async def invoke(context: ToolContext[Any], arguments_json: str) -> str:
-        run = current(RunnerRun)
+        run, id = current(RunnerRun), context.tool_call_id
         try:
             arguments = decode(arguments_json or "{}", unique_names=True)
         except ValueError as error:
-            return run.tell_refusal(f"The arguments are not JSON ({error})")
+            return run.tell_refusal(id, f"The arguments are not JSON ({error})")
         if not isinstance(arguments, dict):
-            return run.tell_refusal("The arguments are not a JSON object")
+            return run.tell_refusal(id, "The arguments are not a JSON object")
         if run.changes_something(tool.name):
-            run.require_watched(context.tool_call_id, tool.name)
+            run.require_watched(id, tool.name)
         try:
-            return await run.call(Awaiting(), context.tool_call_id, tool.name, arguments)
+            return await run.call(Awaiting(), id, tool.name, arguments)
         except (RefusedError, CallError) as error:
-            return run.tell_refusal(error)
+            return run.tell_refusal(id, error)
 
     # Strict mode would make every optional argument required.
     schema = {"properties": {}, **tool.schema}

@@ -17,8 +17,10 @@ from pydantic_ai.messages import (
     ModelMessage,
     ModelMessagesTypeAdapter,
     ModelResponse,
+    RetryPromptPart,
     ToolCallPart,
     ToolReturnPart,
+    UserPromptPart,
 )
 from pydantic_ai.models import CompletedStreamedResponse, Model, ModelRequestParameters, StreamedResponse
 from pydantic_ai.models.wrapper import WrapperModel
@@ -173,6 +175,8 @@ class _Run(AgentRun):
             )
         self.response, self.output_tools = None, frozenset(tool.name for tool in asked.output_tools)
         self.note_prompt({part.tool_call_id: part.content for part in _parts(messages, ToolReturnPart)})
+        results = [(part.tool_call_id, part.content) for part in _parts(messages, ToolReturnPart | RetryPromptPart)]
+        self.note_shown(results, [part.content for part in _parts(messages, UserPromptPart)])
         shown = [
             {**_without_bookkeeping(message), "parts": list(map(_without_bookkeeping, message["parts"]))}
             for message in ModelMessagesTypeAdapter.dump_python(messages, mode="json")
@@ -194,11 +198,11 @@ class _Run(AgentRun):
             return "its last model request failed, or its stream was not read to the end"
         if not is_own_ending(response.finish_reason, bool(response.tool_calls)):
             return f"the model's last answer was cut short ({response.finish_reason})"
+        if left_open := self.why_left_open(lambda call: call.tool in self.output_tools):
+            return left_open
         if not response.tool_calls:
             answered = (response.text or "").strip() or any(isinstance(part, FilePart) for part in response.parts)
             return None if answered else "the model's last answer was empty"
-        if self.unseen_refusal:
-            return f"the model was not told that {self.unseen_refusal}"
         if not any(call.tool_name in self.output_tools for call in response.tool_calls):
             return f"the model did not answer after it had asked for {response.tool_calls[0].tool_name}"
         for call in response.tool_calls:
@@ -282,4 +286,4 @@ def _refuse_repeated_names(run: _Run, id: str) -> None:
             try:
                 decode(call.args, unique_names=True)
             except ValueError as error:
-                raise NothingChanged(run.tell_refusal(f"The arguments are not JSON ({error})")) from error
+                raise NothingChanged(run.tell_refusal(id, f"The arguments are not JSON ({error})")) from error

@@ -1,0 +1,24 @@
+# An agent committed although no model had heard that one of its calls did nothing
+
+## How it showed
+
+A tester of the clients found it. With the OpenAI Agents SDK, one turn had a charge, a reservation that was refused, and a handoff with `remove_all_tools`. The next agent saw none of it, and the charge committed.
+With Pydantic AI, a hook kept only the first call of a turn, or reworded a refusal as "ok", with the same result.
+
+## Cause
+
+Both adapters forgot a refusal at the next response, whatever its prompt had held, and looked for calls that were never run only in the last turn. The LangChain and Vercel adapters took any result with the
+call's id for its refusal, and LangChain's did not see a call that a node had removed from a message.
+
+## Fix
+
+The Python adapters share one rule. Each call of a model stays open until a prompt has its result, and a refusal counts only in its own words. A workflow does not commit with an open call that did nothing,
+unless the whole response was discarded and none of it was run. The Agents SDK's adapter also aborts if a filter drops the result of a change, as the guide already said. The Vercel adapter aborts at a refusal that was replaced.
+
+## Tests
+
+The tests of a call that did nothing in `test_pydantic_ai.py` and `test_agent_endings.py`, that of a handoff in the latter, and that of a refusal's words in `ai.test.ts`.
+
+## Cost
+
+A hook that rewrites a refusal must now keep its words. An agent that makes a change in the same turn as a handoff with `remove_all_tools` now aborts.
