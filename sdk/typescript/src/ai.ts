@@ -14,7 +14,7 @@ import type { Client } from "./client.js";
 import { trackRuns } from "./current.js";
 import { AbortedError, BadKey, CallError, describe, Refused, RefusedError, SluiceError } from "./errors.js";
 import type { HostedFunction } from "./functions.js";
-import { decode, encode } from "./json.js";
+import { decode, encode, ExactNumber } from "./json.js";
 import { requireRun } from "./provisional.js";
 import { jsonSchemaOf } from "./schema.js";
 import type { StepOptions } from "./steps.js";
@@ -160,12 +160,12 @@ function watch(agents: Agents, name: string, tool: Marked, final: boolean, inWor
 
   const run = async (use: ToolUse, input: unknown, options: ToolExecutionOptions) => {
     const asks = typeof tool.needsApproval === "function" ? await tool.needsApproval(input, options) : tool.needsApproval;
-    const denial = asks ? askApproval(agents, name, decode(use.argumentsJson)) : undefined;
+    const denial = asks ? askApproval(agents, name, describeInput(use, input)) : undefined;
     if (denial) return new Refusal(denial);
     let value: unknown = null;
     if (tool[kind] === "sluice") value = await watched.run(true, () => tool.execute!(exactly(use.argumentsJson, input), options));
     else if (tool.execute) value = await runOwn(agents, use, tool, input, options);
-    else if (!final) value = agents.run.pause({ result_of: name, arguments: decode(use.argumentsJson) });
+    else if (!final) value = agents.run.pause({ result_of: name, arguments: describeInput(use, input) });
     use.succeeded = true;
     return value instanceof Placeholder ? describeHeld(value) : value;
   };
@@ -191,7 +191,7 @@ function watch(agents: Agents, name: string, tool: Marked, final: boolean, inWor
 function runOwn(agents: Agents, use: ToolUse, tool: Marked, input: unknown, options: ToolExecutionOptions): Promise<unknown> {
   const call = async () => lastOf(await unwatched(tool.execute!).call(tool, input, options));
   if (!tool[kind]) return call();
-  return agents.run.step(`tool ${use.tool}`, [use.id, use.argumentsJson], call, { pure: tool[kind] === "pure" });
+  return agents.run.step(`tool ${use.tool}`, [use.id, describeInput(use, input)], call, { pure: tool[kind] === "pure" });
 }
 
 /** A tool may yield preliminary results. Only its last is kept. */
@@ -220,6 +220,21 @@ function exactly(text: string, parsed: unknown): unknown {
   const names = (json: string) => [...json.matchAll(/"(?:[^"\\]|\\.)*"\s*(:)?/g)].filter((match) => match[1]).length;
   if (names(text) !== names(JSON.stringify(own))) throw new Refused("The arguments have the same name twice");
   return isDeepStrictEqual(own, parsed) ? decode(text) : parsed;
+}
+
+/**
+ * Returns the arguments that a tool is given, as JSON for a person or for a step's key. They are not the model's if
+ * repairToolCall has replaced them. A schema may also have made values of them that JSON lacks, such as a Date.
+ */
+function describeInput(use: ToolUse, input: unknown): unknown {
+  return asJson(exactly(use.argumentsJson, input));
+}
+
+function asJson(value: any): unknown {
+  if (value === null || typeof value !== "object" || value instanceof ExactNumber) return value;
+  if (typeof value.toJSON === "function") return asJson(value.toJSON());
+  if (value[Symbol.iterator]) return Array.from(value, asJson);
+  return Object.fromEntries(Object.entries(value).map(([name, member]) => [name, asJson(member)]));
 }
 
 function refusalOf(agents: Agents, error: unknown): Refusal {
