@@ -1,5 +1,6 @@
 """Endings that look like a finish, and changes that a framework reports as failures. See test_agents.py for scripts."""
 
+import asyncio
 import contextvars
 import copy
 import dataclasses
@@ -323,3 +324,25 @@ def test_a_handoff_must_not_hide_what_became_of_the_calls_beside_it(runner, orde
     else:
         runner.run_sync(clerk, "Buy.", id=order.id, run_config=config)
         assert order.settled() == (10, ["charge()"])
+
+
+@pytest.mark.parametrize("streamed", [False, True])
+@pytest.mark.parametrize("history", ["kept", "nested", "filtered"])
+def test_a_session_gets_what_the_sdk_would_store_after_a_handoff(runner, order, history, streamed):
+    async def talk(run):
+        look = agents.function_tool(lambda: "found", name_override="look")
+        billing = agents.Agent(name="billing", model=agents_model(["Refunded."]))
+        to = agents.handoff(billing, input_filter=remove_all_tools if history == "filtered" else None)
+        model = agents_model([[("look", {})], "It is lost.", [("look", {})], [("transfer_to_billing", {})]])
+        triage, session = (
+            agents.Agent(name="triage", model=model, tools=[look], handoffs=[to]),
+            agents.SQLiteSession("1"),
+        )
+        for question in ("Where is it?", "Refund me."):
+            await run(triage, question, session=session, run_config={"nest_handoff_history": history == "nested"})
+        return [(item.get("type"), item.get("name"), item.get("content")) for item in await session.get_items()]
+
+    def run(agent, question, **settings):
+        return runner.run(agent, question, id=order.id + question, on_event=repr if streamed else None, **settings)
+
+    assert asyncio.run(talk(run)) == asyncio.run(talk(agents.Runner.run))

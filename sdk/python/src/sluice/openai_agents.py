@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import agents
+from agents.run_internal.items import run_items_to_input_items
 from agents.tool_context import ToolContext
 
 from ._agent import choose_tools, current, transact
@@ -88,7 +89,7 @@ class SluiceRunner:
                     result = await _run(agent, _resume(run, result), show, settings)
                 run.require_finished(result)
             if session:
-                after_commit(session.add_items, result.to_input_list()[len(history) :])
+                after_commit(session.add_items, [*copy.deepcopy(asked), *_new_items(result)])
             return result, result.final_output
 
         identity = {"input": asked, "previous_response_id": settings.get("previous_response_id")}
@@ -109,6 +110,11 @@ async def _run(agent: agents.Agent[Any], input: Any, show: Callable[[Any], None]
     if result.run_loop_task:
         await result.run_loop_task  # the stream hides an abort, which is no `Exception`
     return result
+
+
+def _new_items(result: Run) -> list[agents.TResponseInputItem]:
+    """Returns what the SDK would add to a session after the input. A handoff may have rewritten `result.input`."""
+    return run_items_to_input_items(result.new_items, getattr(result, "_reasoning_item_id_policy", None))
 
 
 def _resume(run: RunnerRun, result: Run) -> Any:
