@@ -1,6 +1,7 @@
 """Submitted workflows through `App`. The shared scenarios kill workers, and these tests cover what is Python's own."""
 
 import asyncio
+import contextlib
 import datetime
 import logging
 import os
@@ -253,3 +254,22 @@ def is_declared(client, tool):
         return client.run(lambda tx: tx.call(tool), id=uuid.uuid4().hex)
     except sluice.SluiceError:
         return False
+
+
+def test_after_commit_does_not_outlive_the_writes_of_a_function_that_raised(name):
+    app, confirmed = make_app(), []
+    orders = app.records("counts", int)
+
+    @app.transactional
+    def place() -> None:
+        orders[name] = 1
+        sluice.after_commit(confirmed.append, name)
+        raise sluice.Refused("sold out")
+
+    def carry_on():
+        with contextlib.suppress(sluice.Refused):
+            place()
+
+    with app, pytest.raises(sluice.Refused):
+        app.run(carry_on)
+    assert confirmed == []

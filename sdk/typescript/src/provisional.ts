@@ -40,9 +40,11 @@ export function provisional<T>(send: (event: T | Retraction) => void): (event: T
 /**
  * Calls fn in this process if this run commits, as to store a conversation. If it throws, the workflow's caller gets a
  * CommittedError. If the worker dies first, it is never called: what must not be lost belongs in a record or in an irreversible tool.
+ * It counts as a change. So if a transactional function or an agent's tool throws after it, the workflow ends.
  */
 export function afterCommit(fn: () => unknown): void {
   const run = requireRun("afterCommit");
   run.check();
   run.afterCommit.push(fn);
+  run.noteCommitAction("a function for after the commit");
 }

@@ -250,8 +250,13 @@ export class Run implements Tx {
     requireAdapter(this, name);
     request.workflow = `${name}/${digest(this.#owner.job.id, request.inputJson, String(this.submissions.length))}`;
     this.submissions.push(request);
-    startedCalls.getStore()?.push({ tool: "(a submission)", argumentsJson: "", index: -1, answered: new Latch() });
+    this.noteCommitAction("a submission");
     return request.workflow;
+  }
+
+  /** Counts something that the commit will set off as a change of the calling code's, though it is no call. */
+  noteCommitAction(what: string): void {
+    startedCalls.getStore()?.push({ tool: `(${what})`, argumentsJson: "", index: -1, answered: new Latch() });
   }
 
   pause<T>(question: unknown): T {

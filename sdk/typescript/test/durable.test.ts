@@ -4,7 +4,7 @@ import { randomUUID } from "node:crypto";
 import { test } from "node:test";
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { z } from "zod";
-import { App, type AppConfig, FailedError, type Handle, pause, provisional, Refused, Retraction, SluiceError, type Status, step } from "../src/index.js";
+import { afterCommit, App, type AppConfig, FailedError, type Handle, pause, provisional, Refused, Retraction, SluiceError, type Status, step } from "../src/index.js";
 
 const maxWaitMs = 120_000;
 const unique = () => `w${randomUUID().replaceAll("-", "")}`;
@@ -286,4 +286,17 @@ test("a client sees the repeat of a tool that was declared after it connected", 
   await twice(price);
   await twice(send, true);
   await assert.rejects(twice(send), /called twice/);
+});
+
+test("afterCommit does not outlive the writes of a function that threw", async (t) => {
+  const [app, confirmed] = [makeApp(), [] as string[]];
+  t.after(() => app.stop());
+  const orders = app.records("orders", z.number());
+  const place = app.transactional("place", z.string(), async (id) => {
+    await orders.set(id, 1);
+    afterCommit(() => confirmed.push(id));
+    throw new Refused("sold out");
+  });
+  await assert.rejects(app.run(() => place(unique()).catch(() => "Never mind.")), /sold out/);
+  assert.deepEqual(confirmed, []);
 });

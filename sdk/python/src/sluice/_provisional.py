@@ -11,7 +11,7 @@ from ._current import current_tx
 from ._errors import Code, SluiceError
 from ._step_record import note_shown
 from ._style import Blocking, Style
-from ._tx import BaseTx
+from ._tx import BaseTx, note_commit_action
 
 P = ParamSpec("P")
 
@@ -69,10 +69,13 @@ def after_commit(function: Callable[P, Any], /, *args: P.args, **kwargs: P.kwarg
 
     If it raises, the workflow's caller gets a `CommittedError`. If the worker dies first, it is never called:
     what must not be lost belongs in a record or in an irreversible tool.
+
+    It counts as a change. So if a transactional function or an agent's tool raises after it, the workflow ends.
     """
     tx = require_tx("sluice.after_commit works")
     tx.check()
     tx._run.after_commit.append(later(function, *args, **kwargs))
+    note_commit_action("a function for after the commit")
 
 
 def later(function: Callable[P, Any], /, *args: P.args, **kwargs: P.kwargs) -> Callable[[Style], Awaitable[None]]:

@@ -25,6 +25,12 @@ started_calls: ContextVar[list[Entry] | None] = ContextVar("sluice.started_calls
 """If it is set, each call that this code starts is added to it."""
 
 
+def note_commit_action(what: str) -> None:
+    """Counts something that the commit will set off as a change of this code's, though it is no call."""
+    if (calls := started_calls.get()) is not None:
+        calls.append(Entry(MadeCall(-1, f"({what})", "")))
+
+
 class BaseCall:
     def __init__(self, state: AttemptState, entry: Entry):
         self._state, self._run, self._entry = state, state.run, entry
@@ -163,8 +169,7 @@ class BaseTx:
             place = str(len(self._run.submissions))
             request.workflow = f"{name}/{digest(self._state.workflow, request.input_json, place).hex()}"
             self._run.submissions.append(request)
-        if (calls := started_calls.get()) is not None:
-            calls.append(Entry(MadeCall(-1, "(a submission)", "")))
+        note_commit_action("a submission")
         return request.workflow
 
     def pause(self, question: Any) -> Any:
