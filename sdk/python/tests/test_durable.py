@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import datetime
 import logging
 import os
@@ -273,3 +274,22 @@ def test_after_commit_does_not_outlive_the_writes_of_a_function_that_raised(name
     with app, pytest.raises(sluice.Refused):
         app.run(carry_on)
     assert confirmed == []
+
+
+def test_a_submitted_workflow_has_the_context_of_no_request(name):
+    app, user = make_app(), contextvars.ContextVar("user", default="nobody")
+
+    @app.workflow(name=name)
+    async def author() -> str:
+        return user.get()
+
+    async def as_ada():
+        user.set("ada")
+        await app.run_async(lambda: asyncio.sleep(0))  # from now on this loop reads the stream
+
+    async def main():
+        async with app:
+            await asyncio.create_task(as_ada())
+            return await (await author.start_async()).result_async()
+
+    assert asyncio.run(main()) == "nobody"

@@ -28,9 +28,14 @@ export function bind<F extends (...args: any[]) => unknown>(fn: F): F {
   return AsyncResource.bind(fn as (...args: any[]) => unknown) as F;
 }
 
-/** Calls fn outside any workflow. A socket's events would otherwise belong to the run that happened to open it. */
+const atLoad = AsyncLocalStorage.snapshot();
+
+/**
+ * Calls fn outside any workflow, and with none of the caller's AsyncLocalStorage. A socket's events would otherwise belong to the run,
+ * and to the user's request, that happened to open it. Each call gets a context of its own, since enterWith changes the one it is in.
+ */
 export function detached<T>(fn: () => T): T {
-  return current.run(undefined, fn);
+  return atLoad(() => AsyncLocalStorage.snapshot())(() => current.run(undefined, fn));
 }
 
 /** If it is set, each call that this code starts is added to it. */

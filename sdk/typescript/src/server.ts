@@ -1,5 +1,6 @@
 import { Assignment } from "./assignment.js";
 import { type Context, Latch } from "./context.js";
+import { detached } from "./current.js";
 import { causeOf, ClosedError, CommittedError, describe, SluiceError, UnknownOutcomeError } from "./errors.js";
 import * as pb from "./gen/sluice_pb.js";
 import { decode } from "./json.js";
@@ -101,7 +102,7 @@ export class Server {
       for (const given of assignments) {
         if (given.grant <= this.#heard) continue; // a Take that has been replaced told of it too
         this.#heard = given.grant;
-        void this.#run(new Assignment(given));
+        void detached(() => this.#run(new Assignment(given)));
       }
     } catch (error) {
       if (causeOf(error)?.code !== "LEASE_LOST" || !(await this.#link.life.sleep(heartbeatMs / 5))) throw error;

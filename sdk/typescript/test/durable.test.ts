@@ -1,5 +1,6 @@
 // Submitted workflows through App. The shared scenarios kill workers, and these tests cover what is TypeScript's own.
 import assert from "node:assert/strict";
+import { AsyncLocalStorage } from "node:async_hooks";
 import { randomUUID } from "node:crypto";
 import { test } from "node:test";
 import { setImmediate as nextTurn } from "node:timers/promises";
@@ -299,4 +300,14 @@ test("afterCommit does not outlive the writes of a function that threw", async (
   });
   await assert.rejects(app.run(() => place(unique()).catch(() => "Never mind.")), /sold out/);
   assert.deepEqual(confirmed, []);
+});
+
+test("a submitted workflow and a function have the context of no request", async (t) => {
+  const [app, user] = [makeApp(), new AsyncLocalStorage<string>()];
+  t.after(() => app.stop());
+  const who = () => user.getStore() ?? "nobody";
+  const read = app.read(unique(), z.object({}), who);
+  const author = app.workflow(unique(), z.void(), async () => [who(), await read({})]);
+  await user.run("ada", () => app.run(() => 1)); // which starts the app
+  assert.deepEqual(await (await author.start()).result(), ["nobody", "nobody"]);
 });

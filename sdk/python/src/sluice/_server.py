@@ -1,6 +1,7 @@
 """Asks the cluster for submitted workflows, and runs them."""
 
 import asyncio
+import contextvars
 import inspect
 import threading
 from collections.abc import Callable, Mapping
@@ -151,11 +152,13 @@ class Server:
                 raise ClosedError("its worker is stopping")
             if self._link.outdated:
                 raise ClosedError(_OUTDATED)
+            context = contextvars.Context()  # the present one is that of whichever request is reading the stream
             if offer.is_async:
-                asyncio.run_coroutine_threadsafe(self._work(assignment, offer, Awaiting(), AsyncTx), self._event_loop())
+                loop = self._event_loop()
+                context.run(asyncio.run_coroutine_threadsafe, self._work(assignment, offer, Awaiting(), AsyncTx), loop)
             else:
                 job = self._work(assignment, offer, Blocking(), Tx)
-                threading.Thread(target=finish, args=[job], name="sluice-workflow", daemon=True).start()
+                threading.Thread(target=context.run, args=[finish, job], name="sluice-workflow", daemon=True).start()
         except (ClosedError, RuntimeError) as error:  # the loop has closed, or there are no more threads
             self._release(assignment, ClosedError(str(error)))
 
