@@ -41,6 +41,18 @@ func commitThatNamesALateCall(s *stage) {
 	s.expect(10, "charge(a)")
 }
 
+func commitAfterAnotherAttemptsCommit(s *stage) {
+	other := connect(s.t, s.url, "")
+	other.call("begin", object{"id": s.name}, statusOpen)
+	other.call("book", s.text("a"), statusHeld)
+	other.call("book", s.text("b"), statusHeld)
+	s.call("book", s.text("a"), statusHeld)
+	s.call("commit", nil, statusCommitted)
+	other.call("commit", nil, statusTooLate, `["book"], which has NOT happened`)
+	other.call("commit", object{"calls": []string{"book"}}, statusCommitted, "another attempt")
+	s.expect(10, "book(a)")
+}
+
 func argumentGivenTwice(s *stage) {
 	arguments := fmt.Sprintf(`{"workflow":%q,"key":%q,"qty":1,"qty":2}`, s.handle, s.name)
 	result, err := s.session.CallTool(s.t.Context(), &mcp.CallToolParams{Name: "reserve", Arguments: json.RawMessage(arguments)})

@@ -42,7 +42,7 @@ type reply struct {
 	Dropped  []listed        `json:"dropped,omitempty"`
 
 	wanted bool     // the request did what it was sent to do
-	made   manifest // that the handle's own attempt has committed with
+	made   manifest // that the workflow has committed with, in whichever attempt
 }
 
 type listed struct {
@@ -161,12 +161,10 @@ func outdated(news reply) reply {
 
 func committed(id string, epoch uint64, stored json.RawMessage, byAnother bool) reply {
 	made, result := parseRecord(stored)
-	r := reply{Status: statusCommitted, Epoch: epoch, Value: result, wanted: true}
+	r := reply{Status: statusCommitted, Epoch: epoch, Value: result, wanted: true, made: made}
 	r.Message = fmt.Sprintf("Workflow %q has committed. Its effects are final, and the held ones are being delivered. Do not repeat them.", id)
 	if byAnother {
 		r.Message = fmt.Sprintf("Workflow %q was already committed by another attempt, so the work is done, and this attempt adds nothing. Do not repeat it.", id)
-	} else {
-		r.made = made
 	}
 	if len(result) > 0 && strings.TrimSpace(string(result)) != "null" {
 		r.Message += " Its result: " + string(result)

@@ -158,7 +158,7 @@ func TestOnACluster(t *testing.T) {
 		"abandoned": isAbandoned, "strangers": strangers, "crowd": crowd, "failover": failsOver,
 		"cancelled": isCancelled, "many-tokens": manyTokens, "older-cancels": olderClientCancelsOnlyItsOwnRequest,
 		"overtaking": commitOvertakesItsTurn, "beside-refusal": commitBesideARefusal, "lost-answer": callRepeatedAfterALostAnswer,
-		"late-call": commitThatNamesALateCall, "given-twice": argumentGivenTwice,
+		"late-call": commitThatNamesALateCall, "given-twice": argumentGivenTwice, "other-attempt": commitAfterAnotherAttemptsCommit,
 	} {
 		passed := t.Run(name, func(t *testing.T) {
 			s := &stage{connect(t, url, ""), rig, shop, url, name}
