@@ -10,7 +10,7 @@ The adapter asked with the text of the model's response. The hook replaces that 
 
 ## Fix
 
-All three now have the input that the tool is given, as JSON. If the hook gives other arguments in the next run, that is another question, and the person is asked again.
+If the model's arguments do not fit the tool, the hook has replaced them, and all three now have the input that the tool is given, as JSON. Arguments that fit are shown as before, since a default of the schema's may differ in each run. If the hook gives other arguments in the next run, that is another question, and the person is asked again.
 
 ## Tests
 
@@ -18,4 +18,4 @@ All three now have the input that the tool is given, as JSON. If the hook gives 
 
 ## Cost
 
-A question now shows what the tool's schema has made of the arguments, such as its defaults. A default that differs in each run makes a new question each time. The tools that an unfinished workflow has recorded are run again.
+A tool's schema checks such a call's arguments once more. The tools that an unfinished workflow has recorded are run again, since their keys have changed.

@@ -7,14 +7,14 @@
  */
 import { AsyncLocalStorage } from "node:async_hooks";
 import { isDeepStrictEqual } from "node:util";
-import { jsonSchema, type LanguageModel, type Tool, type ToolExecutionOptions, type ToolSet } from "ai";
+import { asSchema, jsonSchema, type LanguageModel, type Tool, type ToolExecutionOptions, type ToolSet } from "ai";
 import { Agents, type ToolUse } from "./agents.js";
 import { abortTool, recordModel } from "./ai_model.js";
 import type { Client } from "./client.js";
 import { trackRuns } from "./current.js";
 import { AbortedError, BadKey, CallError, describe, Refused, RefusedError, SluiceError } from "./errors.js";
 import type { HostedFunction } from "./functions.js";
-import { decode, encode, ExactNumber } from "./json.js";
+import { decode, encode } from "./json.js";
 import { requireRun } from "./provisional.js";
 import { jsonSchemaOf } from "./schema.js";
 import type { StepOptions } from "./steps.js";
@@ -159,13 +159,14 @@ function watch(agents: Agents, name: string, tool: Marked, final: boolean, inWor
   if (!tool.execute && (tool.type === "provider" || !(final || agents.run.submitted))) return tool;
 
   const run = async (use: ToolUse, input: unknown, options: ToolExecutionOptions) => {
+    const given = () => argumentsOf(use, name, tool, input);
     const asks = typeof tool.needsApproval === "function" ? await tool.needsApproval(input, options) : tool.needsApproval;
-    const denial = asks ? askApproval(agents, name, describeInput(use, input)) : undefined;
+    const denial = asks ? askApproval(agents, name, await given()) : undefined;
     if (denial) return new Refusal(denial);
     let value: unknown = null;
     if (tool[kind] === "sluice") value = await watched.run(true, () => tool.execute!(exactly(use.argumentsJson, input), options));
-    else if (tool.execute) value = await runOwn(agents, use, tool, input, options);
-    else if (!final) value = agents.run.pause({ result_of: name, arguments: describeInput(use, input) });
+    else if (tool.execute) value = await runOwn(agents, use, name, tool, input, options);
+    else if (!final) value = agents.run.pause({ result_of: name, arguments: await given() });
     use.succeeded = true;
     return value instanceof Placeholder ? describeHeld(value) : value;
   };
@@ -188,10 +189,10 @@ function watch(agents: Agents, name: string, tool: Marked, final: boolean, inWor
 }
 
 /** Runs a tool that is not Sluice's. It is workflow code, unless its author has made it a step. */
-function runOwn(agents: Agents, use: ToolUse, tool: Marked, input: unknown, options: ToolExecutionOptions): Promise<unknown> {
+async function runOwn(agents: Agents, use: ToolUse, name: string, tool: Marked, input: unknown, options: ToolExecutionOptions): Promise<unknown> {
   const call = async () => lastOf(await unwatched(tool.execute!).call(tool, input, options));
   if (!tool[kind]) return call();
-  return agents.run.step(`tool ${use.tool}`, [use.id, describeInput(use, input)], call, { pure: tool[kind] === "pure" });
+  return agents.run.step(`tool ${name}`, [use.id, await argumentsOf(use, name, tool, input)], call, { pure: tool[kind] === "pure" });
 }
 
 /** A tool may yield preliminary results. Only its last is kept. */
@@ -223,15 +224,25 @@ function exactly(text: string, parsed: unknown): unknown {
 }
 
 /**
- * Returns the arguments that a tool is given, as JSON for a person or for a step's key. They are not the model's if
- * repairToolCall has replaced them. A schema may also have made values of them that JSON lacks, such as a Date.
+ * Returns the arguments from which a tool's input was made, for a person or for a step's key. They are the model's if
+ * those fit the tool. Otherwise repairToolCall has replaced them, and only the input says with what.
  */
-function describeInput(use: ToolUse, input: unknown): unknown {
-  return asJson(exactly(use.argumentsJson, input));
+async function argumentsOf(use: ToolUse, name: string, tool: Tool, input: unknown): Promise<unknown> {
+  return use.tool === name && (await fits(tool, use.argumentsJson)) ? decode(use.argumentsJson) : asJson(input);
 }
 
+async function fits(tool: Tool, text: string): Promise<boolean> {
+  try {
+    const [{ validate }, value] = [asSchema(tool.inputSchema), JSON.parse(text)];
+    return !validate || (await validate(value)).success;
+  } catch {
+    return false;
+  }
+}
+
+/** A schema may have made values that JSON lacks, such as a Date or a Set. */
 function asJson(value: any): unknown {
-  if (value === null || typeof value !== "object" || value instanceof ExactNumber) return value;
+  if (value === null || typeof value !== "object") return value;
   if (typeof value.toJSON === "function") return asJson(value.toJSON());
   if (value[Symbol.iterator]) return Array.from(value, asJson);
   return Object.fromEntries(Object.entries(value).map(([name, member]) => [name, asJson(member)]));

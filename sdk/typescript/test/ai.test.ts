@@ -329,7 +329,7 @@ test("a refusal must reach the model in its own words", async () => {
 test("a person is asked about the arguments that the tool will be given", async (t) => {
   const app = new App({ gateways: process.env.GATEWAYS!.split(","), signal: AbortSignal.timeout(120_000) });
   t.after(() => app.stop());
-  const [inputSchema, day] = [z.object({ cents: z.int(), day: z.coerce.date() }), "2030-01-02T00:00:00.000Z"];
+  const [inputSchema, day] = [z.object({ cents: z.int(), day: z.string().transform((text) => new Date(text)) }), "2030-01-02T00:00:00.000Z"];
   const model = scripted([["pay", { cents: "five", day }], ["ask", "{not JSON"]], "Paid.");
   const paid: number[] = [];
   const tools = { pay: own(undefined, { inputSchema, needsApproval: true, execute: ({ cents }: any) => paid.push(cents) && "paid" }), ask: own(undefined, { inputSchema }) };
@@ -338,7 +338,7 @@ test("a person is asked about the arguments that the tool will be given", async 
   const handle = await pay.start();
   for (const about of [{ approve: "pay" }, { result_of: "ask" }]) {
     const status = await handle.status(120_000);
-    assert.deepEqual(status.question, { ...about, arguments: { cents: 500, day } });
+    assert.deepEqual(status.question, { ...about, arguments: { cents: 500, day } }, status.reason);
     await app.answer(status, true);
   }
   assert.deepEqual([await handle.result(), new Set(paid)], ["Paid.", new Set([500])]);
