@@ -198,3 +198,19 @@ def test_a_submitted_agent_is_shown_a_read_functions_error_and_code_outlives_it(
     with app:
         assert find_parcel.start().result(MAX_WAIT_SECONDS) == 3
     assert "no answer about x" in str(shown)
+
+
+def test_a_nested_agent_goes_on_after_an_approval_and_is_not_taken_for_a_retry(app, add, submit):
+    runner, session = SluiceRunner(), agents.SQLiteSession("1")
+    ship = agents.function_tool(lambda: "shipped", name_override="ship", needs_approval=True)
+    script = [[("add", {"amount": 1})], [("ship", {})], "Shipped."]
+    clerk = agents.Agent(name="clerk", model=agents_model(script), tools=[agents.function_tool(add), ship])
+    model = agents_model([[("ask", {"input": "Ship it."})], "Done."])
+    boss = agents.Agent(name="boss", model=model, tools=[clerk.as_tool("ask", "Asks the clerk.")])
+
+    async def work() -> str:
+        return (await runner.run(boss, "Ship it.", session=session)).final_output
+
+    handle = submit(work)
+    app.answer(paused(handle), True)
+    assert (handle.result(MAX_WAIT_SECONDS), count_of(app, add)) == ("Done.", 1)
