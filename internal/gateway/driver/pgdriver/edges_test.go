@@ -34,6 +34,7 @@ func TestEdgesOfTheLane(t *testing.T) {
 		"nor does it change their types":                         typesUnderAnotherPath,
 		"a function follows an enum's label":                     relabelledEnum,
 		"intarray and implicit casts to text confuse no query":   ambiguousOperators,
+		"a table that is being replaced is not missing":          tableBeingReplaced,
 		"a table is followed into another schema":                tableChangesSchema,
 		"a check's notifications are not merged":                 notifications("ALTER TABLE stock ADD CHECK (" + tellSQL + ") NOT VALID"),
 		"nor are those of a check's function": notifications("CREATE FUNCTION tell() RETURNS bool LANGUAGE sql AS $$ SELECT " + tellSQL +
@@ -98,6 +99,15 @@ func ambiguousOperators(l *lab) {
 	if mistakes := l.driver.Check(l.Context(), l.catalog); len(mistakes) > 0 {
 		l.Fatal(mistakes)
 	}
+}
+
+// The race lies within one statement. So a function stands in for to_regclass, and names a table that the first description's snapshot lacks.
+func tableBeingReplaced(l *lab) {
+	l.url += "&search_path=public,pg_catalog"
+	l.start(stockSchema+`CREATE SEQUENCE asked; CREATE FUNCTION public.to_regclass(name text) RETURNS regclass STABLE LANGUAGE plpgsql AS $$ BEGIN
+		IF name = '"stock"' AND current_query() NOT LIKE '%Fingerprint%' THEN PERFORM nextval('asked'); END IF;
+		RETURN CASE WHEN name <> '"stock"' OR (SELECT is_called FROM asked) THEN pg_catalog.to_regclass(name) ELSE 1::regclass END; END $$`, stockConfig)
+	l.one("accepted", l.add("stock/a", 1))
 }
 
 func absentRowDeleted(l *lab) {

@@ -151,7 +151,7 @@ func (d *Driver) describeTable(ctx context.Context, conn *pgconn.PgConn, records
 	keyJSON, _ := json.Marshal(records.Table.Key) // strings always can be
 	othersJSON, _ := json.Marshal(others)
 	var text string
-	_, err := exchange(ctx, conn, query{sql: describeSQL, params: [][]byte{[]byte(t.name), keyJSON, othersJSON}, onRow: scan(&text)})
+	err := t.ask(ctx, conn, query{sql: describeSQL, params: [][]byte{[]byte(t.name), keyJSON, othersJSON}, onRow: scan(&text)})
 	if err != nil {
 		return nil, err
 	}
@@ -166,6 +166,27 @@ func (d *Driver) describeTable(ctx context.Context, conn *pgconn.PgConn, records
 	}
 	d.tables.Store(records, t)
 	return t, nil
+}
+
+// maxDescribes bounds the tries to describe a table that keeps being replaced.
+const maxDescribes = 3
+
+// ask runs a query that describes the table, and succeeds without a row only if there is no such table.
+// to_regclass does not go by the statement's snapshot. So while a migration replaces the table, it may name one that the snapshot lacks.
+func (t *table) ask(ctx context.Context, conn *pgconn.PgConn, describe query) error {
+	for range maxDescribes {
+		var rows int64
+		describe.count = &rows
+		if _, err := exchange(ctx, conn, describe); err != nil || rows > 0 {
+			return err
+		}
+		var exists string
+		_, err := exchange(ctx, conn, query{sql: "SELECT to_regclass($1) IS NOT NULL", params: texts(t.name), onRow: scan(&exists)})
+		if err != nil || exists == "f" {
+			return err
+		}
+	}
+	return fmt.Errorf("the table %s is being replaced", t.name)
 }
 
 func (t *table) parse(description string) (err error) {
