@@ -35,6 +35,7 @@ func TestEdgesOfTheLane(t *testing.T) {
 		"a function follows an enum's label":                     relabelledEnum,
 		"intarray and implicit casts to text confuse no query":   ambiguousOperators,
 		"a table that is being replaced is not missing":          tableBeingReplaced,
+		"no member of a composite value is dropped":              compositeMembers,
 		"a table is followed into another schema":                tableChangesSchema,
 		"a check's notifications are not merged":                 notifications("ALTER TABLE stock ADD CHECK (" + tellSQL + ") NOT VALID"),
 		"nor are those of a check's function": notifications("CREATE FUNCTION tell() RETURNS bool LANGUAGE sql AS $$ SELECT " + tellSQL +
@@ -108,6 +109,19 @@ func tableBeingReplaced(l *lab) {
 		IF name = '"stock"' AND current_query() NOT LIKE '%Fingerprint%' THEN PERFORM nextval('asked'); END IF;
 		RETURN CASE WHEN name <> '"stock"' OR (SELECT is_called FROM asked) THEN pg_catalog.to_regclass(name) ELSE 1::regclass END; END $$`, stockConfig)
 	l.one("accepted", l.add("stock/a", 1))
+}
+
+func compositeMembers(l *lab) {
+	l.start(`CREATE TYPE address AS (zip text, notes jsonb); CREATE DOMAIN addresses AS address[]; CREATE TYPE past AS (homes addresses);
+		CREATE TABLE people (k text PRIMARY KEY, home address, past past)`, collection("people", "home", "past"))
+	l.one("accepted", l.put("people/a", `{"home":{"zip":"1","notes":{"any":1}},"past":{"homes":[{"zip":"2"},null]}}`))
+	shallow, deep := l.put("people/a", `{"home":{"postcode":"3"}}`), l.put("people/a", `{"past":{"homes":[{"zip":"2"},{"postcode":"3"}]}}`)
+	for _, put := range []driver.Step{shallow, deep} {
+		l.wantIn(l.driver.Vet(l.Context(), soon(), &put).Reason, `a member "postcode"`)
+		l.one("refused", put)
+	}
+	l.db.Run(l, "ALTER TYPE address ADD ATTRIBUTE postcode text")
+	l.one("accepted", shallow, deep)
 }
 
 func absentRowDeleted(l *lab) {

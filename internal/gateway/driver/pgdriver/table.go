@@ -43,7 +43,7 @@ const fingerprintSQL = `(SELECT concat_ws(' ', c.oid, c.relnamespace::regnamespa
 		ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = c.oid AND indisvalid ORDER BY 1),
 		ARRAY(SELECT oid FROM pg_trigger WHERE tgrelid = c.oid ORDER BY tgname),
 		ARRAY(SELECT oid FROM pg_rewrite WHERE ev_class = c.oid ORDER BY rulename),
-		ARRAY(SELECT objid ` + partsSQL + ` AND c.relkind = 'r' ORDER BY 1), c.relispartition)
+		ARRAY(SELECT objid ` + partsSQL + ` AND c.relkind = 'r' ORDER BY 1), c.relispartition, ` + typePartsSQL + `)
 	FROM pg_class c WHERE c.oid = to_regclass($1))`
 
 // describeSQL describes the table named $1, as a table struct in JSON. $2 lists its key's columns,
@@ -54,6 +54,7 @@ const describeSQL = `SELECT json_build_object(
 	'Ordinary', c.relkind = 'p' OR c.relkind = 'r' AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid),
 	'Unlogged', ` + unloggedSQL + `,
 	'Rules', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid),
+	'TypeParts', ` + typePartsSQL + `,
 	'RowSecurity', c.relrowsecurity,
 	'Triggers', ` + triggersSQL + `,
 	'Plain', ` + plainSQL + `,
@@ -94,6 +95,9 @@ type table struct {
 	MayLockRows, MayLockTable, MayDelete bool
 	Alias                                string // another collection that has some of the same rows
 	All                                  []*column
+	// TypeParts has the types of each composite type's attributes, by name. What a domain or an array is made of has the name "".
+	// The table's own columns are under 0.
+	TypeParts map[uint32]map[string]uint32
 
 	records      *catalog.Records
 	name         string // as configured, and quoted

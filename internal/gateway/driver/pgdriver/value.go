@@ -17,7 +17,7 @@ import (
 // A column that the record leaves out is "". A nil value is no record.
 type value []string
 
-// parseValue fails with errMisfit if the JSON has a member that is not one of the columns.
+// parseValue fails with errMisfit if the JSON has a member that is not one of the columns, or of a column's attributes.
 func (t *table) parseValue(text []byte) (v value, err error) {
 	if len(text) == 0 {
 		return nil, nil
@@ -33,8 +33,8 @@ func (t *table) parseValue(text []byte) (v value, err error) {
 			err = misfitf("the value has a member %q, but the columns are %v", name.Str, t.records.Table.Columns)
 			return false
 		}
-		v[i] = member.Raw
-		return true
+		v[i], err = member.Raw, t.checkMembers(t.TypeParts[0][name.Str], name.Str, member)
+		return err == nil
 	})
 	return v, err
 }
