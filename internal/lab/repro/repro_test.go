@@ -188,6 +188,13 @@ func TestUnfinishedAgent(t *testing.T) {
 	)
 }
 
+func TestMadeDefaultArrivesSet(t *testing.T) {
+	if knownbug.Open(t, "made-default-arrives-set") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py made_default_arrives_set")
+}
+
 func TestNestedMemberDropped(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py nested_member_is_dropped")
 }

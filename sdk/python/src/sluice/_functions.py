@@ -14,6 +14,7 @@ from ._errors import CallError, Code, Refused, SluiceError
 from ._host import ResultLost, current_invocation, log
 from ._joining import must_be_awaited, outside_a_workflow, require_adapter
 from ._json import decode, encode
+from ._resources import holes_of, respelled
 from ._signature import Signature, plain
 from ._style import Awaiting, Blocking, Style, finish
 from ._tasks import note_change, note_task, on_own_thread
@@ -153,7 +154,8 @@ class HostedTool:
         if undo is not None and inspect.iscoroutinefunction(call := type(undo).__call__):
             undo = functools.partial(call, undo)
         self._app, self._function, self._undo, self._repeat = app, function, undo, o.get("repeat", False)
-        self._signature = Signature(function)
+        self._holes = holes_of(o.get("resources") or ())
+        self._signature = Signature(function, {name for hole in self._holes for name in hole[1:]})
         self.declaration = pb.ToolDeclaration(
             name=o.get("name", function.__name__),
             version=o.get("version", 1),
@@ -220,7 +222,11 @@ class HostedTool:
         arguments, misfit = self._signature.dump(args, kwargs)
         if misfit and self.declaration.tier == "irreversible":  # whose function could say so only after the commit
             raise CallError(self.name, SluiceError(f"an argument does not fit its type hint: {misfit}", Code.INVALID))
-        return self._signature.with_defaults(arguments) if self._undo else arguments
+        if self._undo:
+            arguments = self._signature.with_defaults(arguments)
+        for *_, changed in respelled(self._signature, self._holes, arguments):
+            arguments = changed
+        return arguments
 
     def serve(self, invocation: pb.Invocation) -> str:
         """Needs no event loop for the function itself, since the function's caller may be blocking that."""
@@ -238,10 +244,15 @@ class HostedTool:
         return self._result_of(invocation, value)
 
     def _complete(self, invocation: pb.Invocation) -> str:
-        """Fills in the defaults for a caller that does not have the function, such as a model."""
+        """Checks a held call's arguments, or fills in a reversible call's defaults. A model can do neither."""
+        if self.declaration.tier == "irreversible":
+            if misfit := self._signature.misfit(invocation.arguments_json):
+                raise Refused(f"the values do not fit the type hints of {self.name}: {misfit}")
+            self._require_one_spelling(invocation)
+            return "null"
         given = decode(invocation.arguments_json)
         try:
-            filled = self._signature.with_defaults(given)
+            filled = self._signature.with_defaults(given, whole=True)
         except Exception:  # the call itself will say what is wrong
             return "null"
         return "null" if filled == given else encode(filled)
@@ -252,6 +263,8 @@ class HostedTool:
             bound = self._signature.load(invocation.arguments_json)
             if not invocation.undo:
                 self._require_same_for_undo(invocation, bound)
+                if self.declaration.tier != "irreversible":  # whose workflow has committed
+                    self._require_one_spelling(invocation)
                 return functools.partial(self._function, *bound.args, **bound.kwargs)
             if not invocation.result_json:
                 raise Refused(f"the undo of {self.name} needs the call's result, which was lost")
@@ -260,6 +273,10 @@ class HostedTool:
             return functools.partial(self._undo, result, *bound.args, **bound.kwargs)
         except ValueError as error:
             raise Refused(f"the values do not fit the type hints of {self.name}: {error}") from error
+
+    def _require_one_spelling(self, invocation: pb.Invocation) -> None:
+        for hole, spelling, _ in respelled(self._signature, self._holes, decode(invocation.arguments_json)):
+            raise Refused(f"{hole} names a resource of {self.name}, so it must be spelled {encode(spelling)}")
 
     def _require_same_for_undo(self, invocation: pb.Invocation, bound: inspect.BoundArguments) -> None:
         """Finds a default that was not filled in, because JSON cannot hold it or the cluster is being upgraded."""
@@ -281,7 +298,7 @@ class HostedTool:
             return "null"
         try:
             if self.declaration.tier == "irreversible":  # whose result is used only as JSON, through a placeholder
-                return self._signature.result.dump(value)
+                return self._signature.result.dump(value, whole=True)
             return self._signature.result.round_trip(value)[0]
         except Exception as error:
             for_the_undo = self._signature.result.dump_for_an_undo(value) if self._undo else ""

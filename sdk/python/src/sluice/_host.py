@@ -21,6 +21,7 @@ from ._link import Link
 from ._shortcut import shortcuts_of
 from ._signature import plain
 from ._stream import Stream
+from ._style import finish
 
 Handler = Callable[[pb.Invocation], Any]
 """Runs a function, and returns its result as JSON. It may be a coroutine function."""
@@ -178,7 +179,9 @@ class Host:
         context, handler = contextvars.Context(), self._handlers[invocation.name]
         context.run(current_invocation.set, invocation)
         try:
-            if inspect.iscoroutinefunction(handler):
+            if inspect.iscoroutinefunction(handler) and invocation.complete:  # whose caller may be blocking the loop
+                self._threads.submit(context.run, self._run, stream, invocation, lambda asked: finish(handler(asked)))
+            elif inspect.iscoroutinefunction(handler):
                 job = self._run_async(stream, invocation, handler)
                 context.run(asyncio.run_coroutine_threadsafe, job, self.event_loop())
             else:

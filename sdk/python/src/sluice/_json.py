@@ -7,19 +7,34 @@ a repair would reuse a step that was made from stale data, and an id would repor
 import dataclasses
 import json
 import math
-from collections.abc import Mapping
+from collections import deque
+from collections.abc import Callable, Mapping
 from decimal import Decimal
 from typing import Any
+
+import pydantic
+
+from ._parts import has_fields, members, types_in
+
+Omit = Callable[[pydantic.BaseModel, str], bool]
+"""Says whether a model's field that is not set is left out of its JSON, so that it is loaded as not set."""
 
 _scalar = json.JSONEncoder(ensure_ascii=False, allow_nan=False).encode
 _string = json.encoder.encode_basestring
 
 
-def encode(value: Any, *, class_names: bool = False) -> str:
+class Verbatim:
+    """JSON that `encode` takes as it is."""
+
+    def __init__(self, text: str):
+        self.text = text
+
+
+def encode(value: Any, *, class_names: bool = False, ordered: bool = False) -> str:
     """Returns JSON that is the same for equal values, so that a repair recognises its calls.
 
     With `class_names` the text is not JSON, but tells `Approve(order=1)` from `Reject(order=1)`, and a mapping
-    keeps its order. That is for the input of a step, whose body can see both.
+    keeps its order. That is for the input of a step, whose body can see both. `ordered` only keeps the order.
     """
     if isinstance(value, str):
         return _string(value)
@@ -34,15 +49,26 @@ def encode(value: Any, *, class_names: bool = False) -> str:
             raise ValueError(f"{value!r} cannot be sent as JSON")
         return str(value)
     if isinstance(value, list | tuple):
-        return "[" + ",".join(encode(item, class_names=class_names) for item in value) + "]"
+        return "[" + ",".join(encode(item, class_names=class_names, ordered=ordered) for item in value) + "]"
     if isinstance(value, dict | Mapping):  # the first is much quicker to check
         for key in value:
             if not isinstance(key, str):
                 raise TypeError("the keys of a JSON object must be strings: convert them with str()")
-        keys = value if class_names else sorted(value)
-        members = [f"{_string(key)}:{encode(value[key], class_names=class_names)}" for key in keys]
-        return "{" + ",".join(members) + "}"
-    return (type(value).__qualname__ if class_names else "") + encode(_fields(value), class_names=class_names)
+        keys = value if class_names or ordered else sorted(value)
+        texts = [f"{_string(key)}:{encode(value[key], class_names=class_names, ordered=ordered)}" for key in keys]
+        return "{" + ",".join(texts) + "}"
+    if isinstance(value, Verbatim):
+        return value.text
+    text = encode(_fields(value), class_names=class_names, ordered=ordered)
+    if class_names and isinstance(value, pydantic.BaseModel):  # whose dump has lost the classes within it
+        return encode(types_in(value)) + text
+    return type(value).__qualname__ + text if class_names else text
+
+
+def encode_input(value: Any) -> str:
+    """Returns the JSON by which an id knows its input. `Reject(1)` must not be told of the commit of `Approve(1)`."""
+    text, types = encode(value), types_in(value)
+    return encode({"$types": types, "input": Verbatim(text)}) if types else text
 
 
 def _fields(value: Any) -> Any:
@@ -50,14 +76,38 @@ def _fields(value: Any) -> Any:
         return {field.name: getattr(value, field.name) for field in dataclasses.fields(value)}
     if hasattr(value, "model_dump"):  # a Pydantic model
         dump_by_name(value)
-        return value.model_dump(mode="json")
+        return _tidy(value, value.model_dump(mode="json"), None)
     raise TypeError(f"a {type(value).__name__} cannot be sent as JSON: convert it to dicts, lists, strings and numbers")
 
 
-def dump_by_name(model: Any) -> Any:
+def dump_by_name(model: Any, omit: Omit | None = None) -> Any:
     """Returns a Pydantic model's JSON under its fields' own names, and not their aliases."""
     dumped = model.model_dump(mode="json", by_alias=False)
     _check_dump(model, dumped, type(model).__name__)
+    return _tidy(model, dumped, omit)
+
+
+def _tidy(value: Any, dumped: Any, omit: Omit | None) -> Any:
+    """Sorts the sets in Pydantic's dump of a value, so that every process spells it alike, and applies `omit`."""
+    if not isinstance(dumped, list | dict):
+        return dumped
+    if isinstance(value, pydantic.RootModel):
+        return _tidy(value.root, dumped, omit)
+    if isinstance(dumped, list):
+        if not isinstance(value, list | tuple | deque | set | frozenset) or len(value) != len(dumped):
+            return dumped  # a serializer has given it another shape
+        items = [_tidy(item, dumped_item, omit) for item, dumped_item in zip(value, dumped, strict=True)]
+        return sorted(items, key=encode) if isinstance(value, set | frozenset) else items
+    if isinstance(value, Mapping) and len(value) == len(dumped):
+        names = value if value.keys() == dumped.keys() else dumped
+        return {name: _tidy(member, dumped[name], omit) for name, member in zip(names, value.values(), strict=True)}
+    fields, dumped = type(value).model_fields if isinstance(value, pydantic.BaseModel) else {}, dict(dumped)
+    for name, member in members(value) if has_fields(value) else ():
+        key = name if name in dumped else getattr(fields.get(str(name)), "serialization_alias", None)
+        if omit and name in fields and name not in value.model_fields_set and omit(value, str(name)):
+            dumped.pop(key, None)
+        elif key in dumped:
+            dumped[key] = _tidy(member, dumped[key], omit)
     return dumped
 
 
@@ -98,10 +148,10 @@ def _comparable(text: str) -> Any:
     return json.loads(text, parse_int=number, parse_float=number)
 
 
-def _unique_members(members: list[tuple[str, Any]]) -> dict[str, Any]:
-    if len(dict(members)) < len(members):
+def _unique_members(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+    if len(dict(pairs)) < len(pairs):
         raise ValueError("an object has the same name twice")
-    return dict(members)
+    return dict(pairs)
 
 
 def _fraction(text: str) -> float | Decimal:

@@ -14,7 +14,8 @@ from ._current import current_tx
 from ._errors import BadKey, Code, SluiceError
 from ._host import current_invocation
 from ._joining import must_be_awaited, outside_a_workflow, require_adapter
-from ._json import decode, encode
+from ._json import encode
+from ._search import as_stored
 from ._signature import Codec, plain
 from ._style import Awaiting, Blocking, Job, finish
 from ._tx import BaseTx
@@ -36,7 +37,7 @@ class Records(MutableMapping[str, T], Generic[T]):
 
     def __init__(self, app: "Collections", name: str, kind: Any, index: Sequence[str], queues: bool):
         self.name, self._app, self._index, self._queues = name, app, index, queues
-        self._codec = Codec(kind, f"a record of {name}")
+        self._codec = Codec(kind, f"a record of {name}", ordered=True)
 
     def __getitem__(self, key: str) -> T:
         value = finish(self._blocking_unit().get(self.name, self._codec, self._checked(key), Blocking()))
@@ -130,7 +131,7 @@ class Records(MutableMapping[str, T], Generic[T]):
         field, equals = next(iter(where.items()), ("", None))
         if where and field not in self._index:
             raise ValueError(f"{self.name} has no index on {field}: give app.records index=[{field!r}]")
-        equals = decode(encode(plain(equals)))
+        equals = as_stored(self._codec.kind, field, equals) if where else None
         if where and not (isinstance(equals, str | int) or isinstance(equals, float) and equals.is_integer()):
             raise TypeError(f"{field} can be searched only for a string, an integer or a boolean, not for {equals!r}")
         return unit.find(self.name, self._codec, Search(field, equals, prefix, after, limit), style)

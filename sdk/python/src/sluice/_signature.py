@@ -6,7 +6,8 @@ import dataclasses
 import functools
 import inspect
 import typing
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from datetime import datetime
 from decimal import Decimal
 from typing import Any
 
@@ -15,8 +16,12 @@ import pydantic_core
 import typing_extensions  # Pydantic needs its TypedDict before Python 3.12
 
 from ._assignment import is_plain
-from ._json import decode, dump_by_name, encode
-from ._values import as_declared, difference, with_defaults
+from ._json import Omit, decode, dump_by_name, encode
+from ._parts import mark_unset, parts, unset_fields
+from ._values import as_declared, difference, has_fixed_default, is_none, rounded_number, with_defaults
+
+_PLACEHOLDER = "{{sluice:"  # a parameter that holds one cannot be checked, since its value is not known yet
+UNSET = "$unset"  # the member of a reversible call's logged arguments that lists the fields which were filled in
 
 HOW_TO_KEEP = (
     "use plain JSON, or a type that restores it. The members of a union need a Literal field to tell them apart, "
@@ -31,8 +36,8 @@ class DoesNotFit(ValueError):
 class Codec:
     """One type. Making it raises a `TypeError` if the type has no form in JSON."""
 
-    def __init__(self, kind: Any, what: str = "a value"):
-        self._kind, self._what = kind, what
+    def __init__(self, kind: Any, what: str = "a value", *, omit: Omit | None = None, ordered: bool = False):
+        self.kind, self._what, self._omit, self._ordered = kind, what, omit, ordered
         try:
             self._adapter: pydantic.TypeAdapter[Any] = pydantic.TypeAdapter(kind)
             self.schema = self._adapter.json_schema(by_alias=False)
@@ -42,14 +47,17 @@ class Codec:
                 "use a dataclass, a Pydantic model, or dicts, lists, strings and numbers"
             ) from error
 
-    def dump(self, value: Any) -> str:
-        """Raises a `TypeError` or a `ValueError` if JSON would lose a part of the value."""
-        text = encode(plain(value, by_name=True))
+    def dump(self, value: Any, *, whole: bool = False) -> str:
+        """Raises a `TypeError` or a `ValueError` if JSON would lose a part of the value. `whole` omits no field."""
+        text = encode(plain(value, by_name=True, omit=None if whole else self._omit), ordered=self._ordered)
         return text.encode().decode()  # bad Unicode must fail here, and not on the stream
 
     def load(self, text: str) -> Any:
         """Raises a `ValueError` if the JSON does not fit the type."""
-        return self._adapter.validate_python(decode(text), by_alias=False, by_name=True)
+        loaded = self._adapter.validate_python(decode(text), by_alias=False, by_name=True)
+        if (number := rounded_number(text, loaded)) is not None:
+            raise ValueError(f"a float would round {number}: declare it as a Decimal")
+        return loaded
 
     def round_trip(self, value: Any, what: str = "") -> tuple[str, Any]:
         """Returns a value's JSON, and what that loads as. Raises a `TypeError` if that is another value."""
@@ -58,7 +66,7 @@ class Codec:
             back = self.load(text)
         except ValueError as error:
             raise DoesNotFit(str(error)) from error
-        changed = difference(as_declared(value, self._kind), back, what, plain)
+        changed = difference(as_declared(value, self.kind), back, what, plain)
         # What the type would make of a value anyway is no change, as when a dict is given for a dataclass.
         if changed and not is_plain(value):
             with contextlib.suppress(TypeError, ValueError):
@@ -84,19 +92,21 @@ class Codec:
 
 
 def _is_its_json(given: Any, back: Any) -> bool:
+    if isinstance(given, datetime) and given == back:
+        return True
     return is_plain(back) and encode(back) == encode(plain(given, by_name=True))
 
 
-def plain(value: Any, *, by_name: bool = False) -> Any:
+def plain(value: Any, *, by_name: bool = False, omit: Omit | None = None) -> Any:
     """Replaces dates, enums, UUIDs and the like with their JSON. The rest is left to `encode`, which is stricter.
 
     With `by_name` it replaces models too, and ignores their aliases, as `Codec.load` does.
     """
-    convert = functools.partial(plain, by_name=by_name)
+    convert = functools.partial(plain, by_name=by_name, omit=omit)
     if value is None or isinstance(value, str | int | float | Decimal):
         return value
     if isinstance(value, pydantic.BaseModel):
-        return dump_by_name(value) if by_name else value
+        return dump_by_name(value, omit) if by_name else value
     if isinstance(value, list | tuple):
         return [convert(item) for item in value]
     if isinstance(value, set | frozenset):
@@ -122,23 +132,26 @@ def _key(key: Any) -> Any:
 
 
 class Signature:
-    """A function's parameters as one JSON object, and its result."""
+    """A function's parameters as one JSON object, and its result. Fields with a name in `needed` are never omitted."""
 
-    def __init__(self, function: Callable[..., Any]):
+    def __init__(self, function: Callable[..., Any], needed: Collection[str] = ()):
+        kept = set(needed)
+        self._omit: Omit = lambda model, field: field not in kept and has_fixed_default(model, field)
         self._signature, name = inspect.signature(function), function.__name__
         hints = typing.get_type_hints(function, include_extras=True)
         fields: dict[str, Any] = {}
-        self._parameters: dict[str, Codec] = {}
+        self.parameters: dict[str, Codec] = {}
         for parameter in self._signature.parameters.values():
             if parameter.kind in (parameter.VAR_POSITIONAL, parameter.VAR_KEYWORD):
                 raise TypeError(f"{name} takes {parameter}, but a tool's schema needs every parameter by name")
             kind = hints.get(parameter.name, Any)
-            self._parameters[parameter.name] = Codec(kind, f"the parameter {parameter.name} of {name}")
+            self.parameters[parameter.name] = Codec(kind, f"the parameter {parameter.name} of {name}", omit=self._omit)
             optional = parameter.default is not parameter.empty
             fields[parameter.name] = typing.NotRequired[kind] if optional else kind
         self._arguments = Codec(_closed_object(name, fields))
         self.schema = self._arguments.schema
-        self.result = Codec(hints.get("return", Any), f"the result of {name}")
+        kept.update(_tags_in(self.schema))
+        self.result = Codec(hints.get("return", Any), f"the result of {name}", omit=is_none)
 
     def dump(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> tuple[dict[str, Any], str | None]:
         """Names a call's arguments, and says why one does not fit its type, if so. Raises as `Codec.round_trip` does.
@@ -148,29 +161,61 @@ class Signature:
         arguments, misfit = dict(self._signature.bind(*args, **kwargs).arguments), None
         for name, value in arguments.items():
             try:
-                self._parameters[name].round_trip(value)
+                self.parameters[name].round_trip(value)
             except DoesNotFit as error:
-                if "{{sluice:" not in self._parameters[name].dump(value):  # a placeholder's value is not known yet
+                if _PLACEHOLDER not in self.parameters[name].dump(value):
                     misfit = f"{name}: {error}"
-        return plain(arguments, by_name=True), misfit
+        return plain(arguments, by_name=True, omit=self._omit), misfit
 
-    def with_defaults(self, arguments: dict[str, Any]) -> dict[str, Any]:
-        """Fills in the defaults, so that a call and its undo get the same ones, even if they are made at random."""
+    def misfit(self, text: str) -> str | None:
+        """Says why the function could not be given some arguments, whatever their placeholders stand for."""
+        for name, value in decode(text).items():
+            try:
+                if _PLACEHOLDER not in (spelled := encode(value, ordered=True)):
+                    self.parameters[name].load(spelled)
+            except Exception as error:
+                return f"{name}: {error}"
+        return None
+
+    def with_defaults(self, arguments: dict[str, Any], *, whole: bool = False) -> dict[str, Any]:
+        """Fills in the defaults, so that a call and its undo get the same ones, even if they are made at random.
+
+        With `whole` that includes the fixed ones of a model's fields, and the result says which fields were not set.
+        No schema allows that member, so only a worker can add it.
+        """
         with contextlib.suppress(TypeError, ValueError):  # a default need not be JSON
             loaded = self.load(encode(arguments)).arguments
             for name, value in loaded.items():
                 with contextlib.suppress(TypeError, ValueError):
-                    complete = decode(self._parameters[name].dump(value))
+                    complete = decode(self.parameters[name].dump(value, whole=whole))
                     filled = with_defaults(arguments[name], complete) if name in arguments else complete
-                    if not difference(value, self._parameters[name].load(encode(filled)), name, plain):
+                    if not difference(value, self.parameters[name].load(encode(filled)), name, plain):
                         arguments = {**arguments, name: filled}
+            if whole and (unset := unset_fields(loaded)):
+                arguments = {**arguments, UNSET: unset}
         return arguments
 
     def load(self, text: str) -> inspect.BoundArguments:
         """Raises a `ValueError` if the JSON does not fit the parameters."""
+        unset = []
+        if UNSET in text and isinstance(arguments := decode(text), dict):
+            unset = arguments.pop(UNSET, [])
+            text = encode(arguments, ordered=True)
         bound = inspect.BoundArguments(self._signature, self._arguments.load(text))
+        mark_unset(bound.arguments, unset)
         bound.apply_defaults()
         return bound
+
+
+def _tags_in(schema: dict[str, Any]) -> Iterator[str]:
+    """Names the `Literal` fields of the classes that share a union, which tell them apart."""
+    definitions = schema.get("$defs", {})
+    for path, choices in parts(schema):
+        if path[-1:] not in [("anyOf",), ("oneOf",)] or sum(choice != {"type": "null"} for choice in choices) < 2:
+            continue
+        for place, reference in parts(choices):
+            member = definitions.get(str(reference).rpartition("/")[2], {}) if place[-1:] == ("$ref",) else {}
+            yield from (name for name, field in member.get("properties", {}).items() if {"const", "enum"} & {*field})
 
 
 def _closed_object(name: str, fields: dict[str, Any]) -> Any:

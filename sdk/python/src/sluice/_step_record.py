@@ -17,6 +17,7 @@ from ._history import NotedStep, shown
 from ._json import encode
 from ._link import log
 from ._run import Run
+from ._shared import Kept, copy_of, links_of, with_links
 from ._style import Style
 
 # How long a recorded step waits for the rest of its group. Any that come later are paid for again.
@@ -24,6 +25,8 @@ GROUP_PATIENCE_SECONDS = 0.5
 
 # Inside a transactional function, this returns something that changes whenever the function uses its records.
 record_activity: ContextVar[Callable[[], object]] = ContextVar("sluice.record_activity", default=lambda: None)
+# There, this returns the records that the function has, by resource.
+records_in_use: ContextVar[Callable[[], dict[str, Any]]] = ContextVar("sluice.records_in_use", default=dict)
 _enclosing: ContextVar["StepRecord | None"] = ContextVar("sluice.enclosing_step", default=None)
 _warned: set[str] = set()  # the names of steps whose events could not be recorded
 
@@ -85,9 +88,18 @@ class StepRecord:
     """It is made where the step is called, which fixes its key. `visible` is the input that the history shows."""
 
     def __init__(
-        self, state: AttemptState, run: Run, name: str, input: str, codec: StepCodec, pure: bool, visible: Any
+        self,
+        state: AttemptState,
+        run: Run,
+        name: str,
+        input: str,
+        codec: StepCodec,
+        pure: bool,
+        visible: Any,
+        arguments: Any = None,
     ):
-        self._state, self._run, self._codec, self.pure = state, run, codec, pure
+        self._state, self._run, self._codec, self.pure = state, run, with_links(codec), pure
+        self._objects = [arguments, records_in_use.get()()]  # which its result may share
         self._identity = name, (input if pure else f"{input} {tool_call_id.get()}")
         self._has_inner_step = self._unrepeatable = False
         self._streams = _named_streams(run)
@@ -102,6 +114,7 @@ class StepRecord:
             self._reusable = pure or self._is_unambiguous()
             self.found = self._recall(self._key()) if self._reusable else None
             self.follower = self._recall_follower() if self._reusable and not pure and not self.found else None
+            self._originals = self._find_originals()
             self._recalled_events = self._recall_events()
             if self.found or self.follower:
                 run.reused_steps.add(self._identity)
@@ -154,6 +167,14 @@ class StepRecord:
             return None
         results, _, token = found[1][1:-1].partition(",")
         return int(results.strip('"')), (found[0], token)
+
+    def _find_originals(self) -> dict[int, Any]:
+        """Returns this run's objects that the recorded result shares. If the run lacks one, the step must run."""
+        result = self.found or (self.follower and self.follower[1])
+        originals = result[0].originals(self._objects) if result else {}
+        if originals is None:
+            self.found = self.follower = None
+        return originals or {}
 
     def _events_key(self, token: str, kind: str = "shown") -> StepKey:
         return f"{self._identity[0]}'s stream", f"{self._key_input} {kind} {token}", self._occurrence
@@ -235,21 +256,23 @@ class StepRecord:
 
     def reuse(self) -> Any:
         assert self.found
-        value, token = self.found
+        (value, _), token = self.found
         for stream, event in self._recalled_events:
             self._run.streams[self._streams[stream]](copy.deepcopy(event))
         with self._state.link.lock:
             self._give(token, lasts=True)
         self._note(value, None)
-        return copy.deepcopy(value)  # so that no run sees what another did to it
+        return copy.deepcopy(value, dict(self._originals))  # so that no run sees what another did to it
 
     def store(self, value: Any, keep: bool = True, retried: bool = False) -> None:
         """Takes a new result. With `retried`, one that follows failed tries is found at the first try next time."""
-        seconds, kept = time.monotonic() - self._start, copy.deepcopy(value) if keep else None
+        seconds, links = time.monotonic() - self._start, links_of(value, self._objects)
+        copied, hides_shared_object = copy_of(value, self._objects) if keep else (None, False)
+        keep, kept = keep and not hides_shared_object, Kept(copied, links)
         self._note(value, seconds)
         text: str | Exception
         try:
-            token = text = self._codec.dump(value)
+            token = text = self._codec.dump(Kept(value, links))
         except (TypeError, ValueError) as error:
             token, text = secrets.token_hex(), error
         with self._state.link.lock:

@@ -12,10 +12,12 @@ from typing import Any, ParamSpec, TypeVar, cast
 from ._assignment import PLAIN, StepCodec, is_plain
 from ._current import current_tx
 from ._errors import Code, SluiceError
-from ._json import encode
-from ._signature import Codec, plain
+from ._json import Verbatim, decode, encode
+from ._parts import mark_unset, types_in, unset_fields
+from ._signature import UNSET, Codec, plain
 from ._style import Awaiting, Blocking, finish
 from ._tx import AsyncTx
+from ._values import difference
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -85,13 +87,13 @@ def _call_as_step(function: Callable[..., Any], args: tuple[Any, ...], kwargs: d
     if _is_async(function):
         body = functools.partial(function, *args, **kwargs)
         if isinstance(tx, AsyncTx):
-            return tx._step_later(name, spell_input, body, codec, is_pure)
-        return tx._step(name, spell_input, body, codec, is_pure)(Awaiting())
+            return tx._step_later(name, spell_input, body, codec, is_pure, (args, kwargs))
+        return tx._step(name, spell_input, body, codec, is_pure, (args, kwargs))(Awaiting())
 
     async def blocking() -> Any:
         return function(*args, **kwargs)
 
-    return finish(tx._step(name, spell_input, blocking, codec, is_pure)(Blocking()))
+    return finish(tx._step(name, spell_input, blocking, codec, is_pure, (args, kwargs))(Blocking()))
 
 
 def pause(question: Any) -> Any:
@@ -107,7 +109,7 @@ def _input(args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
         try:
             encode(argument)
         except TypeError:  # such as a date or a set
-            return [type(argument).__qualname__, plain(argument)]
+            return [type(argument).__qualname__, plain(argument), *types_in(argument)]
         return [argument]
 
     return [list(map(spell, args)), {name: spell(argument) for name, argument in kwargs.items()}]
@@ -145,13 +147,25 @@ def _codec(function: Callable[..., Any]) -> StepCodec:
 def _codec_for(kind: Any) -> StepCodec:
     if kind is Any:
         return PLAIN
-    codec = Codec(kind)
+    codec = Codec(kind, ordered=True)
+
+    def load(text: str) -> Any:
+        if not text.startswith(f'{{"{UNSET}":'):
+            return codec.load(text)
+        recorded = decode(text)
+        value = codec.load(encode(recorded["result"], ordered=True))
+        mark_unset(value, recorded[UNSET])
+        return value
 
     def dump(value: Any) -> str:
         text = PLAIN.dump(value) if is_plain(value) else codec.dump(value)
-        restored = codec.load(text)
+        if (unset := unset_fields(value)) or text.startswith(f'{{"{UNSET}":'):
+            text = encode({UNSET: unset, "result": Verbatim(text)})
+        restored = load(text)
         if type(restored) is not type(value) or restored != value:
             raise ValueError(f"its return hint would restore it as another value, a {type(restored).__name__}")
+        if changed := difference(value, restored, "it", plain):
+            raise ValueError(changed)
         return text
 
-    return StepCodec(dump, codec.load)
+    return StepCodec(dump, load)

@@ -225,13 +225,22 @@ class BaseTx:
         return any(entry.may_change(self._tools.get(entry.made.tool)) for entry in entries)
 
     def _step(
-        self, name: str, spell_input: Callable[[], Any], body: Callable[[], Awaitable[T]], codec: StepCodec, pure: bool
+        self,
+        name: str,
+        spell_input: Callable[[], Any],
+        body: Callable[[], Awaitable[T]],
+        codec: StepCodec,
+        pure: bool,
+        arguments: Any,
     ) -> Callable[[Style], Job[T]]:
-        """Fixes a step's key, and returns what runs it. `spell_input` is asked again, to see if `body` changed it."""
+        """Fixes a step's key, and returns what runs it. `spell_input` is asked again, to see if `body` changed it.
+
+        `arguments` holds the very objects that the step is given, of which it may return some.
+        """
         run, input = self._run, spell_input()
         input_json = encode(input, class_names=True)
         self.check()
-        record = StepRecord(self._state, run, name, input_json, codec, pure, input)
+        record = StepRecord(self._state, run, name, input_json, codec, pure, input, arguments)
 
         async def finish_step(style: Style) -> T:
             with self._state.link.lock:
@@ -296,7 +305,7 @@ class Tx(BaseTx):
         async def blocking() -> T:
             return body()
 
-        return finish(self._step(name, lambda: input, blocking, PLAIN, pure)(Blocking()))
+        return finish(self._step(name, lambda: input, blocking, PLAIN, pure, input)(Blocking()))
 
 
 class AsyncTx(BaseTx):
@@ -322,14 +331,20 @@ class AsyncTx(BaseTx):
 
     def step(self, name: str, input: Any, body: Callable[[], Awaitable[T]], *, pure: bool = False) -> Job[T]:
         """Like `Tx.step`. Returning without having awaited it aborts the attempt."""
-        return self._step_later(name, lambda: input, body, PLAIN, pure)
+        return self._step_later(name, lambda: input, body, PLAIN, pure, input)
 
     def _step_later(
-        self, name: str, spell_input: Callable[[], Any], body: Callable[[], Awaitable[T]], codec: StepCodec, pure: bool
+        self,
+        name: str,
+        spell_input: Callable[[], Any],
+        body: Callable[[], Awaitable[T]],
+        codec: StepCodec,
+        pure: bool,
+        arguments: Any,
     ) -> Job[T]:
         finish_step: Callable[[Style], Job[T]] | Exception
         try:
-            finish_step = self._step(name, spell_input, body, codec, pure)
+            finish_step = self._step(name, spell_input, body, codec, pure, arguments)
         except Exception as error:  # which is raised where the step is awaited
             finish_step = error
 

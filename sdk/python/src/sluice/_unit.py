@@ -14,14 +14,14 @@ from typing import Any, TypeVar
 from ._current import current_task
 from ._errors import CallError, Code, SluiceError
 from ._event import Event
-from ._json import decode, encode
+from ._json import Verbatim, decode, encode, same_value
 from ._run import Entry, Run
 from ._signature import HOW_TO_KEEP, Codec, DoesNotFit, plain
-from ._step_record import record_activity
+from ._step_record import record_activity, records_in_use
 from ._style import Awaiting, Style
 from ._tasks import note_change, note_task
 from ._tx import BaseCall, BaseTx, started_calls
-from ._values import difference, keep_unknown
+from ._values import as_loaded, difference, keep_unknown
 
 T = TypeVar("T")
 
@@ -46,10 +46,10 @@ class Slot:
         if document is None:
             return cls(codec, ABSENT, "null")
         try:
-            slot = cls(codec, codec.load(encode(document)), original=document)
-        except ValueError as error:
-            raise ValueError(f"the record {resource} does not fit its collection's type: {error}") from error
-        slot.stored = slot.json()
+            slot = cls(codec, codec.load(encode(document, ordered=True)), original=document)
+            slot.stored = slot.json()
+        except (ValueError, KeyError) as error:  # a validator's KeyError would say that there is no such record
+            raise ValueError(f"the record {resource} does not fit its collection's type: {_reason(error)}") from error
         return slot
 
     def json(self) -> str:
@@ -66,20 +66,38 @@ class Slot:
             raise ValueError(f"the new value of {resource} does not fit its collection's type: {error}") from error
         if changed := difference(back, again, resource, plain):  # at each write of any part of the record
             raise TypeError(f"{changed}: {HOW_TO_KEEP}")
-        # A model may give "7" for an int. Every read would make that 7, and no search for 7 would find it.
-        document, loaded = decode(text), decode(settled)
+        # A model may give "7" for an int, and no search for 7 would find that. Each read would make a default anew.
+        loaded = decode(settled)
+        document = keep_unknown(self.original, self._known(), as_loaded(decode(text), loaded), resource)
+        if document == loaded or self._reads_as(document, back):
+            return document
+        # The type takes a member that it does not write, such as a field's old name, which would undo this write.
+        kept = loaded
         if isinstance(document, dict) and isinstance(loaded, dict):
-            document |= {
-                name: member for name, member in loaded.items() if type(member) is not type(document.get(name))
-            }
-        return keep_unknown(self.original, self._known(), document, resource)
+            kept = {name: document[name] for name in loaded}
+            for name, member in document.items():
+                if name not in kept and self._reads_as(kept | {name: member}, back):
+                    kept[name] = member
+        if kept is loaded or not self._reads_as(kept, back):
+            raise TypeError(f"{resource} has members that would make it read as another value: delete it, then set it")
+        return kept
+
+    def _reads_as(self, document: Any, value: Any) -> bool:
+        try:
+            return not difference(value, self.codec.load(encode(document, ordered=True)), "", plain)
+        except (ValueError, KeyError):
+            return False
 
     def _known(self) -> Any:
         """Returns as much of the original as the type has."""
         try:
-            return self.original and decode(self.codec.dump(self.codec.load(encode(self.original))))
-        except ValueError:  # it was read through another type, and is being replaced
+            return self.original and decode(self.codec.dump(self.codec.load(encode(self.original, ordered=True))))
+        except (ValueError, KeyError):  # it was read through another type, and is being replaced
             return None
+
+
+def _reason(error: Exception) -> str:
+    return repr(error) if isinstance(error, KeyError) else str(error)
 
 
 @dataclasses.dataclass
@@ -94,7 +112,7 @@ class Search:
         if document is None or not key.startswith(self.prefix) or key <= self.after:
             return False
         found = document.get(self.field) if isinstance(document, dict) else None
-        return not self.field or (found == self.equals and isinstance(found, bool) == isinstance(self.equals, bool))
+        return not self.field or same_value(encode(found), encode(self.equals))
 
 
 class Unit:
@@ -137,6 +155,9 @@ class Unit:
         A step that has used records must not be remembered. A repair would skip its writes, or keep what it had read.
         """
         return self._uses, self.writes()
+
+    def records(self) -> dict[str, Any]:
+        return {f"{name}/{key}": slot.value for (name, key), slot in self._slots.items()}
 
     def writes(self) -> object:
         """Returns something that is equal to an earlier result only if the same would be written."""
@@ -207,7 +228,7 @@ class Unit:
         entries = [
             self.tx._start(f"{name}.delete", {"key": key}, True)
             if document is None
-            else self.tx._start(f"{name}.put", {"key": key, "value": document}, True)
+            else self.tx._start(f"{name}.put", {"key": key, "value": Verbatim(encode(document, ordered=True))}, True)
             for name, key, document in writes
         ]
         failures = []
@@ -275,6 +296,7 @@ async def run_as_unit(tx: BaseTx, name: str, body: Callable[[], Awaitable[T]], s
 
 async def _run_alone(unit: Unit, body: Callable[[], Awaitable[T]], style: Style) -> T:
     token, activity_token = current_unit.set(unit), record_activity.set(unit.activity)
+    records_token = records_in_use.set(unit.records)
     try:
         with _Effects(unit.tx):
             value = await body()
@@ -287,6 +309,7 @@ async def _run_alone(unit: Unit, body: Callable[[], Awaitable[T]], style: Style)
         unit.over = True
         current_unit.reset(token)
         record_activity.reset(activity_token)
+        records_in_use.reset(records_token)
 
 
 async def _run_nested(unit: Unit, body: Callable[[], Awaitable[T]]) -> T:

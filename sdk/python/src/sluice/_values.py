@@ -2,14 +2,20 @@
 
 import dataclasses
 import re
-from collections import OrderedDict
+import typing
+from collections import Counter, OrderedDict
 from collections.abc import Callable, Mapping
+from datetime import datetime
 from decimal import Decimal, InvalidOperation
 from enum import Enum
 from typing import Any
 
 import pydantic
 
+from ._json import decode
+from ._parts import has_fields, parts
+
+_LONG_NUMBER = re.compile(r"[\d.]{16}|\d[eE][-+]?\d{3}")  # a float never rounds a number of 15 digits
 # A hint may be a string, whose names only its own module can resolve.
 _ANY_SEQUENCE = re.compile(r"((typing\.)?(Optional|Annotated)\[)*([\w.]+\.)?(Sequence|list|List)\b")
 
@@ -28,8 +34,8 @@ def difference(
     def changed() -> str:
         return f"{path} would come back from JSON as {back!r:.80}, and not as {given!r:.80}"
 
-    parts: Any
-    if _has_fields(given):
+    pairs: Any
+    if has_fields(given):
         if _class_of(given) is not _class_of(back):
             return changed()
         members = {name: as_declared(member, _hint(given, name)) for name, member in _members(given).items()}
@@ -39,16 +45,53 @@ def difference(
             return changed()
         if isinstance(given, OrderedDict) and list(given) != list(back):
             return changed()
-        parts = ((member, back[key], f"{path}.{key}") for key, member in given.items())
+        pairs = ((member, back[key], f"{path}.{key}") for key, member in given.items())
     elif isinstance(given, list | tuple):
         kind = type(given) if hasattr(given, "_fields") else list if isinstance(given, list) else tuple
         if not isinstance(back, kind) or len(given) != len(back):
             return changed()
-        parts = ((item, back[index], f"{path}[{index}]") for index, item in enumerate(given))
+        pairs = ((item, back[index], f"{path}[{index}]") for index, item in enumerate(given))
+    elif _has_zone_rules(given) and isinstance(back, datetime) and back.tzinfo != given.tzinfo:
+        return (
+            f"{path} would come back from JSON with a fixed offset, and not in {given.tzinfo} "
+            "(convert it with astimezone(UTC), and give the zone's name a field of its own)"
+        )
     else:
         return None if _is_same(given, back, plain) else changed()
-    changes = (difference(ours, theirs, place, plain, allowed) for ours, theirs, place in parts)
+    changes = (difference(ours, theirs, place, plain, allowed) for ours, theirs, place in pairs)
     return next(filter(None, changes), None)
+
+
+def _has_zone_rules(value: Any) -> bool:
+    """Such a time equals the one that comes back, but a day later the two may differ by an hour."""
+    return isinstance(value, datetime) and value.tzinfo is not None and value.tzinfo.utcoffset(None) is None
+
+
+def rounded_number(text: str, loaded: Any) -> int | Decimal | None:
+    """Returns a number in some JSON of which its type has made a float with other digits."""
+    if not _LONG_NUMBER.search(text):
+        return None
+    numbers = [part for _, part in parts(decode(text)) if type(part) in (int, float, Decimal)]
+    floats = Counter(part for _, part in parts(loaded) if isinstance(part, float))
+    floats.subtract(number for number in numbers if isinstance(number, float))
+    for number in numbers:
+        rounded = float(Decimal(number))
+        if not isinstance(number, float) and floats[rounded] > 0 and Decimal(repr(rounded)) != number:
+            return typing.cast(int | Decimal, number)
+    return None
+
+
+def is_none(model: pydantic.BaseModel, name: str) -> bool:
+    """Is what a result omits. Its reader may have no type, and could not fill in any other default."""
+    return getattr(model, name) is None and type(model).model_fields[name].default is None
+
+
+def has_fixed_default(model: pydantic.BaseModel, name: str) -> bool:
+    """Is what an argument omits, since the function's own type fills it in."""
+    field, value = type(model).model_fields[name], getattr(model, name)
+    if _may_vary(field.default_factory, value):
+        return False
+    return bool(value == field.get_default(call_default_factory=True, validated_data=dict(iter(model))))
 
 
 def as_declared(value: Any, hint: Any) -> Any:
@@ -60,10 +103,6 @@ def _hint(value: Any, name: str) -> Any:
     if isinstance(value, pydantic.BaseModel):
         return getattr(type(value).model_fields.get(name), "annotation", None)
     return value.__dataclass_fields__[name].type
-
-
-def _has_fields(value: Any) -> bool:
-    return isinstance(value, pydantic.BaseModel) or dataclasses.is_dataclass(value)
 
 
 def _class_of(value: Any) -> Any:
@@ -100,9 +139,19 @@ def with_defaults(given: Any, complete: Any) -> Any:
     return given
 
 
+def as_loaded(given: Any, loaded: Any) -> Any:
+    """Returns the JSON of what a type has made of some JSON, with the members that the type has ignored."""
+    if isinstance(given, dict) and isinstance(loaded, dict):
+        known = {name: as_loaded(given.get(name), member) for name, member in loaded.items()}
+        return known | {name: member for name, member in given.items() if name not in loaded}
+    if isinstance(given, list) and isinstance(loaded, list) and len(given) == len(loaded):
+        return list(map(as_loaded, given, loaded))
+    return loaded
+
+
 def has_made_default(loaded: Any, given: Any) -> bool:
     """Reports whether loading some JSON has called a `default_factory` that may give something else another time."""
-    if _has_fields(loaded) and isinstance(given, dict):
+    if has_fields(loaded) and isinstance(given, dict):
         is_model = isinstance(loaded, pydantic.BaseModel)
         for name, field in (type(loaded).model_fields if is_model else loaded.__dataclass_fields__).items():
             if name not in given and _may_vary(field.default_factory, getattr(loaded, name, None)):

@@ -13,7 +13,7 @@ from ._assignment import Assignment
 from ._attempt import AttemptState, Commit, reason_of
 from ._errors import CallError, Code, CommittedError, RefusedError, SluiceError, UnknownOutcomeError, retry_after
 from ._event import Event
-from ._json import decode, encode
+from ._json import decode, encode, encode_input
 from ._link import Link, jitter, log
 from ._run import Run
 from ._stream import MAX_BATCH_BYTES
@@ -53,7 +53,7 @@ class Workflow:
         _validate(id, options)
         self._link, self._style, self._enter, self._options = link, style, enter, options
         self._input = input
-        input_json = "" if input is None else encode(input)
+        input_json = "" if input is None else encode_input(input)
         self._begin = pb.BeginRequest(workflow=id, input_json=input_json, scope=options.get("scope"))
         self._begin.traceparent = options.get("traceparent") or ""
         self._begin.patient = not options.get("begin_first")  # at most: each attempt decides
@@ -245,7 +245,7 @@ class Workflow:
 
     def _input_changed(self) -> bool:
         try:
-            return self._input is not None and encode(self._input) != self._begin.input_json
+            return self._input is not None and encode_input(self._input) != self._begin.input_json
         except (TypeError, ValueError):
             return True
 

@@ -1,0 +1,357 @@
+"""What JSON does not say of a value is kept too: its unset fields, its order, its zone, and the objects it shares."""
+
+import dataclasses
+import datetime
+import threading
+import uuid
+from collections import OrderedDict
+from decimal import Decimal
+from typing import Annotated, Any, Literal
+
+import pydantic
+import pytest
+from conftest import MAX_WAIT_SECONDS, until
+from test_agent_functions import app  # noqa: F401
+from test_functions import new_app
+from test_values import unique, write_and_read
+
+import sluice
+from sluice._json import encode
+from sluice._signature import Codec, Signature
+
+# ruff: noqa: F811
+
+HELD = {"dedupe": "key", "resources": [], "never_refuses": True}
+
+
+def call(app, tool, **arguments):
+    """Calls a tool as a caller does that lacks its function."""
+    return app.client.run(lambda tx: tx.call(tool, arguments), id=unique()).value
+
+
+def in_function(app, body):
+    return app.run(app.transactional(body)).value
+
+
+def resumed(app, workflow):
+    with app:
+        handle = workflow.start()
+        app.answer(handle.status(MAX_WAIT_SECONDS), True)
+        return handle.result(MAX_WAIT_SECONDS)
+
+
+class Address(pydantic.BaseModel):
+    city: str | None = None
+
+
+class Patch(pydantic.BaseModel):
+    email: str | None = None
+    phone: str | None = None
+    active: bool = True
+    address: Address = pydantic.Field(default_factory=Address)
+
+
+def given(patch):
+    return patch.model_dump(exclude_unset=True)
+
+
+@pytest.mark.parametrize("members", [{"phone": "2"}, {"email": None, "active": True, "address": {}}])
+def test_an_argument_has_only_the_fields_that_were_set(members):
+    app, seen, name = new_app(), [], unique()
+
+    def apply(patches: list[Patch]) -> None:
+        seen.append(given(patches[0]))
+
+    held = app.irreversible(name=unique(), **HELD)(apply)
+    now = app.reversible(name=name, undo=lambda _, patches: apply(patches), dedupe="key", resources=[])(apply)
+    submitted = app.workflow(name=unique())(apply)
+    with app:
+        app.run(lambda: held([Patch(**members)]))
+        submitted.start([Patch(**members)]).result(MAX_WAIT_SECONDS)
+        call(app, name, patches=[members])
+        with pytest.raises(ZeroDivisionError):
+            app.run(lambda: (now([Patch(**members)]), 1 / 0))
+        until(lambda: len(seen) == 5)
+    assert seen == [members] * 5
+
+
+class Parcel(pydantic.BaseModel):
+    kind: Literal["parcel"] = "parcel"
+
+
+class Pallet(pydantic.BaseModel):
+    kind: Literal["pallet", "half"] = "pallet"
+    site: str = "Oslo"
+    note: str = ""
+
+
+def test_the_tag_of_a_union_and_the_name_of_a_resource_are_sent_though_unset():
+    def send(load: Parcel | Pallet) -> None:
+        pass
+
+    assert Signature(send, ["site"]).dump([Pallet()], {}) == ({"load": {"kind": "pallet", "site": "Oslo"}}, None)
+
+
+def propose() -> Patch:
+    return Patch(phone="2")
+
+
+def locate() -> Address:
+    return Address()
+
+
+def test_a_result_has_only_the_fields_that_were_set():
+    app = new_app()
+    read = app.read(name=unique())(locate)
+
+    @app.workflow(name=unique())
+    def workflow() -> list[Any]:
+        patch = sluice.step(propose)
+        sluice.pause("go on?")
+        return [given(patch), given(read())]
+
+    assert resumed(app, workflow) == [{"phone": "2"}, {}]
+
+
+def test_a_step_tells_an_unset_field_from_none():
+    assert encode(Patch(), class_names=True) != encode(Patch(email=None), class_names=True)
+
+
+@dataclasses.dataclass
+class Driver:
+    name: str
+    busy: bool = False
+
+
+class Choice:
+    def __init__(self, driver):
+        self.driver = driver
+
+
+picks = []
+
+
+def pick(free: list[Driver]) -> Driver:
+    picks.append(free[0].name)
+    return free[0]
+
+
+def pick_in_a_class(free):
+    return Choice(free[0])
+
+
+@pytest.mark.parametrize("way", ["argument", "closure", "plain class"])
+def test_a_repair_changes_the_record_that_a_step_picked(app, way):
+    drivers, counts, runs = app.records(unique(), Driver), app.records(unique(), int), []
+    picks.clear()
+
+    @app.transactional
+    def assign(tx):
+        free = list(drivers.values())
+        if way == "closure":
+            tx.step("pick", None, lambda: pick(free)).busy = True
+        else:
+            (sluice.step(pick, free) if way == "argument" else sluice.step(pick_in_a_class, free).driver).busy = True
+
+    @app.transactional
+    def count():
+        counts["trips"] = counts.get("trips", 0) + 1
+
+    def trip():
+        assign(sluice._current.current_tx())
+        count()
+        runs.append(1)
+        if len(runs) == 1:
+            other = threading.Thread(target=app.run, args=[count])
+            other.start()
+            other.join()
+
+    app.run(lambda: drivers.update(ann=Driver("ann")))
+    assert app.run(trip).repairs == 1
+    assert in_function(app, lambda: drivers["ann"].busy)
+    assert way == "plain class" or picks == ["ann"]
+
+
+@dataclasses.dataclass
+class Plan:
+    ranking: dict[str, int]
+
+
+def rank() -> Plan:
+    return Plan({"zeta": 90, "acme": 10})
+
+
+def test_a_recorded_step_keeps_its_order_and_what_it_shares():
+    app = new_app()
+    picks.clear()
+
+    @app.workflow(name=unique())
+    def workflow() -> list[Any]:
+        free = [Driver("ann")]
+        plan, driver = sluice.step(rank), sluice.step(pick, free)
+        sluice.pause("go on?")
+        return [*plan.ranking, driver is free[0]]
+
+    assert resumed(app, workflow) == ["zeta", "acme", True]
+    assert picks == ["ann"]
+
+
+class Item(pydantic.BaseModel):
+    count: int
+
+    @pydantic.model_validator(mode="before")
+    @classmethod
+    def upgrade(cls, data):
+        return {"count": data["qty" if "qty" in data else "count"]} if isinstance(data, dict) else data
+
+
+def test_the_old_name_of_a_field_does_not_undo_a_write(app):
+    items = app.records(unique(), Item)
+    call(app, f"{items.name}.put", key="k", value={"qty": 10, "note": "kept"})
+    in_function(app, lambda: setattr(items["k"], "count", 7))
+    assert call(app, f"{items.name}.get", key="k") == {"count": 7, "note": "kept"}
+
+
+def test_the_key_error_of_a_validator_is_not_an_absent_record(app):
+    items = app.records(unique(), Item)
+    call(app, f"{items.name}.put", key="k", value={})
+    with pytest.raises(ValueError, match="does not fit its collection's type: KeyError"):
+        in_function(app, lambda: items.get("k"))
+
+
+class Line(pydantic.BaseModel):
+    id: str = pydantic.Field(default_factory=unique)
+
+
+class Basket(pydantic.BaseModel):
+    email: Annotated[str, pydantic.StringConstraints(to_lower=True)]
+    lines: list[Line]
+
+
+def test_a_record_is_stored_as_it_reads(app):
+    baskets = app.records(unique(), Basket, index=["email"])
+    app.run(lambda: baskets.update(k={"email": "Ada@X.com", "lines": [{}]}))
+    assert in_function(app, lambda: baskets["k"]) == in_function(app, lambda: baskets["k"])
+    assert in_function(app, lambda: list(baskets.find(email="ada@x.com"))) == ["k"]
+
+
+def test_a_record_keeps_its_order(app):
+    assert list(write_and_read(app, dict[str, int], {"zoe": 1, "ada": 2})) == ["zoe", "ada"]
+    recent = app.records(unique(), OrderedDict[str, int])
+    app.run(lambda: recent.update(k=OrderedDict(a=1, b=2)))
+    in_function(app, lambda: recent["k"].move_to_end("a"))
+    assert in_function(app, lambda: list(recent["k"])) == ["b", "a"]
+
+
+@pytest.mark.parametrize("number", ["1.123456789012345678", str(2**53 + 1)])
+def test_a_float_rounds_no_number(number):
+    with pytest.raises(ValueError, match="a float would round"):
+        Codec(list[float]).load(f"[{number}]")
+    assert Codec(tuple[float, Decimal]).load(f"[{float(number)},{number}]") == (float(number), Decimal(number))
+
+
+class Summer(datetime.tzinfo):
+    """Stands for a ZoneInfo, which needs the machine's database of zones."""
+
+    def utcoffset(self, moment):
+        return moment and datetime.timedelta(hours=1 + (3 < moment.month < 11))
+
+    def dst(self, moment):
+        return None
+
+    def tzname(self, moment):
+        return "Oslo"
+
+
+def test_a_time_that_would_lose_its_zone_is_refused(app):
+    noon = datetime.datetime(2030, 3, 31, 12, tzinfo=Summer())
+    with pytest.raises(TypeError, match="with a fixed offset"):
+        write_and_read(app, datetime.datetime, noon)
+    assert write_and_read(app, datetime.datetime, noon.astimezone(datetime.UTC)) == noon
+    assert Codec(datetime.datetime).dump_for_an_undo(noon)
+
+
+class Invoice(pydantic.BaseModel):
+    total: Decimal = Decimal(5)
+    due: datetime.datetime = datetime.datetime(2030, 1, 2, tzinfo=datetime.UTC)
+    number: Annotated[int, pydantic.PlainSerializer(str)] = 7
+    size: float = 1e30
+
+
+def test_a_search_is_spelled_as_the_record_is_or_is_refused(app):
+    invoices = app.records(unique(), Invoice, index=["total", "due", "number", "size"])
+
+    def find(**where):
+        invoices["k"] = Invoice()
+        return list(invoices.find(**where))
+
+    for where in [{"number": 7}, {"size": 10**30}, {"total": "5"}]:
+        assert in_function(app, lambda where=where: find(**where)) == ["k"]
+    for where in [{"total": Decimal(5)}, {"total": 5}, {"due": Invoice().due}]:
+        with pytest.raises(TypeError, match="may be stored with another spelling"):
+            in_function(app, lambda where=where: find(**where))
+
+
+class Tagged(pydantic.BaseModel):
+    tags: set[int]
+
+
+def test_a_set_in_a_model_has_one_spelling():
+    first, second = Tagged(tags=[0, 8]), Tagged(tags=[8, 0])  # these collide, so each set has its own order
+    assert list(first.tags) != list(second.tags)
+    assert encode(first) == encode(second) == Codec(Tagged).dump(second)
+
+
+@dataclasses.dataclass
+class Approve:
+    order: int
+
+
+@dataclasses.dataclass
+class Reject:
+    order: int
+
+
+@pytest.mark.parametrize(("first", "other"), [(Approve(1), Reject(1)), (Patch(), Patch(email=None))])
+def test_an_id_tells_inputs_apart_that_have_the_same_json(client, first, other):
+    decide = client.workflow(unique())(lambda tx, decision: None)
+    decide(first)
+    assert decide(first).repeat
+    with pytest.raises(sluice.SluiceError) as refused:
+        decide(other)
+    assert refused.value.code == sluice.Code.ID_REUSED
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_a_worker_checks_a_held_call_before_the_commit(is_async):
+    app, name, days = new_app(), unique(), []
+
+    def ship(day: datetime.date) -> str:
+        days.append(day)
+        return "2030-01-03"
+
+    async def ship_async(day: datetime.date) -> str:
+        return ship(day)
+
+    app.irreversible(name=name, **HELD)(ship_async if is_async else ship)
+    with app:
+        with pytest.raises(sluice.CallError, match="do not fit the type hints"):
+            call(app, name, day="02/01/2030")
+        app.client.run(lambda tx: tx.call(name, {"day": tx.call(name, {"day": "2030-01-02"})}), id=unique())
+        until(lambda: len(days) == 2)
+
+
+def test_an_argument_that_names_a_resource_has_one_spelling():
+    app, id, names = new_app(), uuid.UUID("abcdefab-0000-4000-8000-00000000000a"), [unique(), unique()]
+
+    def touch(id: uuid.UUID) -> None:
+        pass
+
+    read = app.read(name=names[0], resources=["account/{id}"])(touch)
+    app.irreversible(name=names[1], **HELD | {"resources": ["account/{id}"]})(touch)
+    with app:
+        for name in names:
+            with pytest.raises((sluice.RefusedError, sluice.CallError), match=f'must be spelled "{id}"'):
+                call(app, name, id=str(id).upper())
+            call(app, name, id=str(id))
+        app.run(lambda: read(str(id).upper()))
