@@ -147,10 +147,15 @@ func TestTypeScriptRecordsGuide(t *testing.T) {
 	testRecordsGuide(t, "ts", "../typescript", "node", "--input-type=module")
 }
 
-func TestTypeScriptRecordMistakes(t *testing.T) {
+func TestTypeScriptRecordMistakes(t *testing.T) { testInEmptyCluster(t, "records.test.js") }
+
+func TestTypeScriptValues(t *testing.T) { testInEmptyCluster(t, "values.test.js") }
+
+// testInEmptyCluster gives one file of the SDK's own tests a cluster with no configuration.
+func testInEmptyCluster(t *testing.T, file string) {
 	t.Parallel()
 	rig := Start(t, Build(t, "sluice/cmd/sluice"), "")
-	cmd := exec.CommandContext(t.Context(), "node", compiled(t, "records.test.js"))
+	cmd := exec.CommandContext(t.Context(), "node", compiled(t, file))
 	cmd.Env = append(os.Environ(), "SLUICE_GATEWAY="+rig.GatewayList())
 	if output, err := cmd.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)

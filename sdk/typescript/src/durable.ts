@@ -4,7 +4,7 @@ import { currentTx } from "./current.js";
 import { SluiceError } from "./errors.js";
 import type { Returned } from "./functions.js";
 import { currentInvocation } from "./host.js";
-import { decode, encode } from "./json.js";
+import { decode, encode, snapshot } from "./json.js";
 import { parse, type Schema } from "./schema.js";
 import type { Offer } from "./server.js";
 import type { StepOptions } from "./steps.js";
@@ -49,8 +49,8 @@ export function defineWorkflow<In, Out, R>(app: App, name: string, schema: Schem
     cancel: (reason) => app.cancel(id, reason),
   });
 
-  const send = async (alone: boolean, input: In, { id, ...schedule }: SubmitOptions = {}): Promise<Handle<Returned<R>>> => {
-    const [tx, outer] = [currentTx(), currentInvocation.getStore()?.name];
+  const send = async (alone: boolean, given: In, { id, ...schedule }: SubmitOptions = {}): Promise<Handle<Returned<R>>> => {
+    const [tx, outer, input] = [currentTx(), currentInvocation.getStore()?.name, snapshot(given)];
     // So that a mistake is the caller's error, and not the workflow's failure.
     await parse(schema, input === undefined ? input : decode(encode(input, `the input of ${name}`)));
     await checkInput(schema, input, `the input of ${name}`);

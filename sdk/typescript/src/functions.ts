@@ -1,12 +1,13 @@
 // Tools that are functions of the worker's own: a workflow's call of one, and a gateway's invocation.
 import { isDeepStrictEqual } from "node:util";
 import type { App } from "./app.js";
+import { type Asking, finish, holesOf, misfitOf, respellings } from "./arguments.js";
 import { currentTx } from "./current.js";
 import { defaultedMember, withAllDefaults, withItsDefaults } from "./defaults.js";
-import { describe, Refused, SluiceError } from "./errors.js";
+import { CallError, describe, Refused, SluiceError } from "./errors.js";
 import type * as pb from "./gen/sluice_pb.js";
 import { currentInvocation, ResultLost } from "./host.js";
-import { decode, decodeReturned, encode } from "./json.js";
+import { decode, decodeReturned, encode, snapshot } from "./json.js";
 import { jsonSchemaOf, parse, type Schema } from "./schema.js";
 import type { Run } from "./tx.js";
 import { currentUnit } from "./unit.js";
@@ -109,9 +110,16 @@ export function addFunction(app: App, tier: Tier, name: string, schema: Schema<a
   const { $defs, $schema: _, ...inner } = own;
   const schemaJson = JSON.stringify(isObject ? own : { type: "object", properties: { input: inner }, required: ["input"], $defs });
 
+  const holes = holesOf(options.resources).map((hole) => (isObject ? hole : hole.slice(1)));
+  const isHeld = tier === "irreversible" && !options.decides; // so it runs after the commit, when a refusal is too late
+
+  const givenOf = (invocation: pb.Invocation): unknown => {
+    const { $unset: _, ...args } = decode(invocation.argumentsJson); // which a worker in Python may have added
+    return isObject ? args : args.input;
+  };
+
   const inputOf = (invocation: pb.Invocation): Promise<unknown> => {
-    const args = decode(invocation.argumentsJson);
-    return parse(schema, isObject ? args : args.input).catch((error) => {
+    return parse(schema, givenOf(invocation)).catch((error) => {
       throw new Refused(`the arguments do not fit the schema of ${tool}: ${describe(error)}`);
     });
   };
@@ -124,20 +132,42 @@ export function addFunction(app: App, tier: Tier, name: string, schema: Schema<a
     return filled === undefined || isDeepStrictEqual(completed, args) ? "null" : encode(completed, path);
   };
 
+  const requireOneSpelling = async (invocation: pb.Invocation): Promise<void> => {
+    const [first] = await finish(respellings(schema, holes, givenOf(invocation)));
+    if (first) throw new Refused(`${first.hole.join(".") || "its input"} names a resource of ${tool}, so it must be spelled ${encode(first.spelling, path)}`);
+  };
+
+  /** Checks a held call for a caller that does not have the function. */
+  const checkHeld = async (invocation: pb.Invocation): Promise<string> => {
+    const misfit = await finish(misfitOf(schema, givenOf(invocation)));
+    if (misfit) throw new Refused(`the arguments do not fit the schema of ${tool}: ${misfit}`);
+    await requireOneSpelling(invocation);
+    return "null";
+  };
+
+  /** Returns the input to send, in which each argument that names a resource is spelled as its schema gives it. */
+  function* checked(input: unknown): Asking<unknown> {
+    if (!isHeld && holes.length === 0) return input;
+    const sent = input === undefined ? undefined : decode(encode(input, path));
+    const misfit = isHeld && (yield* misfitOf(schema, sent));
+    if (misfit) throw new CallError(tool, new SluiceError("INVALID", `the arguments do not fit its schema: ${misfit}`));
+    return (yield* respellings(schema, holes, sent)).at(-1)?.input ?? input;
+  }
+
   /** Finds a default that was not filled in, because the input cannot hold it or the cluster is being upgraded. */
   const requireSameForUndo = async (invocation: pb.Invocation, input: unknown): Promise<void> => {
     if (!isDeepStrictEqual(input, await inputOf(invocation))) throw new Refused(`the undo of ${tool} would get other arguments: give those that have no fixed default`);
-    const args = decode(invocation.argumentsJson);
-    const given = isObject ? args : args.input;
+    const given = givenOf(invocation);
     const lost = defaultedMember(given, input, own, path) && defaultedMember(await withAllDefaults(schema, given, path), input, own, path);
     if (lost) throw new Refused(`the default of ${lost} cannot be kept for the undo, since it is no input of its schema: give it, or put the default before the transform`);
   };
 
   const serve = async (invocation: pb.Invocation): Promise<string> => {
-    if (invocation.complete) return complete(invocation);
+    if (invocation.complete) return isHeld ? checkHeld(invocation) : complete(invocation);
     const input = await inputOf(invocation);
     if (!invocation.undo) {
       if (options.undo) await requireSameForUndo(invocation, input);
+      if (!isHeld) await requireOneSpelling(invocation);
       return resultOf(tier, finished(await fn(input), tool));
     }
     if (!invocation.resultJson) throw new Refused(`the undo of ${tool} needs the call's result, which was lost`);
@@ -153,15 +183,17 @@ export function addFunction(app: App, tier: Tier, name: string, schema: Schema<a
     const tx = currentTx();
     if (tx) {
       app.checkRegistered();
-      const send = () => {
+      const send = (input: unknown) => {
         // So that a change does not outlast the writes that it goes with.
         if (tier !== "read" && currentUnit()?.run === tx) currentUnit()?.use();
         const sent = tier === "reversible" ? withItsDefaults(schema, input, path) : input;
         return tx.call(tool, isObject ? (sent as object) : { input: sent }, { repeat: options.repeat });
       };
       try {
-        const checked = checkInput(schema, input, path);
-        return checked ? (tx as Run).track(`a call of ${tool}`, checked.then(send), () => tier !== "read") : send();
+        const comparing = checkInput(schema, input, path);
+        const taken = snapshot(input); // an asynchronous schema delays the call
+        const ready = comparing ? comparing.then(() => finish(checked(taken))) : finish(checked(taken));
+        return ready instanceof Promise ? (tx as Run).track(`a call of ${tool}`, ready.then(send), () => tier !== "read") : send(ready);
       } catch (error) {
         return (tx as Run).track(`a call of ${tool}`, Promise.reject(error));
       }

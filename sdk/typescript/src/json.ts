@@ -63,6 +63,13 @@ export function copy<T>(value: T, path: string): T {
   return result;
 }
 
+/** Takes a value as it is now, for work that starts later. It copies plain data and Dates, and shares all else. */
+export function snapshot<T>(value: T): T {
+  if (value instanceof Date) return new Date(value) as T;
+  if (Array.isArray(value)) return value.map(snapshot) as T;
+  return isPlain(value) ? (Object.fromEntries(Object.entries(value).map(([key, member]) => [key, snapshot(member)])) as T) : value;
+}
+
 const longNumber = /[\d.]{16}|\d[eE][-+]?\d{3}/; // matches every number that may be rounded, since one of 15 digits never is
 const stringOrNumber = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[-+.\deE]*/g;
 

@@ -4,8 +4,8 @@ import { currentTx } from "./current.js";
 import { BadKey, SluiceError } from "./errors.js";
 import type { HostedFunction } from "./functions.js";
 import { currentInvocation } from "./host.js";
-import { decode, encode } from "./json.js";
-import { jsonSchemaOf, parse, type Schema } from "./schema.js";
+import { decode, encode, snapshot } from "./json.js";
+import { jsonSchemaOf, type Schema, valueOf } from "./schema.js";
 import type { Run } from "./tx.js";
 import { requireAdapter } from "./unadapted.js";
 import { currentUnit, type Kind, runAsUnit, type Unit } from "./unit.js";
@@ -95,7 +95,8 @@ export class Records<T> {
   }
 
   #write(key: string, value: unknown): Promise<void> {
-    const write = () => this.#unit().set(this.#kind, this.#checked(key), value);
+    const taken = currentUnit() ? value : snapshot(value); // the write waits for its turn
+    const write = () => this.#unit().set(this.#kind, this.#checked(key), taken);
     return currentUnit() ? Promise.resolve(write()) : transact(this.#app, `a write of ${this.name}`, write);
   }
 
@@ -129,11 +130,40 @@ function checkIndex(name: string, schema: Schema<any, unknown>, index: readonly 
 /** Returns what calls a function over records. */
 export function addTransactional(app: App, name: string, schema: Schema<any, any>, fn: (input: any) => unknown, description = ""): HostedFunction<any, any> {
   refuseGenerator(fn, name);
-  const body = async (input: unknown) => {
-    const parsed = await parse(schema, input);
-    return finished(await unspent(currentTx() as Run, name, parsed, fn), name);
+  const call = (input: unknown) => {
+    const taken = take(name, schema, input);
+    taken.catch(() => {}); // it is awaited when the function's turn comes
+    return transact(app, name, async () => finished(await unspent(currentTx() as Run, name, (await taken)(), fn), name));
   };
-  return Object.assign((input: unknown) => transact(app, name, () => body(input)), { tool: name, description, schema });
+  return Object.assign(call, { tool: name, description, schema });
+}
+
+/**
+ * Parses an input at the call, since the caller may reuse its object before the function's turn comes. What it resolves with
+ * gives the parsed input then. A part that the schema does not copy may be a record, so it is shared, and must not have changed.
+ */
+async function take(name: string, schema: Schema<any, unknown>, input: unknown): Promise<() => unknown> {
+  const [isNested, validated] = [currentUnit() !== undefined, schema["~standard"].validate(input)];
+  const watched = validated instanceof Promise ? input : valueOf(validated);
+  const before = contentsOf(watched);
+  await undefined;
+  const reusedAtOnce = contentsOf(watched) !== before;
+  const parsed = valueOf(await validated);
+  const [shared, after] = validated instanceof Promise ? [sharesAPart(parsed, input), contentsOf(parsed)] : [true, before];
+  return () => {
+    // A nested function's earlier siblings may change the records that it is given.
+    if ((reusedAtOnce && shared) || (!isNested && contentsOf(parsed) !== after)) throw new TypeError(`the input of ${name} was changed before its turn came: give each call its own object`);
+    return parsed;
+  };
+}
+
+function sharesAPart(a: unknown, b: unknown): boolean {
+  const collect = (value: unknown, found = new Set<unknown>()): Set<unknown> => {
+    if (Object(value) === value && !found.has(value)) Object.values((found.add(value), value as object)).forEach((part) => collect(part, found));
+    return found;
+  };
+  const ours = collect(a);
+  return [...collect(b)].some((part) => ours.has(part));
 }
 
 /** For each input that a function has changed or used up, the run in which it did so. */

@@ -10,9 +10,9 @@ export interface Schema<Input = unknown, Output = Input> {
   };
 }
 
-type Validated<T> = { readonly value: T; readonly issues?: undefined } | { readonly issues: readonly Issue[] };
+export type Validated<T> = { readonly value: T; readonly issues?: undefined } | { readonly issues: readonly Issue[] };
 
-interface Issue {
+export interface Issue {
   readonly message: string;
   readonly path?: readonly (PropertyKey | { readonly key: PropertyKey })[];
 }
@@ -29,10 +29,23 @@ export function jsonSchemaOf(schema: Schema<any, unknown>, what: string): Record
 
 /** Returns what a schema makes of a value, or throws a TypeError that names the parts which do not fit. */
 export async function parse<T>(schema: Schema<any, T>, value: unknown): Promise<T> {
-  const result = await schema["~standard"].validate(value);
+  return valueOf(await schema["~standard"].validate(value));
+}
+
+/** Returns the names that lead to the part which an issue is about. */
+export function placeOf({ path = [] }: Issue): string[] {
+  return path.map((part) => String(typeof part === "object" ? part.key : part));
+}
+
+/** Is parse for a value that its schema has been given already. */
+export function valueOf<T>(result: Validated<T>): T {
   if (!result.issues) return result.value;
-  const place = ({ path = [] }: Issue) => path.map((part) => String(typeof part === "object" ? part.key : part)).join(".");
-  const message = result.issues.map((issue) => `${place(issue) || "the value"}: ${issue.message}`).join("; ");
+  throw new TypeError(describeIssues(result.issues));
+}
+
+/** Names the parts which do not fit. */
+export function describeIssues(issues: readonly Issue[]): string {
+  const message = issues.map((issue) => `${placeOf(issue).join(".") || "the value"}: ${issue.message}`).join("; ");
   const advice = message.includes("expected date, received string") ? ". JSON keeps a Date as a string: use z.coerce.date() or z.iso.datetime()" : "";
-  throw new TypeError(message + advice);
+  return message + advice;
 }

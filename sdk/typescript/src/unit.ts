@@ -133,7 +133,8 @@ export class Unit {
 
   async #find(kind: Kind, search: Search): Promise<Map<string, unknown>> {
     const own = new Map(this.#changed().filter((slot) => slot.kind.name === kind.name).map((slot) => [slot.key, slot]));
-    const keys = [...own.values()].filter((slot) => matches(search, slot)).map(({ key }) => key);
+    const documents = await Promise.all([...own.values()].map((slot) => (search.field === undefined ? slot.value : documentOf(slot))));
+    const keys = [...own.keys()].filter((key, i) => matches(search, key, documents[i]));
     let wanted = (search.limit ?? Infinity) + own.size; // each of its own writes may hide a record that is found
     for (let after = search.after; wanted > 0; wanted -= pageSize) {
       const limit = Math.min(wanted, pageSize);
@@ -186,7 +187,18 @@ async function documentOf(slot: Slot): Promise<unknown> {
   const loaded = decode(encode(back, path)); // with its defaults, and with 7 for "7", as every read will have it
   const document = isObject(sent) && isObject(loaded) ? { ...sent, ...loaded } : loaded;
   const known = original && (await parse(kind.schema, decode(encode(original, path))).then((read) => decode(encode(read, path)), () => undefined));
-  return keepUnknown(original, known, document, path);
+  const merged = keepUnknown(original, known, document, path);
+  const readsBack = (candidate: unknown) => parse(kind.schema, decode(encode(candidate, path))).then((read) => sameValue(encode(read, path), encode(loaded, path)), () => false);
+  if (sameValue(encode(merged, path), encode(loaded, path)) || sameValue(encode(merged, path), encode(sent, path)) || (await readsBack(merged))) return merged;
+  // The schema takes a member that it does not give back, such as a field's old name, which would undo this write.
+  if (isObject(merged) && isObject(loaded)) {
+    let kept = Object.fromEntries(Object.keys(loaded).map((name) => [name, merged[name]]));
+    for (const [name, member] of Object.entries(merged)) {
+      if (!Object.hasOwn(kept, name) && (await readsBack({ ...kept, [name]: member }))) kept = { ...kept, [name]: member };
+    }
+    if (await readsBack(kept)) return kept;
+  }
+  throw new TypeError(`${path} has members that would make it read as another value: delete the record before you set it`);
 }
 
 function checked(kind: Kind, what: string, document: unknown): Promise<unknown> {
@@ -200,7 +212,7 @@ function compareKeys(a: string, b: string): number {
   return Buffer.compare(Buffer.from(a), Buffer.from(b));
 }
 
-function matches({ field, equals, prefix, after }: Search, { key, value }: Slot): boolean {
+function matches({ field, equals, prefix, after }: Search, key: string, value: unknown): boolean {
   if (value === undefined || !key.startsWith(prefix) || compareKeys(key, after) <= 0) return false;
   return field === undefined || (isObject(value) && sameValue(encode(value[field], field), encode(equals, field)));
 }
