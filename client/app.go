@@ -154,9 +154,27 @@ func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context
 		app.handlers = map[string]handler{}
 	}
 	app.handlers[name] = func(ctx context.Context, invocation *api.Invocation) ([]byte, error) {
+		arguments := []byte(invocation.ArgumentsJson)
+		if invocation.Complete {
+			if tier != "irreversible" { // Go has no defaults to fill in
+				return []byte("null"), nil
+			}
+			if decode(arguments, new(In)) != nil {
+				arguments = withoutPlaceholders(arguments)
+			}
+		}
 		var input In
-		if err := decode([]byte(invocation.ArgumentsJson), &input); err != nil {
+		if err := decode(arguments, &input); err != nil {
 			return nil, Refuse(fmt.Sprintf("the arguments do not fit a %T: %v", input, err), nil)
+		}
+		// After the commit a refusal would be too late.
+		if !invocation.Undo && (invocation.Complete || tier != "irreversible") {
+			if hole, spelling := respelled(t.Resources, arguments, input); hole != "" {
+				return nil, Refuse(fmt.Sprintf("%s names a resource of %s, so it must be spelled %s", hole, name, spelling), nil)
+			}
+		}
+		if invocation.Complete {
+			return []byte("null"), nil
 		}
 		if invocation.Undo {
 			return runUndo(ctx, invocation, undo, input)

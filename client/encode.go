@@ -26,6 +26,16 @@ func encodeIdentity(value any) (text, types string, err error) {
 	return string(data), strings.Join(in.types, " "), err
 }
 
+// encodeInput returns the JSON by which an id knows its input. reject{1} must not be told of the commit of approve{1}.
+func encodeInput(value any) (string, error) {
+	text, types, err := encodeIdentity(value)
+	if err != nil || types == "" {
+		return text, err
+	}
+	typed, err := json.Marshal(map[string]any{"$types": types, "input": json.RawMessage(text)})
+	return string(typed), err
+}
+
 // An inspection looks through a value for what encoding/json drops or alters without an error.
 type inspection struct {
 	identity bool
@@ -107,7 +117,7 @@ func (in *inspection) checkFields(v reflect.Value, path string) error {
 	if in.identity {
 		in.types = append(in.types, path+":"+v.Type().String())
 	}
-	if err := checkAmbiguousFields(v, path); err != nil {
+	if err := checkHiddenFields(v, path); err != nil {
 		return err
 	}
 	for field, member := range v.Fields() {
@@ -125,47 +135,60 @@ func (in *inspection) checkFields(v reflect.Value, path string) error {
 	return nil
 }
 
-// checkAmbiguousFields refuses a value such as struct{ Order; Customer } when both have an ID. JSON has neither.
-func checkAmbiguousFields(v reflect.Value, path string) error {
-	embedded := 0
-	for field := range v.Type().Fields() {
-		if isInlined(field) {
-			embedded++
-		}
-	}
-	if embedded < 2 || !v.CanInterface() {
+// checkHiddenFields refuses a value such as struct{ Order; Customer } when both have an ID, since JSON has neither.
+// In struct{ Customer; ID string } it has only the outer one.
+func checkHiddenFields(v reflect.Value, path string) error {
+	if !slices.ContainsFunc(slices.Collect(v.Type().Fields()), isInlined) {
 		return nil
 	}
-	var members map[string]json.RawMessage
-	_ = json.Unmarshal([]byte(jsonOf(v)), &members) // a struct that does not marshal itself is an object
-	for _, name := range namesSet(v) {
-		if _, kept := members[name]; !kept {
-			return fmt.Errorf("%s embeds several structs with a field %s, which would be lost in JSON: give them names", path, name)
+	fields := jsonFields(v, nil)
+	for i, field := range fields {
+		for j, other := range fields {
+			wins := field.depth < other.depth || field.depth == other.depth && field.tagged && !other.tagged
+			if field.set && i != j && field.name == other.name && !wins {
+				return fmt.Errorf("%s embeds a struct whose field %s has the name of another, and would be lost in JSON: give the struct a name", path, field.name)
+			}
 		}
 	}
 	return nil
 }
 
-// namesSet lists the JSON names of a struct's fields that are set, with those of the structs that it inlines.
-func namesSet(v reflect.Value) (names []string) {
+// A jsonField is one that encoding/json writes, unless another has its name.
+type jsonField struct {
+	name        string
+	depth       int
+	tagged, set bool
+}
+
+// jsonFields lists a struct's fields, with those of the structs that it inlines. It is inlined in the outer ones.
+func jsonFields(v reflect.Value, outer []reflect.Type) (fields []jsonField) {
 	for field, member := range v.Fields() {
 		name, options, _ := strings.Cut(field.Tag.Get("json"), ",")
 		switch {
-		case member.IsZero() || name == "-":
+		case field.Tag.Get("json") == "-":
 		case isInlined(field):
-			names = append(names, namesSet(reflect.Indirect(member))...)
-		case strings.Contains(options, "omit") && isEmpty(member):
+			inner := reflect.Indirect(member)
+			if !inner.IsValid() { // the fields of a nil pointer still hide others
+				inner = reflect.Zero(field.Type.Elem())
+			}
+			if member.Kind() != reflect.Pointer || !member.IsNil() || !slices.Contains(outer, inner.Type()) {
+				fields = append(fields, jsonFields(inner, append(slices.Clip(outer), v.Type()))...)
+			}
 		case field.IsExported():
-			names = append(names, cmp.Or(name, field.Name))
+			omitted := strings.Contains(options, "omit") && isEmpty(member)
+			fields = append(fields, jsonField{cmp.Or(name, field.Name), len(outer), name != "", !member.IsZero() && !omitted})
 		}
 	}
-	return names
+	return fields
 }
 
-// isEmpty reports whether omitempty or omitzero leaves out a value that is not its type's zero.
+// isEmpty reports whether omitempty or omitzero leaves out a value.
 func isEmpty(v reflect.Value) bool {
 	if v.Kind() == reflect.Slice || v.Kind() == reflect.Map {
 		return v.Len() == 0
+	}
+	if v.IsZero() {
+		return true
 	}
 	if !v.CanInterface() {
 		return false

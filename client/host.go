@@ -54,7 +54,7 @@ func (h *host) start(ctx context.Context) (*api.Welcome, error) {
 		if s, err = h.client.awaitStream(ctx, s); err != nil {
 			return nil, err
 		}
-		resp := h.register(ctx, s, &api.Register{Declarations: h.declarations, Slots: h.slots, First: true})
+		resp := h.register(ctx, s, &api.Register{Declarations: h.declarations, Slots: h.slots, First: true, Completes: true})
 		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)
 		}
@@ -92,7 +92,7 @@ func (h *host) keepOffering(life context.Context, s *stream) {
 }
 
 func (h *host) registerAgain(life context.Context, s *stream) (refused bool) {
-	resp := h.register(life, s, &api.Register{Declarations: h.declarations, Slots: h.slots})
+	resp := h.register(life, s, &api.Register{Declarations: h.declarations, Slots: h.slots, Completes: true})
 	if resp == nil {
 		return false
 	}

@@ -82,7 +82,7 @@ func (tx *Tx) document(resource string) []byte {
 // Set adds or replaces a record. Its value must not be null in JSON, and must come back from JSON as it is.
 //
 // If the run has read the record, the members that T does not have are kept. It is an error to change a nested object
-// that has such a member.
+// that has such a member, or to write back the zero value that a null was read as.
 func (r Records[T]) Set(ctx context.Context, tx *Tx, key string, value T) error {
 	resource := r.name + "/" + key
 	text, err := encodeAs(value)
@@ -129,6 +129,11 @@ type Record[T any] struct {
 func (r Records[T]) Find(ctx context.Context, tx *Tx, s Search) (found []Record[T], err error) {
 	if s.Limit < 0 {
 		return nil, fmt.Errorf("sluice: the limit of a search of %s is %d", r.name, s.Limit)
+	}
+	switch s.Equals.(type) {
+	case time.Time, *time.Time:
+		return nil, fmt.Errorf("sluice: %s cannot be searched for a time, since an equal one may be stored in another zone: "+
+			"index an integer, such as a timestamp, or search for the stored string", r.name)
 	}
 	for page := s; ; page.After = found[len(found)-1].Key {
 		page.Limit = searchPage

@@ -96,26 +96,107 @@ func documentOf(data []byte) (document any) {
 // A worker with a newer type has written them.
 func withUnknownMembers[T any](stored, next []byte, path string) ([]byte, error) {
 	var value T
-	if fitsWhole[T](stored) || decode(stored, &value) != nil {
+	if decode(stored, &value) != nil {
 		return next, nil
 	}
 	known, err := json.Marshal(value)
 	if err != nil {
 		return nil, err
 	}
-	storedDocument, knownDocument := documentOf(stored), documentOf(known)
+	storedDocument, knownDocument, nextDocument := documentOf(stored), documentOf(known), documentOf(next)
+	if err := checkNulls(storedDocument, knownDocument, nextDocument, path); err != nil {
+		return nil, err
+	}
 	dropOmitted(storedDocument, knownDocument, func(part any) bool {
 		data, err := json.Marshal(part)
 		return err == nil && fitsWhole[T](data)
 	})
-	document, err := keepUnknown(storedDocument, knownDocument, documentOf(next), path, true)
+	if !hasUnknown(storedDocument, knownDocument) {
+		return next, nil
+	}
+	document, err := keepUnknown(storedDocument, knownDocument, nextDocument, path, true)
 	if err != nil {
 		return nil, err
+	}
+	if !readsAs[T](document, nextDocument) {
+		if document = withoutConsumed[T](document, nextDocument); !readsAs[T](document, nextDocument) {
+			return nil, fmt.Errorf("%s has members that would make it read as another value: delete the record before you set it", path)
+		}
 	}
 	return json.Marshal(document)
 }
 
-// fitsWhole reports whether T has a field for every member of some JSON.
+// readsAs reports whether a document decodes as the T whose JSON is want.
+func readsAs[T any](document, want any) bool {
+	var value T
+	data, err := json.Marshal(document)
+	if err != nil || decode(data, &value) != nil {
+		return false
+	}
+	again, err := json.Marshal(value)
+	return err == nil && reflect.DeepEqual(documentOf(again), want)
+}
+
+// withoutConsumed drops the members that T reads and does not write, such as a field's old name, which would undo the write.
+func withoutConsumed[T any](document, next any) any {
+	all, _ := document.(map[string]any)
+	own, isObject := next.(map[string]any)
+	if !isObject {
+		return document
+	}
+	kept := maps.Clone(all)
+	maps.DeleteFunc(kept, func(name string, _ any) bool { return !knows(own, name) })
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		if knows(own, name) {
+			continue
+		}
+		kept[name] = all[name]
+		if !readsAs[T](kept, next) {
+			delete(kept, name)
+		}
+	}
+	return kept
+}
+
+// checkNulls refuses to store what the type has made of another worker's null, such as 0 for a price that is not known.
+func checkNulls(stored, known, next any, path string) error {
+	switch stored := stored.(type) {
+	case nil:
+		if known != nil && reflect.DeepEqual(known, next) {
+			return fmt.Errorf("%s is null, which its type here would overwrite with %#v: make it a pointer, or delete the record before you set it", path, next)
+		}
+	case map[string]any:
+		known, _ := known.(map[string]any)
+		next, _ := next.(map[string]any)
+		for _, name := range slices.Sorted(maps.Keys(known)) {
+			if member, ok := memberOf(stored, name); ok {
+				if err := checkNulls(member, known[name], next[name], path+"."+name); err != nil {
+					return err
+				}
+			}
+		}
+	case []any:
+		known, _ := known.([]any)
+		next, _ := next.([]any)
+		for i := range min(len(stored), len(known)) {
+			if checkNulls(stored[i], known[i], known[i], path) == nil {
+				continue
+			}
+			var item any
+			if slices.ContainsFunc(next, func(moved any) bool { return reflect.DeepEqual(moved, known[i]) }) {
+				item = known[i]
+			} else if i < len(next) {
+				item = next[i]
+			}
+			if err := checkNulls(stored[i], known[i], item, fmt.Sprintf("%s[%d]", path, i)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// fitsWhole reports whether T has a field for every member of some JSON. A type that unmarshals itself may take anything.
 func fitsWhole[T any](data []byte) bool {
 	strict := json.NewDecoder(bytes.NewReader(data))
 	strict.DisallowUnknownFields()
@@ -196,15 +277,20 @@ func hasUnknown(stored, known any) bool {
 	return false
 }
 
-// knows ignores case, as encoding/json does.
 func knows(members map[string]any, name string) bool {
-	if _, ok := members[name]; ok {
-		return true
+	_, ok := memberOf(members, name)
+	return ok
+}
+
+// memberOf ignores case, as encoding/json does.
+func memberOf(members map[string]any, name string) (any, bool) {
+	if member, ok := members[name]; ok {
+		return member, true
 	}
-	for member := range members {
-		if strings.EqualFold(member, name) {
-			return true
+	for other, member := range members {
+		if strings.EqualFold(other, name) {
+			return member, true
 		}
 	}
-	return false
+	return nil, false
 }

@@ -159,7 +159,7 @@ func prepare(c *Client, w Workflow, fn func(context.Context, *Tx) (any, error)) 
 	if w.assignment != nil {
 		prepared.inputJSON, prepared.Input, prepared.Branches, prepared.MaxAttempts = w.assignment.InputJson, nil, 1, 1
 	} else if w.Input != nil {
-		input, _, err := encodeIdentity(w.Input)
+		input, err := encodeInput(w.Input)
 		if err != nil {
 			return nil, fmt.Errorf("Workflow.Input: %w", err)
 		}
@@ -172,7 +172,7 @@ func (w *workflow) inputChanged() bool {
 	if w.Input == nil {
 		return false
 	}
-	input, _, err := encodeIdentity(w.Input)
+	input, err := encodeInput(w.Input)
 	return err != nil || input != w.inputJSON
 }
 
