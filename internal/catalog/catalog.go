@@ -201,8 +201,8 @@ type Tool struct {
 	Decides bool
 	// Rechecked says that a read is made again in its workflow's SQL transaction, and must get the same answer.
 	Rechecked bool
-	// Completes says that it is the tool of a Call.Completion.
-	Completes bool
+	// Completes says that it is the tool of a Call.Completion, or with Checks of a Call.WorkerCheck.
+	Completes, Checks bool
 	// Retired says that workflows may no longer call it, though what is owed is delivered and undone.
 	Retired bool
 	// Approval is how long a run that uses it may wait for a person's yes, or 0 if it needs none.

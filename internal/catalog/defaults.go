@@ -79,6 +79,17 @@ func (c *Call) Completion() *Call {
 	return &Call{Tool: tool, Arguments: c.Arguments}
 }
 
+// CheckedByWorker reports whether a tool is a function that runs only after the commit, when it is too late to find that it cannot load its arguments.
+func (t *Tool) CheckedByWorker() bool {
+	return t.Tier == Irreversible && t.Service.Driver == DriverWorker && t.Decider() == ""
+}
+
+// WorkerCheck returns the read by which a worker checks the arguments of a call of such a function (F6).
+func (c *Call) WorkerCheck() *Call {
+	tool := &Tool{Name: c.Tool.Name, Service: c.Tool.Service, Tier: Read, Request: c.Tool.Request, Completes: true, Checks: true}
+	return &Call{Tool: tool, Arguments: c.Arguments}
+}
+
 // Completed returns the arguments to log, given the value of the call's Completion. Any value but an object adds nothing.
 func (c *Call) Completed(value []byte) ([]byte, *api.Error) {
 	switch {

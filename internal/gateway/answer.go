@@ -40,6 +40,7 @@ const (
 	needConfirmedOpaqueRead
 	needListing // or the values of the records in it
 	needPendingCall
+	needWorkerCheck // of a held call's arguments
 )
 
 // base is a record's committed value.
@@ -184,6 +185,12 @@ func (t *Attempt) evaluatePendingCall(c *Call) (*api.Answer, need) {
 func (t *Attempt) evaluateHeld(c *Call) (*api.Answer, need) {
 	if err := t.checkReferences(c); err != nil {
 		return failed(err), needNothing
+	}
+	switch misfit, known := t.misfitOf(c); {
+	case !known:
+		return nil, needWorkerCheck
+	case misfit != nil:
+		return failed(misfit), needNothing
 	}
 	answer := &api.Answer{OrderIndependent: true}
 	if c.reversible != nil {

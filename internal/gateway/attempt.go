@@ -39,6 +39,7 @@ type Attempt struct {
 	mustLoad        []string // the records on which the log has refused to defer blind writes
 	undoneAccounts  []string // those on which it has undone an entry: see fee.go
 	opaqueReads     map[callName]*opaqueRead
+	misfits         misfits
 	buriedReads     map[callName]*wire.BuriedRead // from before it was adopted, until the run makes them
 	refusedBefore   map[callName]bool             // the calls whose refusals were dropped when it was adopted
 	listings        map[listingName]*listing

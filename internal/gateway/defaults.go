@@ -30,21 +30,27 @@ func (t *Attempt) completionOf(c *Call) *catalog.Call {
 // fillDefaults leaves the call's name as it is, so a repair finds the call whatever its defaults have become.
 // Arguments that the worker refuses stay as they are, and the call itself is then refused.
 func (t *Attempt) fillDefaults(ctx context.Context, c *Call, completion *catalog.Call) error {
-	var result *wire.Result
-	if err := t.callService(ctx, c, func() (waits []*api.ServiceWait, err *api.Error) {
-		result, waits, err = t.gateway.Relay.Read(t.asCaller(ctx, completion), completion)
-		return waits, err
-	}); err != nil {
+	result, err := t.askWorker(ctx, c, completion)
+	if err != nil {
 		return err
 	}
 	var value []byte
 	if result.Kind == wire.Result_DONE {
 		value = result.Value
 	}
-	completed, err := c.reversible.Completed(value)
-	if err != nil {
-		return err
+	completed, tooLarge := c.reversible.Completed(value)
+	if tooLarge != nil {
+		return tooLarge
 	}
 	c.completed = completed
 	return nil
+}
+
+// askWorker makes a read that is about c's arguments, and runs no function.
+func (t *Attempt) askWorker(ctx context.Context, c *Call, question *catalog.Call) (result *wire.Result, err error) {
+	err = t.callService(ctx, c, func() (waits []*api.ServiceWait, err *api.Error) {
+		result, waits, err = t.gateway.Relay.Read(t.asCaller(ctx, question), question)
+		return waits, err
+	})
+	return result, err
 }

@@ -35,6 +35,8 @@ func (t *Attempt) resolve(ctx context.Context, c *Call, mayLogCall bool) (*api.A
 			err = t.confirmOpaqueRead(ctx, c)
 		case needListing:
 			err = t.list(ctx, c)
+		case needWorkerCheck:
+			err = t.checkArguments(ctx, c)
 		case needPendingCall:
 			if !mayLogCall {
 				return nil, nil

@@ -107,6 +107,9 @@ type hostedCaller struct {
 
 // Send implements driver.Driver.
 func (c hostedCaller) Send(ctx context.Context, deadline time.Time, sent *driver.Call) driver.Answer {
+	if sent.Tool.Completes { // it runs no function, and these have neither defaults nor validators
+		return driver.Answer{Kind: driver.Done, Value: []byte("null")}
+	}
 	w := c.world
 	_, awaited := driver.CallerOf(ctx)
 	forwarded := awaited && slices.ContainsFunc(w.fronts, func(f *front) bool { return f.running() && f.connected() > 0 })

@@ -60,6 +60,7 @@ type request struct {
 	caller     uint64 // the lease of that workflow's worker, or 0
 	unkeyed    bool   // it changes something, and must not be run twice
 	again      bool   // some worker may have been given it before
+	unoffered  bool   // the log has said that no other gateway has a worker for it
 }
 
 // running is an invocation that a worker has been given. It keeps its slot until the worker answers, however late.

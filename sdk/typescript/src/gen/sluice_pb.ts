@@ -584,7 +584,7 @@ export type Register = Message<"sluice.v1.Register"> & {
   first: boolean;
 
   /**
-   * its functions may have defaults, and it answers Invocation.complete
+   * it answers Invocation.complete
    *
    * @generated from field: bool completes = 4;
    */
@@ -847,6 +847,8 @@ export type Invocation = Message<"sluice.v1.Invocation"> & {
 
   /**
    * Run nothing, and return the arguments with their defaults filled in, or null if they have them all.
+   * They may gain a member "$unset", which a worker that does not know it must ignore.
+   * For an irreversible function, return null, or REFUSED if the function could not be given the arguments.
    * It is asked only of a worker that has registered with completes.
    *
    * @generated from field: bool complete = 9;
