@@ -1961,7 +1961,7 @@ type Register struct {
 	// workers' calls. Its own workflows' reads and reversible calls are not limited.
 	Slots         uint32 `protobuf:"varint,2,opt,name=slots,proto3" json:"slots,omitempty"`
 	First         bool   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`         // the worker has just started, so its descriptions replace the cluster's
-	Completes     bool   `protobuf:"varint,4,opt,name=completes,proto3" json:"completes,omitempty"` // its functions may have defaults, and it answers Invocation.complete
+	Completes     bool   `protobuf:"varint,4,opt,name=completes,proto3" json:"completes,omitempty"` // it answers Invocation.complete
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2356,6 +2356,8 @@ type Invocation struct {
 	Workflow      string                 `protobuf:"bytes,7,opt,name=workflow,proto3" json:"workflow,omitempty"`                       // the cluster's id of the workflow that made the call. Empty for a read
 	Ticket        []byte                 `protobuf:"bytes,8,opt,name=ticket,proto3" json:"ticket,omitempty"`                           // opaque; empty for a read
 	// Run nothing, and return the arguments with their defaults filled in, or null if they have them all.
+	// They may gain a member "$unset", which a worker that does not know it must ignore.
+	// For an irreversible function, return null, or REFUSED if the function could not be given the arguments.
 	// It is asked only of a worker that has registered with completes.
 	Complete      bool `protobuf:"varint,9,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
