@@ -94,12 +94,15 @@ func (c *Catalog) routes() (routes []*wire.Route) {
 	for _, records := range inOrder(c.Records) {
 		routes = append(routes, &wire.Route{Name: wire.RecordsRoute(records.Name), Service: records.Service.Name, Terms: records.Terms})
 	}
-	for _, route := range routes {
-		if unstated := c.unstatedTerms[route.Name]; unstated != route.Terms {
-			route.UnstatedTerms = unstated
-		}
-	}
 	return routes
+}
+
+// MarkRestated marks those of a catalog's routes that an earlier catalog has too, but for the statements of digestTermsOf.
+func (c *Catalog) MarkRestated(routes []*wire.Route, earlier *Catalog) {
+	for _, route := range routes {
+		terms, found := earlier.unstatedTerms[route.Name]
+		route.Restated = found && terms == c.unstatedTerms[route.Name]
+	}
 }
 
 // At returns the catalog as a version of a cluster's configuration, whose text it must have.

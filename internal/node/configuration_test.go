@@ -260,3 +260,23 @@ func TestAStatementThatChangesNothingMayBeAddedWhileEffectsAreOwed(t *testing.T)
 	c.shop.fail("/mail", 0)
 	c.delivered("mail 1")
 }
+
+func TestARetriedEffectIsFilledUnderTheSchemaOfItsCommit(t *testing.T) {
+	t.Parallel()
+	c := prepare(t)
+	const tell = "[tools.tell]\n"
+	c.text += "\n" + tell + "service = 'shop'\nmay_refuse = true\nresources = []\nrequest = { path = '/mail' }\n"
+	c.text += "[tools.seat]\nservice = 'shop'\nnever_refuses = true\nresources = []\nrequest = { path = '/sit' }\n"
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	c.shop.fail("/mail", http.StatusBadRequest)
+	w := c.begin("w")
+	w.call("seat", "{'key':'7'}")
+	w.call("tell", "{'key':'{{sluice:0.reference}}'}")
+	w.commit().has("outcome.state", "COMMITTED")
+	c.await("the mail is parked", func() bool { return c.status().Get("parked").Int() == 1 })
+	must(t, c.apply(false, tell, tell+"schema = { type = 'object', required = ['language'] }\n"))
+	c.shop.fail("/mail", 0)
+	c.curl("Resolve", "{'round':1,'action':'RETRY','effect':"+c.curl("ListParked", "{}").Get("parked.0.effect").Raw+"}")
+	c.delivered("sit 7", "mail ref-7")
+}

@@ -148,8 +148,7 @@ func (m *Machine) changedRoutes(next *wire.Settings) map[string]*wire.Route {
 
 // sameTerms lets a file gain the statements that level 3 asks for while effects are owed. old may be nil.
 func (m *Machine) sameTerms(old, next *wire.Route) bool {
-	unstated := func(r *wire.Route) uint64 { return cmp.Or(r.UnstatedTerms, r.Terms) }
-	return old != nil && (old.Terms == next.Terms || m.log.Level() >= 3 && unstated(old) == unstated(next))
+	return old != nil && (old.Terms == next.Terms || next.Restated && m.log.Level() >= 3)
 }
 
 // collections returns the names of the collections among some routes.

@@ -10,7 +10,7 @@ A tool's terms are a digest of its keys, so a key that only states the default c
 
 ## Fix
 
-A route also has the digest without `dedupe` and an empty `resources`, whose meaning is in the terms anyway. From level 3, routes that agree in that have the same terms.
+The gateway compares the two files without `dedupe` and an empty `resources`, whose meaning is in the terms anyway. From level 3, a route that agrees in that keeps its terms.
 `sole_writer` still changes them, since balances that were remembered before it must not be trusted. `never_refuses_undo` and `may_refuse` do not.
 
 ## Tests

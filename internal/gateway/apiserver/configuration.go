@@ -54,6 +54,7 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 			return nil, api.Errorf(api.Error_INVALID, "%s", validText(err.Error()))
 		}
 		configure.EarlierSchemas = before.SchemasChangedBy(tools)
+		tools.MarkRestated(configure.Settings.Routes, before)
 	}
 	reply, err := a.gateway.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Configure{Configure: configure}})
 	if reply.GetError() != nil {

@@ -128,9 +128,19 @@ func (c *Relay) callOf(effect *wire.Effect) (*driver.Call, error) {
 	if tool.Records != nil {
 		call.Account, call.Amount, err = tool.Entry(call.Arguments)
 	} else if tool.Held() {
-		call.Arguments, err = c.config.Catalog.AsCommitted(tool, effect.ConfigurationVersion).Fill(call.Arguments, effect.References)
+		call.Arguments, err = c.fill(tool, call.Arguments, effect)
 	}
 	return call, err
+}
+
+// fill goes by the schema of an effect's commit. After a retry the schema of that time will do too, since an operator may have widened it.
+func (c *Relay) fill(tool *catalog.Tool, arguments []byte, effect *wire.Effect) ([]byte, error) {
+	if first := effect.VersionAtCommit; first != nil {
+		if filled, err := c.config.Catalog.AsCommitted(tool, *first).Fill(arguments, effect.References); err == nil {
+			return filled, nil
+		}
+	}
+	return c.config.Catalog.AsCommitted(tool, effect.ConfigurationVersion).Fill(arguments, effect.References)
 }
 
 // underKey resends until there is an answer, while the service remembers the key.

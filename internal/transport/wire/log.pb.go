@@ -6116,9 +6116,9 @@ type Route struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // its table in the file, such as "tools.mail" or "records.users"
 	Service       string                 `protobuf:"bytes,100,opt,name=service,proto3" json:"service,omitempty"`
-	Terms         uint64                 `protobuf:"fixed64,101,opt,name=terms,proto3" json:"terms,omitempty"`                                      // a digest of all that decides what is sent for it, in which order, and how it is resent
-	Since         uint64                 `protobuf:"varint,102,opt,name=since,proto3" json:"since,omitempty"`                                       // the version that gave it these terms
-	UnstatedTerms uint64                 `protobuf:"fixed64,910,opt,name=unstated_terms,json=unstatedTerms,proto3" json:"unstated_terms,omitempty"` // unless 0, the terms without the statements that change nothing in what is sent
+	Terms         uint64                 `protobuf:"fixed64,101,opt,name=terms,proto3" json:"terms,omitempty"`      // a digest of all that decides what is sent for it, in which order, and how it is resent
+	Since         uint64                 `protobuf:"varint,102,opt,name=since,proto3" json:"since,omitempty"`       // the version that gave it these terms
+	Restated      bool                   `protobuf:"varint,910,opt,name=restated,proto3" json:"restated,omitempty"` // in a Configure: its terms differ from the present ones only in statements that change nothing in what is sent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6181,11 +6181,11 @@ func (x *Route) GetSince() uint64 {
 	return 0
 }
 
-func (x *Route) GetUnstatedTerms() uint64 {
+func (x *Route) GetRestated() bool {
 	if x != nil {
-		return x.UnstatedTerms
+		return x.Restated
 	}
-	return 0
+	return false
 }
 
 type ServiceLimits struct {
@@ -6738,6 +6738,7 @@ type Effect struct {
 	Id                   uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	InheritedSend        uint32                 `protobuf:"varint,840,opt,name=inherited_send,json=inheritedSend,proto3" json:"inherited_send,omitempty"`                      // unless 0, the logged send that stands for all that a lost history may have made in this generation
 	RenewedHold          []byte                 `protobuf:"bytes,841,opt,name=renewed_hold,json=renewedHold,proto3,oneof" json:"renewed_hold,omitempty"`                       // if its hold has been made again, the result that takes the place of the payload's. An undo must spare that hold
+	VersionAtCommit      *uint64                `protobuf:"varint,911,opt,name=version_at_commit,json=versionAtCommit,proto3,oneof" json:"version_at_commit,omitempty"`        // its configuration_version before an operator's first retry
 	Purchase             []byte                 `protobuf:"bytes,910,opt,name=purchase,proto3" json:"purchase,omitempty"`                                                      // only in a job, for a renewal: the payload of the effect that is to use the hold
 	Leadership           uint64                 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"`                                                // of the entry that made it; part of its key
 	ConfigurationVersion uint64                 `protobuf:"varint,101,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // it is sent only on the terms that this version gave it
@@ -6815,6 +6816,13 @@ func (x *Effect) GetRenewedHold() []byte {
 		return x.RenewedHold
 	}
 	return nil
+}
+
+func (x *Effect) GetVersionAtCommit() uint64 {
+	if x != nil && x.VersionAtCommit != nil {
+		return *x.VersionAtCommit
+	}
+	return 0
 }
 
 func (x *Effect) GetPurchase() []byte {
@@ -8756,13 +8764,13 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"O\n" +
 	"\x12EmbeddedCollection\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
-	"\x0eindexed_fields\x18\x02 \x03(\tR\rindexedFields\"\x89\x01\n" +
+	"\x0eindexed_fields\x18\x02 \x03(\tR\rindexedFields\"~\n" +
 	"\x05Route\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aservice\x18d \x01(\tR\aservice\x12\x14\n" +
 	"\x05terms\x18e \x01(\x06R\x05terms\x12\x14\n" +
-	"\x05since\x18f \x01(\x04R\x05since\x12&\n" +
-	"\x0eunstated_terms\x18\x8e\a \x01(\x06R\runstatedTerms\"\xc5\x01\n" +
+	"\x05since\x18f \x01(\x04R\x05since\x12\x1b\n" +
+	"\brestated\x18\x8e\a \x01(\bR\brestated\"\xc5\x01\n" +
 	"\rServiceLimits\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\x12\x1f\n" +
@@ -8805,11 +8813,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1c\n" +
 	"\targuments\x18\x02 \x01(\fR\targuments\x12\x12\n" +
-	"\x04hold\x18\x03 \x01(\fR\x04hold\"\x9e\a\n" +
+	"\x04hold\x18\x03 \x01(\fR\x04hold\"\xe6\a\n" +
 	"\x06Effect\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x0einherited_send\x18\xc8\x06 \x01(\rR\rinheritedSend\x12'\n" +
-	"\frenewed_hold\x18\xc9\x06 \x01(\fH\x00R\vrenewedHold\x88\x01\x01\x12\x1b\n" +
+	"\frenewed_hold\x18\xc9\x06 \x01(\fH\x00R\vrenewedHold\x88\x01\x01\x120\n" +
+	"\x11version_at_commit\x18\x8f\a \x01(\x04H\x01R\x0fversionAtCommit\x88\x01\x01\x12\x1b\n" +
 	"\bpurchase\x18\x8e\a \x01(\fR\bpurchase\x12\x1e\n" +
 	"\n" +
 	"leadership\x18d \x01(\x06R\n" +
@@ -8840,7 +8849,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05steps\x18\x82\x01 \x01(\fR\x05steps\x12\x16\n" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
-	"\r_renewed_hold\"\xe4\n" +
+	"\r_renewed_holdB\x14\n" +
+	"\x12_version_at_commit\"\xe4\n" +
 	"\n" +
 	"\x05Links\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12 \n" +

@@ -6570,13 +6570,17 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.UnstatedTerms != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnstatedTerms))
+	if m.Restated {
+		i--
+		if m.Restated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x38
 		i--
-		dAtA[i] = 0xf1
+		dAtA[i] = 0xf0
 	}
 	if m.Since != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Since))
@@ -7195,6 +7199,13 @@ func (m *Effect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.VersionAtCommit != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.VersionAtCommit))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xf8
 	}
 	if len(m.Purchase) > 0 {
 		i -= len(m.Purchase)
@@ -11454,8 +11465,8 @@ func (m *Route) SizeVT() (n int) {
 	if m.Since != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Since))
 	}
-	if m.UnstatedTerms != 0 {
-		n += 10
+	if m.Restated {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11775,6 +11786,9 @@ func (m *Effect) SizeVT() (n int) {
 	l = len(m.Purchase)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.VersionAtCommit != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.VersionAtCommit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -27347,15 +27361,25 @@ func (m *Route) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 910:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnstatedTerms", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restated", wireType)
 			}
-			m.UnstatedTerms = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			m.UnstatedTerms = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
+			m.Restated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -29416,6 +29440,26 @@ func (m *Effect) UnmarshalVT(dAtA []byte) error {
 				m.Purchase = []byte{}
 			}
 			iNdEx = postIndex
+		case 911:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionAtCommit", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.VersionAtCommit = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -256,7 +256,7 @@ func (o *Outbox) describe(job *wire.Job, head *wire.Effect, grant uint64) *wire.
 			Undo: e.Undo, References: e.References, Generation: e.Generation, FirstWallMs: e.FirstWallMs,
 			Sends: e.Sends, DeadlineWallNs: e.DeadlineWallNs, Grants: e.Grants, Detailed: e.Detailed,
 			Record: e.Record, Failing: e.Failing, HarmlessSends: e.HarmlessSends, HoldExpiresWallMs: e.HoldExpiresWallMs,
-			InheritedSend: e.InheritedSend, RenewedHold: e.RenewedHold, Purchase: o.purchaseOf(e),
+			InheritedSend: e.InheritedSend, RenewedHold: e.RenewedHold, Purchase: o.purchaseOf(e), VersionAtCommit: e.VersionAtCommit,
 		}
 	}
 	return job

@@ -105,6 +105,9 @@ func (o *Outbox) Retry(id, configurationVersion uint64) {
 		member = o.edit(member.Links.Followers[0])
 		member.ConfigurationVersion = configurationVersion
 	}
+	if e.VersionAtCommit == nil && o.owner.Level() >= 3 {
+		e.VersionAtCommit = new(e.ConfigurationVersion)
+	}
 	e.ConfigurationVersion = configurationVersion
 	if e.Parked.HoldExpired { // the operator has been told so
 		waiveHold(e)

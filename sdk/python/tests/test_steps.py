@@ -158,3 +158,19 @@ def test_a_repair_streams_a_steps_events_again(with_a_repair, opened_before, run
         return await tx.step("speak", None, speak)
 
     assert (len(set(with_a_repair(body))), screen) == (runs, [("ship", "it")])
+
+
+@pytest.mark.parametrize(("bound", "runs"), [(True, 1), (False, 2)])
+def test_a_repair_shows_what_a_steps_thread_has_streamed(with_a_repair, bound, runs):
+    screen = Screen()
+
+    async def body(tx):
+        show = sluice.provisional(screen.send)
+
+        async def speak():
+            await asyncio.get_running_loop().run_in_executor(None, sluice.bind(show) if bound else show, "ship it")
+            return next(serial)
+
+        return await tx.step("speak", None, speak)
+
+    assert (len(set(with_a_repair(body))), screen) == (runs, ["ship it"])

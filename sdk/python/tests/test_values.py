@@ -1,10 +1,12 @@
 """A value comes back as it was written, or is refused. So do the parts of a record that another worker wrote."""
 
 import asyncio
+import concurrent.futures
 import contextlib
 import dataclasses
 import datetime
 import enum
+import itertools
 import uuid
 from collections.abc import Sequence
 from decimal import Decimal
@@ -280,6 +282,22 @@ def test_an_undo_that_returns_its_work_undone_is_not_done(undo):
     tool = HostedTool(new_app(), lambda: None, "reversible", undo, {})
     with pytest.raises(TypeError, match="or its undo returned"):
         tool.serve(pb.Invocation(undo=True, arguments_json="{}", result_json="null"))
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+@pytest.mark.parametrize(
+    "work",
+    [
+        lambda: [asyncio.sleep(0)],
+        lambda: {"to": [asyncio.sleep(0)]},
+        lambda: concurrent.futures.Future(),
+        lambda: itertools.starmap(print, ["a"]),
+    ],
+)
+def test_a_function_that_returns_its_work_undone_is_not_done(work):
+    tool = HostedTool(new_app(), work, "irreversible", None, {})
+    with pytest.raises(TypeError, match="or its undo returned"):
+        tool.serve(pb.Invocation(arguments_json="{}"))
 
 
 def test_an_object_can_be_an_async_undo():

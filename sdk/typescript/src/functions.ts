@@ -168,11 +168,13 @@ export function addFunction(app: App, tier: Tier, name: string, schema: Schema<a
     if (!invocation.undo) {
       if (options.undo) await requireSameForUndo(invocation, input);
       if (!isHeld) await requireOneSpelling(invocation);
-      return resultOf(tier, finished(await fn(input), tool));
+      const result = finished(await fn(input), tool);
+      await awaitParts(result, tool);
+      return resultOf(tier, result);
     }
     if (!invocation.resultJson) throw new Refused(`the undo of ${tool} needs the call's result, which was lost`);
     const undone = finished(await options.undo!(decodeReturned(invocation.resultJson), input), `the undo of ${tool}`);
-    if (Array.isArray(undone)) await Promise.all(undone); // as from seats.map(release), any of which may yet fail
+    await awaitParts(undone, `the undo of ${tool}`);
     return "null";
   };
   app.declare({ kind: { case: "tool", value: { name, version, description, tier: options.decides ? "deciding" : tier, schemaJson, ...termsOf(options) } } }, tool, serve);
@@ -230,4 +232,17 @@ function check(tier: Tier, name: string, options: Options): void {
   if (!["key", "none"].includes(options.dedupe ?? "none")) throw new TypeError(`${name}: dedupe must be "key" or "none"`);
   if (!Array.isArray(options.resources ?? [])) throw new TypeError(`${name}: resources must be a list`);
   if (tier === "reversible" && typeof options.undo !== "function") throw new TypeError(`${name} is reversible, so it needs an undo`);
+}
+
+/** Waits for the promises in a result's arrays, sets and plain objects, as from seats.map(release). Any of them may yet fail. */
+async function awaitParts(result: unknown, what: string): Promise<void> {
+  const [parts, promises] = [new Set([result]), [] as Promise<unknown>[]];
+  for (const part of parts) {
+    if (typeof part !== "object" || part === null) continue;
+    if (part instanceof Promise) promises.push(part);
+    else if (Array.isArray(part) || part instanceof Set || part instanceof Map) part.forEach((inner: unknown) => parts.add(inner));
+    else if (Object.getPrototypeOf(part) === Object.prototype) Object.values(part).forEach((inner) => parts.add(inner));
+    else finished(part, what);
+  }
+  for (const ended of await Promise.allSettled(promises)) if (ended.status === "rejected") throw ended.reason;
 }

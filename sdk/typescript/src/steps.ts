@@ -6,7 +6,7 @@ import { AsyncLocalStorage } from "node:async_hooks";
 import { randomUUID } from "node:crypto";
 import { digest, resultJsonOf } from "./assignment.js";
 import type { OpenAttempt } from "./attempt.js";
-import { recordActivity } from "./current.js";
+import { currentTx, recordActivity } from "./current.js";
 import { describe, SluiceError } from "./errors.js";
 import { copy, decode, encode } from "./json.js";
 import type { Run } from "./tx.js";
@@ -81,6 +81,7 @@ class Group {
 
 const lastMark = new AsyncLocalStorage<Mark>();
 const enclosing = new AsyncLocalStorage<Running>();
+const running = new WeakMap<Run, Set<Running>>();
 const warned = new Set<string>(); // the names of steps whose events could not be recorded
 
 /** An event, and the name of the function that its stream sends to. */
@@ -100,7 +101,11 @@ interface Running {
 /** Keeps an event with the step that streams it. A retraction withdraws it, so a run that reuses the step must send it again. */
 export function noteShown(run: Run, send: Function, event: unknown): void {
   const step = enclosing.getStore();
-  if (step?.run !== run) return;
+  if (step?.run !== run) {
+    // A socket's callback has no context of this run, and may or may not be working for a step.
+    if (currentTx() !== run) for (const other of running.get(run) ?? []) other.unrepeatable = true;
+    return;
+  }
   try {
     step.shown.push([send.name, copy(event, "an event")]);
     step.unrepeatable ||= step.streams.get(send.name) !== send;
@@ -186,6 +191,7 @@ export class Steps {
     const state = () => `${run.effects()} ${activity?.()}`;
     const [start, before] = [performance.now(), state()];
     const own: Running = { run, hasInnerStep: false, streams, shown: [] };
+    if (!isModelRequest) running.set(run, (running.get(run) ?? new Set()).add(own));
     let value: T;
     try {
       value = copy(await (isModelRequest ? fn(run.signal) : enclosing.run(own, fn, run.signal)), path);
@@ -194,6 +200,8 @@ export class Steps {
       if (this.#counts.get(identity) === occurrence) this.#counts.set(identity, occurrence - 1);
       if (!isModelRequest) this.give(`raised ${identity}`, [describe(error)]);
       throw error;
+    } finally {
+      running.get(run)?.delete(own);
     }
     const tookMs = performance.now() - start;
     owner.slowestStepMs = Math.max(owner.slowestStepMs, tookMs);
@@ -214,7 +222,7 @@ export class Steps {
   #rememberShown(name: string, key: string, { shown, unrepeatable }: Running): boolean {
     const json = resultJsonOf(shown);
     if (unrepeatable || (this.run.submitted && json === undefined)) {
-      const advice = "stream plain JSON, call provisional before the step, and give each stream's function a name of its own";
+      const advice = "stream plain JSON, call provisional before the step, give each stream's function a name of its own, and wrap a callback in bind inside the step";
       const message = `a later run cannot send the events of step ${name} again: ${advice}`;
       if (this.run.submitted) throw new SluiceError("INVALID", message);
       if (!warned.has(name)) process.emitWarning(`sluice: ${message}`);

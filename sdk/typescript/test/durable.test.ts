@@ -5,7 +5,7 @@ import { randomUUID } from "node:crypto";
 import { test } from "node:test";
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { z } from "zod";
-import { afterCommit, App, type AppConfig, FailedError, type Handle, pause, provisional, Refused, Retraction, SluiceError, type Status, step } from "../src/index.js";
+import { afterCommit, App, type AppConfig, bind, FailedError, type Handle, pause, provisional, Refused, Retraction, SluiceError, type Status, step } from "../src/index.js";
 
 const maxWaitMs = 120_000;
 const unique = () => `w${randomUUID().replaceAll("-", "")}`;
@@ -310,4 +310,30 @@ test("a submitted workflow and a function have the context of no request", async
   const author = app.workflow(unique(), z.void(), async () => [who(), await read({})]);
   await user.run("ada", () => app.run(() => 1)); // which starts the app
   assert.deepEqual(await (await author.start()).result(), ["nobody", "nobody"]);
+});
+
+test("a step whose callback streams must bind it", async (t) => {
+  const [app, screen, outside] = [makeApp(), [] as unknown[], AsyncLocalStorage.snapshot()];
+  t.after(() => app.stop());
+  const toScreen = (event: unknown) => void (event instanceof Retraction ? screen.splice(0) : screen.push(event));
+  const chat = app.workflow(unique(), z.boolean(), async (bound) => {
+    const show = provisional(toScreen);
+    await step("draft", null, () => void outside(bound ? bind(show) : show, "Dear Ada"));
+    if (bound) pause("Send it?");
+  });
+  await assert.rejects((await chat.start(false)).result(), /wrap a callback in bind/);
+  const handle = await chat.start(true);
+  await app.answer(await paused(handle), "yes");
+  await handle.result();
+  assert.deepEqual(screen, ["Dear Ada"]);
+});
+
+test("a function is not done while a promise that it returns has failed", async (t) => {
+  const app = makeApp();
+  t.after(() => app.stop());
+  let tries = 0;
+  const send = async () => assert.ok(++tries > 1, "it is busy");
+  const mail = app.irreversible(unique(), z.array(z.string()), (to) => ({ sent: to.map(send) }), { dedupe: "key", resources: [], neverRefuses: true });
+  await app.run(() => mail(["ada"]).then(() => {}));
+  for (const deadline = Date.now() + maxWaitMs; tries < 2; await nextTurn()) assert.ok(Date.now() < deadline);
 });

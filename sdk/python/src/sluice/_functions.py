@@ -1,5 +1,7 @@
 """The decorators that make tools of functions."""
 
+import asyncio
+import concurrent.futures
 import contextlib
 import functools
 import inspect
@@ -289,10 +291,10 @@ class HostedTool:
                 )
 
     def _result_of(self, invocation: pb.Invocation, value: Any) -> str:
-        parts = value if invocation.undo and isinstance(value, list | tuple) else [value]
-        if any(map(inspect.iscoroutine, parts)) or inspect.isawaitable(value):  # so its work has not been done
-            raise TypeError(f"{self.name} or its undo returned something to await: define it with async def")
-        if _is_lazy(value):
+        parts = _parts_of(value)
+        if any(map(_is_pending, parts)):  # so its work has not been done
+            raise TypeError(f"{self.name} or its undo returned something to await: await it there, in an async def")
+        if any(map(_is_lazy, parts)):
             raise TypeError(f"{self.name} or its undo returned a generator, whose code has not run")
         if invocation.undo:
             return "null"
@@ -305,11 +307,31 @@ class HostedTool:
             raise ResultLost(f"its result is not JSON: {error}", for_the_undo) from error
 
 
+def _parts_of(value: Any) -> list[Any]:
+    """Returns a value, and all that its lists, tuples, sets and dicts hold."""
+    parts, opened = [value], set()
+    for part in parts:
+        if isinstance(part, list | tuple | set | frozenset | dict) and id(part) not in opened:
+            opened.add(id(part))
+            parts.extend(part.values() if isinstance(part, dict) else part)
+    return [part for part in parts if not isinstance(part, str | int | float | None)]
+
+
+def _is_pending(value: Any) -> bool:
+    if isinstance(value, concurrent.futures.Future | asyncio.Future):
+        return not value.done() or value.cancelled() or value.exception() is not None
+    return inspect.isawaitable(value)
+
+
 def _is_lazy(value: Any) -> bool:
     """Not every iterator is: a database's cursor has done its work. `contextmanager` keeps its generator as `gen`."""
     if isinstance(value, contextlib.ContextDecorator | contextlib.AsyncContextDecorator):
         value = getattr(value, "gen", None)
-    return inspect.isgenerator(value) or inspect.isasyncgen(value) or isinstance(value, map | filter)
+    return inspect.isgenerator(value) or inspect.isasyncgen(value) or _is_lazy_iterator(value)
+
+
+def _is_lazy_iterator(value: Any) -> bool:
+    return isinstance(value, map | filter | zip | enumerate) or type(value).__module__ == "itertools"
 
 
 def _check(options: Any, allowed: type) -> None:

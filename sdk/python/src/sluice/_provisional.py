@@ -54,7 +54,8 @@ class _Stream:
         with self._lock:
             if not self._withdrawn:
                 self._shown = True
-                note_shown(self._run, self._send, event)
+                tx = current_tx()
+                note_shown(self._run, self._send, event, in_run=tx is not None and tx._run is self._run)
                 self._send(event)
 
     def _withdraw(self) -> None:

@@ -88,6 +88,7 @@ class Run:
         self.starting_task: asyncio.Task[Any] | None = None
         self.documents: dict[str, Any] = {}  # by resource, the JSON of each record that its functions have seen
         self.agents: Any = None  # what its agents have done, if it has any: see _agent.py
+        self.step_records: set[Any] = set()  # of the steps whose code is running: see note_shown
         self.streams: dict[Any, Callable[[Any], None]] = {}  # see _provisional.py for these four
         self.on_withdrawal: list[Callable[[], None]] = []
         self.after_commit: list[Callable[[Any], Awaitable[None]]] = []

@@ -31,7 +31,7 @@ _enclosing: ContextVar["StepRecord | None"] = ContextVar("sluice.enclosing_step"
 _warned: set[str] = set()  # the names of steps whose events could not be recorded
 
 
-def note_shown(run: Run, send: object, event: Any) -> None:
+def note_shown(run: Run, send: object, event: Any, in_run: bool) -> None:
     """Keeps an event with the step that streams it. A retraction withdraws it, so reusing the step sends it again."""
     step = _enclosing.get()
     if step and step._run is run:
@@ -40,6 +40,9 @@ def note_shown(run: Run, send: object, event: Any) -> None:
             step._events.append([_name_of(send), copy.deepcopy(event)])
         except Exception:
             step._unrepeatable = True
+    elif not in_run:  # as from a pool's thread or a socket's callback, which may or may not be working for a step
+        for running in list(run.step_records):
+            running._unrepeatable = True
 
 
 def _name_of(send: object) -> str:
@@ -206,7 +209,8 @@ class StepRecord:
         if self._unrepeatable or (submitted and isinstance(text, Exception)):
             message = (
                 f"a later run cannot send the events of step {name} again: stream plain JSON, "
-                "call provisional before the step, and give each stream's function a name of its own"
+                "call provisional before the step, give each stream's function a name of its own, "
+                "and wrap a thread's or a callback's function in sluice.bind inside the step"
             )
             if submitted:
                 raise SluiceError(message, Code.INVALID)
@@ -301,6 +305,7 @@ class StepRecord:
         run, activity = self._run, record_activity.get()
         before, self._start = (run.effects(), activity()), time.monotonic()
         outer = _enclosing.set(self)
+        run.step_records.add(self)
         try:
             value = await body()
         except BaseException as error:
@@ -308,6 +313,7 @@ class StepRecord:
                 run.given.add(repr(self._identity), "raised", repr(error))
             raise
         finally:
+            run.step_records.discard(self)
             _enclosing.reset(outer)
         quiet = (run.effects(), activity()) == before
         self.store(value, keep=self._reusable and quiet and not self._has_inner_step and not input_changed())
