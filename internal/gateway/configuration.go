@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -209,19 +210,38 @@ func (t *Attempt) awaitConfiguration(ctx context.Context, version uint64) (err e
 func (g *Gateway) AwaitEarlierCommits(ctx context.Context, version uint64) error {
 	const patience, every = 5 * time.Second, 50 * time.Millisecond
 	for waited := time.Duration(0); ; waited += every {
-		reply, err := g.Confirm(ctx, &wire.Query{
-			VersionOnly: true, CommittingBefore: version, Body: &wire.Query_Configuration{Configuration: &api.GetConfigurationRequest{}},
-		})
-		if err != nil || len(reply.CommittingBefore) == 0 {
+		committing, err := g.committingBefore(ctx, version, waited)
+		if err != nil || len(committing) == 0 {
 			return err
 		}
 		if waited >= patience {
 			return api.Errorf(api.Error_FAILED, "version %d is in force, but workflows such as %q had begun to commit under an earlier one, "+
 				"and still may once their deciding service answers or an operator resolves them: apply the same file again to see whether "+
-				"they have ended", version, reply.CommittingBefore)
+				"they have ended", version, committing)
 		}
 		if err := g.Relay.Sleep(ctx, every); err != nil {
 			return err
 		}
 	}
+}
+
+// committingBefore is told for how long the version has been in force, at least.
+func (g *Gateway) committingBefore(ctx context.Context, version uint64, inForce time.Duration) (workflows []string, err error) {
+	reply, err := g.Confirm(ctx, &wire.Query{
+		VersionOnly: true, CommittingBefore: version, Body: &wire.Query_Configuration{Configuration: &api.GetConfigurationRequest{}},
+	})
+	if err != nil || reply.Configuration == nil {
+		return reply.GetCommittingBefore(), err
+	}
+	// A leader of the last release sends the whole configuration instead. Any workflow that has waited for half as long may be one.
+	reply, err = g.Confirm(ctx, &wire.Query{Body: &wire.Query_Workflows{Workflows: &api.ListWorkflowsRequest{Waiting: true, Limit: math.MaxUint32}}})
+	for _, w := range reply.GetWorkflows().GetWorkflows() {
+		early := func(wait *api.Wait) bool {
+			return strings.HasPrefix(wait.Resource, "(verdict of ") && wait.ForMs >= inForce.Milliseconds()/2
+		}
+		if slices.ContainsFunc(w.Waits, early) && len(workflows) < 5 {
+			workflows = append(workflows, w.Workflow)
+		}
+	}
+	return workflows, err
 }

@@ -107,6 +107,48 @@ func abortedForMemory(t *testing.T, percent int) (aborted int) {
 	return aborted
 }
 
+func TestSeveralTokensOpenAttemptsFitInAGatewaysMemory(t *testing.T) {
+	t.Parallel()
+	const attempts, calls, argumentBytes, memory = 40, 8, 8_000, 8 << 20
+	c := prepare(t, "idle = '10m'")
+	c.config.MemoryBytes = memory
+	workers := c.startWithWorkers(t, "first", "second", "third")
+	var made []*api.MadeCall
+	for i := range uint32(calls) {
+		made = append(made, &api.MadeCall{Index: i, Tool: "none", ArgumentsJson: strings.Repeat("x", argumentBytes)})
+	}
+	each := func(do func(worker api.SluiceClient, id string) error) {
+		for _, worker := range workers {
+			for i := range attempts {
+				must(t, do(worker, fmt.Sprint(i)))
+			}
+		}
+	}
+	for _, attempt := range []uint32{1, 2} { // the second round shows that the first has given its room back
+		each(func(worker api.SluiceClient, id string) error {
+			_, err := worker.Begin(t.Context(), &api.BeginRequest{Workflow: id, Attempt: attempt})
+			return err
+		})
+		kept := 0
+		each(func(worker api.SluiceClient, id string) error {
+			response, err := worker.Call(t.Context(), &api.CallRequest{
+				Workflow: id, Attempt: attempt, Run: 1, Index: calls, Made: made, Tool: "get", ArgumentsJson: `{"key":"a"}`,
+			})
+			if response.GetOutcome() == nil {
+				kept += 2 * calls * argumentBytes
+			}
+			return err
+		})
+		if kept > memory/4*3 || kept < memory/2 {
+			t.Errorf("in round %d the open attempts keep %d bytes", attempt, kept)
+		}
+		each(func(worker api.SluiceClient, id string) error {
+			_, err := worker.Abort(t.Context(), &api.AbortRequest{Workflow: id, Attempt: attempt})
+			return err
+		})
+	}
+}
+
 func TestAttemptsThatHaveBegunMayGrowBeyondTheirTokensShare(t *testing.T) {
 	t.Parallel()
 	if aborted := abortedForMemory(t, 40); aborted > 0 {

@@ -94,7 +94,8 @@ func renameMidCommit(t *testing.T, force bool) (db *pgtest.Database, c *cluster)
 	<-held
 
 	refusal := c.apply(force, "records = '"+url+"'", "records = 'db'", "[records.orders]", "[records.orders]\n[services.db]\ndriver = 'postgres'\nurl = '"+url+"'")
-	if (refusal == nil) != force {
+	// A forced change is in force, but does not succeed while the workflow may yet commit under the earlier one.
+	if refusal == nil || strings.Contains(refusal.Error(), `is in force, but workflows such as ["w"]`) != force {
 		t.Fatalf("the change was answered with: %v", refusal)
 	}
 	if !force {

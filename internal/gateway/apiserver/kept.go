@@ -12,6 +12,7 @@ import (
 //   - From three quarters of that, its new workflows are refused, which leaves room for those that have begun.
 //   - Beyond all of it, those go on for as long as the gateway can bear it. Once all tokens together keep half of its memory, and
 //     the collector needs the rest, one that grows is aborted, unless it is small or is the only one that keeps much.
+//   - Once all tokens keep five eighths, that goes for a token with an eighth of its share too. Or each could still add its quarter.
 
 // keptPerCall is what a call takes besides its texts.
 const keptPerCall = 512
@@ -72,8 +73,11 @@ func (k *kept) add(c *caller, bytes int) (fits bool) {
 	}
 	k.run += int64(bytes)
 	all, own := c.keep(int64(bytes)), k.run+k.before
-	tooMuch := all > limit && c.keptByAll.Load() > c.memory/2
-	k.shed = tooMuch && all-own > limit/2 && own > limit/2/int64(c.Latest().MaxOpen)
+	share, total := limit, c.keptByAll.Load()
+	if total > c.memory/8*5 {
+		share /= 8
+	}
+	k.shed = total > c.memory/2 && all > share && all-own > share/2 && own > limit/2/int64(c.Latest().MaxOpen)
 	if k.shed {
 		k.releaseLocked(c) // or all the others would be aborted too, before this one has gone
 	}
