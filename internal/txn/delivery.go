@@ -125,6 +125,8 @@ func (m *Machine) resolve(r *api.ResolveRequest) *wire.Reply {
 	switch {
 	case e == nil:
 		return cluster.Failure(api.Error_NOT_FOUND, "effect %d is not parked", r.Effect)
+	case m.dispatch.IsBeingResent(e):
+		return cluster.Failure(api.Error_NOT_FOUND, "effect %d is no longer parked: it is being resent with its service's backlog", r.Effect)
 	case r.Round == 0:
 		return cluster.Failure(api.Error_INVALID, "round is required: give the one with which effect %d was listed", r.Effect)
 	case r.Round != e.Round():

@@ -110,7 +110,7 @@ func (w *world) stepHome(verb string, a arguments) bool {
 		w.tainted, w.homeIsLost = true, true
 	case "restore-home":
 		h := w.home(a.words[0])
-		h.twin.Recover(1, w.machine.log.ClockUs/1000+1)
+		h.twin.Recover(max(1, w.duration(a.named["since"]).Milliseconds()), w.machine.log.ClockUs/1000+1)
 		checkpoint(h.twin, h.twinStore)
 		h.machine, h.twin = home.Load(maps.Clone(h.twinStore)), home.Load(h.twinStore)
 		w.tainted, w.homeIsLost = true, true

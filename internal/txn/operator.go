@@ -37,7 +37,7 @@ func (m *Machine) resend(r *api.ResolveRequest) *wire.Reply {
 		return cluster.Failure(api.Error_INVALID, "RESEND is for all that a service is owed: name the service and no effect")
 	}
 	if !m.dispatch.Resend(r) {
-		return cluster.Failure(api.Error_NOT_FOUND, "no effects from before a restore are withheld from a service named %.100q", r.Service)
+		return cluster.Failure(api.Error_NOT_FOUND, "no effects from the latest restore or recovery are withheld from a service named %.100q", r.Service)
 	}
 	m.recordResolution(&wire.Effect{Service: r.Service}, r)
 	return &wire.Reply{}
@@ -70,8 +70,8 @@ func (m *Machine) Recover(certain uint64, takenMs, nowMs int64) {
 	m.submissions.ParkDue("the cluster was restored from a backup, and the history that was lost may have run it")
 	// Those attempts may have committed, or been undone under other keys. An undo that
 	// seems older than any key's lifetime is parked in doubt rather than sent.
-	loss := &wire.Loss{History: restored, SinceWallMs: takenMs, Certain: certain}
-	m.outbox.Doubt(restored, loss.MayHaveSentSince)
+	loss := &wire.Loss{History: restored, SinceWallMs: takenMs, Certain: certain, Later: m.log.Level() >= 3}
+	m.outbox.Doubt(restored, loss)
 	m.doubtDeferred()
 	m.resources.DistrustAll()
 	m.resources.RaiseHorizon(restored) // a worker may still have a receipt for a load from the lost history (I8)

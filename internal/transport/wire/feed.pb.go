@@ -276,6 +276,7 @@ type Loss struct {
 	History       uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`                             // a number that no other history of that group has
 	SinceWallMs   int64                  `protobuf:"varint,2,opt,name=since_wall_ms,json=sinceWallMs,proto3" json:"since_wall_ms,omitempty"` // nothing of the lost history happened before this
 	Certain       uint64                 `protobuf:"varint,3,opt,name=certain,proto3" json:"certain,omitempty"`                              // effects above this may have been committed again there, under other keys
+	Later         bool                   `protobuf:"varint,870,opt,name=later,proto3" json:"later,omitempty"`                                // from level 3: what the group still withholds is from a loss that came before this one's backup
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +330,13 @@ func (x *Loss) GetCertain() uint64 {
 		return x.Certain
 	}
 	return 0
+}
+
+func (x *Loss) GetLater() bool {
+	if x != nil {
+		return x.Later
+	}
+	return false
 }
 
 // ChannelRow is one end of the two streams between the orderer and a home.
@@ -434,7 +442,10 @@ type DispatchRow struct {
 	LastTally     uint32                 `protobuf:"varint,4,opt,name=last_tally,json=lastTally,proto3" json:"last_tally,omitempty"`
 	PausedBy      uint64                 `protobuf:"fixed64,5,opt,name=paused_by,json=pausedBy,proto3" json:"paused_by,omitempty"` // the last backup that has paused the returns, and
 	PausedUntilUs int64                  `protobuf:"varint,6,opt,name=paused_until_us,json=pausedUntilUs,proto3" json:"paused_until_us,omitempty"`
-	Withheld      []string               `protobuf:"bytes,7,rep,name=withheld,proto3" json:"withheld,omitempty"` // the services whose effects a home may be withholding since a RESTORED
+	Withheld      []string               `protobuf:"bytes,7,rep,name=withheld,proto3" json:"withheld,omitempty"`                            // the services whose effects a home may be withholding since a RESTORED
+	LostWallMs    int64                  `protobuf:"varint,870,opt,name=lost_wall_ms,json=lostWallMs,proto3" json:"lost_wall_ms,omitempty"` // from level 3, when it heard of the loss that a RESEND speaks for
+	Superseded    bool                   `protobuf:"varint,871,opt,name=superseded,proto3" json:"superseded,omitempty"`                     // as in HomeRow, for the built-in home
+	UnlistFrom    uint64                 `protobuf:"varint,872,opt,name=unlist_from,json=unlistFrom,proto3" json:"unlist_from,omitempty"`   // unless 0, the proxies from this id on may be of effects that their homes are resending
 	Sweeps        uint64                 `protobuf:"varint,15,opt,name=sweeps,proto3" json:"sweeps,omitempty"`
 	ListedWallMs  int64                  `protobuf:"varint,860,opt,name=listed_wall_ms,json=listedWallMs,proto3" json:"listed_wall_ms,omitempty"` // the time of the latest decision, from level 3, and
 	Era           uint32                 `protobuf:"varint,861,opt,name=era,proto3" json:"era,omitempty"`                                         // its era, as in Listed
@@ -528,6 +539,27 @@ func (x *DispatchRow) GetWithheld() []string {
 	return nil
 }
 
+func (x *DispatchRow) GetLostWallMs() int64 {
+	if x != nil {
+		return x.LostWallMs
+	}
+	return 0
+}
+
+func (x *DispatchRow) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
+}
+
+func (x *DispatchRow) GetUnlistFrom() uint64 {
+	if x != nil {
+		return x.UnlistFrom
+	}
+	return 0
+}
+
 func (x *DispatchRow) GetSweeps() uint64 {
 	if x != nil {
 		return x.Sweeps
@@ -555,6 +587,7 @@ type HomeRow struct {
 	Load            []*api.ServiceStatus   `protobuf:"bytes,2,rep,name=load,proto3" json:"load,omitempty"`                                               // as it last said
 	MustAcknowledge uint64                 `protobuf:"varint,3,opt,name=must_acknowledge,json=mustAcknowledge,proto3" json:"must_acknowledge,omitempty"` // the first chunk after the orderer's last restore
 	Resent          []string               `protobuf:"bytes,4,rep,name=resent,proto3" json:"resent,omitempty"`                                           // from level 3, the services of the RESENDs that it has been fed since its last RESTORED
+	Superseded      bool                   `protobuf:"varint,870,opt,name=superseded,proto3" json:"superseded,omitempty"`                                // from level 3: there has been a later loss since its last RESTORED, so it is fed no RESEND
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -615,6 +648,13 @@ func (x *HomeRow) GetResent() []string {
 		return x.Resent
 	}
 	return nil
+}
+
+func (x *HomeRow) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
 }
 
 // MapRow is a period in which outcomes and effects were spread over a certain number of homes.
@@ -1066,11 +1106,12 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\n" +
 	"\x06PARKED\x10\b\x12\b\n" +
 	"\x04LOAD\x10\t\x12\r\n" +
-	"\tRECOVERED\x10\f\"^\n" +
+	"\tRECOVERED\x10\f\"u\n" +
 	"\x04Loss\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\"\n" +
 	"\rsince_wall_ms\x18\x02 \x01(\x03R\vsinceWallMs\x12\x18\n" +
-	"\acertain\x18\x03 \x01(\x04R\acertain\"\xa5\x02\n" +
+	"\acertain\x18\x03 \x01(\x04R\acertain\x12\x15\n" +
+	"\x05later\x18\xe6\x06 \x01(\bR\x05later\"\xa5\x02\n" +
 	"\n" +
 	"ChannelRow\x12'\n" +
 	"\x04sent\x18\x01 \x01(\v2\x13.sluice.wire.CursorR\x04sent\x127\n" +
@@ -1079,7 +1120,7 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\rsent_position\x18\x04 \x01(\x04R\fsentPosition\x12+\n" +
 	"\x11received_position\x18\x05 \x01(\x04R\x10receivedPosition\x12\x18\n" +
 	"\apartial\x18\x06 \x01(\fR\apartial\x12\x18\n" +
-	"\atrouble\x18\a \x01(\tR\atrouble\"\xfd\x02\n" +
+	"\atrouble\x18\a \x01(\tR\atrouble\"\xe3\x03\n" +
 	"\vDispatchRow\x12*\n" +
 	"\x05homes\x18\x01 \x03(\v2\x14.sluice.wire.HomeRowR\x05homes\x12\x19\n" +
 	"\arewound\x18\xc8\x06 \x01(\bR\arewound\x12'\n" +
@@ -1089,15 +1130,25 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"last_tally\x18\x04 \x01(\rR\tlastTally\x12\x1b\n" +
 	"\tpaused_by\x18\x05 \x01(\x06R\bpausedBy\x12&\n" +
 	"\x0fpaused_until_us\x18\x06 \x01(\x03R\rpausedUntilUs\x12\x1a\n" +
-	"\bwithheld\x18\a \x03(\tR\bwithheld\x12\x16\n" +
+	"\bwithheld\x18\a \x03(\tR\bwithheld\x12!\n" +
+	"\flost_wall_ms\x18\xe6\x06 \x01(\x03R\n" +
+	"lostWallMs\x12\x1f\n" +
+	"\n" +
+	"superseded\x18\xe7\x06 \x01(\bR\n" +
+	"superseded\x12 \n" +
+	"\vunlist_from\x18\xe8\x06 \x01(\x04R\n" +
+	"unlistFrom\x12\x16\n" +
 	"\x06sweeps\x18\x0f \x01(\x04R\x06sweeps\x12%\n" +
 	"\x0elisted_wall_ms\x18\xdc\x06 \x01(\x03R\flistedWallMs\x12\x11\n" +
-	"\x03era\x18\xdd\x06 \x01(\rR\x03era\"\xa1\x01\n" +
+	"\x03era\x18\xdd\x06 \x01(\rR\x03era\"\xc2\x01\n" +
 	"\aHomeRow\x12%\n" +
 	"\x04home\x18\x01 \x01(\v2\x11.sluice.wire.HomeR\x04home\x12,\n" +
 	"\x04load\x18\x02 \x03(\v2\x18.sluice.v1.ServiceStatusR\x04load\x12)\n" +
 	"\x10must_acknowledge\x18\x03 \x01(\x04R\x0fmustAcknowledge\x12\x16\n" +
-	"\x06resent\x18\x04 \x03(\tR\x06resent\"X\n" +
+	"\x06resent\x18\x04 \x03(\tR\x06resent\x12\x1f\n" +
+	"\n" +
+	"superseded\x18\xe6\x06 \x01(\bR\n" +
+	"superseded\"X\n" +
 	"\x06MapRow\x12\x14\n" +
 	"\x05homes\x18\x01 \x01(\rR\x05homes\x12\x19\n" +
 	"\bended_at\x18\x02 \x01(\x04R\aendedAt\x12\x1d\n" +

@@ -271,6 +271,18 @@ func (m *Loss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Later {
+		i--
+		if m.Later {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x36
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Certain != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Certain))
 		i--
@@ -407,6 +419,32 @@ func (m *DispatchRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnlistFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnlistFrom))
+		i--
+		dAtA[i] = 0x36
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.Superseded {
+		i--
+		if m.Superseded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x36
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.LostWallMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostWallMs))
+		i--
+		dAtA[i] = 0x36
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Era != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
 		i--
@@ -531,6 +569,18 @@ func (m *HomeRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Superseded {
+		i--
+		if m.Superseded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x36
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.Resent) > 0 {
 		for iNdEx := len(m.Resent) - 1; iNdEx >= 0; iNdEx-- {
@@ -1058,6 +1108,9 @@ func (m *Loss) SizeVT() (n int) {
 	if m.Certain != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Certain))
 	}
+	if m.Later {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1149,6 +1202,15 @@ func (m *DispatchRow) SizeVT() (n int) {
 	if m.Era != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Era))
 	}
+	if m.LostWallMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostWallMs))
+	}
+	if m.Superseded {
+		n += 3
+	}
+	if m.UnlistFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnlistFrom))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1183,6 +1245,9 @@ func (m *HomeRow) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Superseded {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2084,6 +2149,26 @@ func (m *Loss) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 870:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Later", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Later = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2657,6 +2742,64 @@ func (m *DispatchRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 870:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostWallMs", wireType)
+			}
+			m.LostWallMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostWallMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 871:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Superseded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Superseded = bool(v != 0)
+		case 872:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlistFrom", wireType)
+			}
+			m.UnlistFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnlistFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2837,6 +2980,26 @@ func (m *HomeRow) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Resent = append(m.Resent, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 870:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Superseded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Superseded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3224,7 +3224,8 @@ func (x *Pointer) GetHome() uint32 {
 
 type ServiceRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Withholding   bool                   `protobuf:"varint,310,opt,name=withholding,proto3" json:"withholding,omitempty"` // its inherited effects are parked instead of sent
+	Withholding   bool                   `protobuf:"varint,310,opt,name=withholding,proto3" json:"withholding,omitempty"`                 // its inherited effects are parked instead of sent
+	ResendFrom    uint64                 `protobuf:"varint,870,opt,name=resend_from,json=resendFrom,proto3" json:"resend_from,omitempty"` // unless 0, a RESEND has yet to reach the parked effects from this id on
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Head          uint64                 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"` // its queue of effects that are ready to go
 	Tail          uint64                 `protobuf:"varint,3,opt,name=tail,proto3" json:"tail,omitempty"`
@@ -3273,6 +3274,13 @@ func (x *ServiceRow) GetWithholding() bool {
 		return x.Withholding
 	}
 	return false
+}
+
+func (x *ServiceRow) GetResendFrom() uint64 {
+	if x != nil {
+		return x.ResendFrom
+	}
+	return 0
 }
 
 func (x *ServiceRow) GetName() string {
@@ -4007,10 +4015,12 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x04page\x18\b \x01(\fR\x04page\"5\n" +
 	"\aPointer\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x12\n" +
-	"\x04home\x18\x02 \x01(\rR\x04home\"\x8b\x02\n" +
+	"\x04home\x18\x02 \x01(\rR\x04home\"\xad\x02\n" +
 	"\n" +
 	"ServiceRow\x12!\n" +
-	"\vwithholding\x18\xb6\x02 \x01(\bR\vwithholding\x12\x12\n" +
+	"\vwithholding\x18\xb6\x02 \x01(\bR\vwithholding\x12 \n" +
+	"\vresend_from\x18\xe6\x06 \x01(\x04R\n" +
+	"resendFrom\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x12\n" +
 	"\x04tail\x18\x03 \x01(\x04R\x04tail\x12\x12\n" +

@@ -3064,6 +3064,13 @@ func (m *ServiceRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResendFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResendFrom))
+		i--
+		dAtA[i] = 0x36
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Withholding {
 		i--
 		if m.Withholding {
@@ -4692,6 +4699,9 @@ func (m *ServiceRow) SizeVT() (n int) {
 	}
 	if m.Withholding {
 		n += 3
+	}
+	if m.ResendFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResendFrom))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12784,6 +12794,25 @@ func (m *ServiceRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Withholding = bool(v != 0)
+		case 870:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResendFrom", wireType)
+			}
+			m.ResendFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResendFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

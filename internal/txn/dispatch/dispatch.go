@@ -158,7 +158,7 @@ func (d *Dispatcher) takeReturn(home uint32, item *wire.Item) {
 	case wire.Item_LOAD:
 		d.row.Homes[home-1].Load = item.Services
 	case wire.Item_RECOVERED:
-		d.feedLoss(home, item.Loss)
+		d.takeRecovery(home, item.Loss)
 	default:
 		panic(fmt.Sprintf("dispatch: home %d returned an item of kind %v", home, item.Kind))
 	}
@@ -179,6 +179,9 @@ func (d *Dispatcher) Pull(pull *wire.Pull) *wire.Reply {
 func (d *Dispatcher) PassTime() (forgotten uint64) {
 	nowUs := d.owner.ClockUs()
 	d.Outbox.PassTime()
+	if d.row.UnlistFrom != 0 {
+		d.unlistResent(d.row.UnlistFrom)
+	}
 	if rows, measured := d.flow.Rows(nowUs); measured {
 		d.keys.old.Keep(rows)
 		d.awaited.Keep(rows)

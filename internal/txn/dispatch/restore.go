@@ -5,6 +5,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/outbox"
 )
 
 // A backup must have each group at one cut: neither may have applied, or dropped as acknowledged, a chunk that the
@@ -44,6 +45,8 @@ func unavailable(reason string) *wire.Reply {
 func (d *Dispatcher) Restored(loss *wire.Loss) {
 	d.row.PausedUntilUs, d.row.Rewound = 0, false
 	d.ShareSettings()
+	d.supersede(loss)
+	d.row.Superseded = false
 	for i := range d.feeds {
 		d.feedLoss(uint32(i+1), loss)
 	}
@@ -53,10 +56,32 @@ func (d *Dispatcher) Restored(loss *wire.Loss) {
 	}
 }
 
+// takeRecovery answers a home's RECOVERED. If the home's backup is older than the last loss, the two are one event, as
+// when all groups are restored from one backup, and one RESEND speaks for both.
+func (d *Dispatcher) takeRecovery(home uint32, loss *wire.Loss) {
+	if loss.SinceWallMs > d.row.LostWallMs {
+		d.supersede(loss)
+	}
+	d.feedLoss(home, loss)
+}
+
+// supersede has a RESEND speak for a new loss, and no longer for what any home withholds now: see outbox/inherited.go.
+func (d *Dispatcher) supersede(loss *wire.Loss) {
+	if d.owner.Level() < 3 {
+		return
+	}
+	d.row.LostWallMs, d.row.Superseded = max(d.owner.WallMs(), loss.SinceWallMs), true
+	for _, home := range d.row.Homes {
+		home.Superseded = true
+	}
+}
+
 // feedLoss marks the end of all that a lost history can have sent from a home: see home/restore.go.
 func (d *Dispatcher) feedLoss(home uint32, loss *wire.Loss) {
-	d.send(home, &wire.Item{Kind: wire.Item_RESTORED, Loss: loss})
-	d.row.Homes[home-1].Resent = nil
+	row, fed := d.row.Homes[home-1], wire.Copy(loss)
+	fed.Later = row.Superseded
+	d.send(home, &wire.Item{Kind: wire.Item_RESTORED, Loss: fed})
+	row.Resent, row.Superseded = nil, false
 	for _, t := range d.row.Tallies {
 		if t.Owed > 0 && !slices.Contains(d.row.Withheld, t.Service) {
 			d.row.Withheld = append(d.row.Withheld, t.Service)
@@ -64,19 +89,27 @@ func (d *Dispatcher) feedLoss(home uint32, loss *wire.Loss) {
 	}
 }
 
-// Resend is Outbox.Resend for all homes.
+// Resend is Outbox.Resend for all homes that had the latest loss.
 func (d *Dispatcher) Resend(r *api.ResolveRequest) bool {
-	builtIn := d.Outbox.Resend(r.Service)
+	builtIn := !d.row.Superseded && d.Outbox.Resend(r.Service)
 	i := slices.Index(d.row.Withheld, r.Service)
 	if i < 0 {
 		return builtIn
 	}
 	d.row.Withheld = slices.Delete(d.row.Withheld, i, i+1)
 	for i, f := range d.feeds {
+		home := d.row.Homes[i]
+		if home.Superseded {
+			continue
+		}
 		f.Send(&wire.Item{Kind: wire.Item_RESEND, Resolve: r})
-		if home := d.row.Homes[i]; d.owner.Level() >= 3 && !slices.Contains(home.Resent, r.Service) {
+		if d.owner.Level() >= 3 && !slices.Contains(home.Resent, r.Service) {
 			home.Resent = append(home.Resent, r.Service)
 		}
+	}
+	if d.owner.Level() >= 3 {
+		d.unlistResent(1)
+		return true
 	}
 	for _, e := range d.Outbox.ListParked(0, d.Outbox.CountParked()) {
 		if e.Links.Proxy && e.Links.Inherited && e.Service == r.Service {
@@ -84,6 +117,20 @@ func (d *Dispatcher) Resend(r *api.ResolveRequest) bool {
 		}
 	}
 	return true
+}
+
+// unlistResent takes some of the proxies that a RESEND has let go off the list. Later sweeps take the rest.
+func (d *Dispatcher) unlistResent(from uint64) {
+	d.row.UnlistFrom = d.Outbox.SweepParked(from, func(e *wire.Effect) {
+		if d.IsBeingResent(e) {
+			d.Outbox.UnparkProxy(e.Id)
+		}
+	})
+}
+
+// IsBeingResent reports whether an effect is listed only because no sweep has reached it. Its home may have sent it already.
+func (d *Dispatcher) IsBeingResent(listed *wire.Effect) bool {
+	return listed.Links.Proxy && d.isResent(listed.Links.Home, listed)
 }
 
 // isResent reports whether a home has parked an effect only because it had not yet taken a RESEND, which will send it.
@@ -94,7 +141,7 @@ func (d *Dispatcher) Resend(r *api.ResolveRequest) bool {
 //
 // That is kept for each home, since the recovery of another has the service withheld again.
 func (d *Dispatcher) isResent(home uint32, parked *wire.Effect) bool {
-	return parked.Links.Inherited && slices.Contains(d.row.Homes[home-1].Resent, parked.Service)
+	return outbox.Resendable(parked) && slices.Contains(d.row.Homes[home-1].Resent, parked.Service)
 }
 
 // NoteRewind stops the orderer until it is recovered.

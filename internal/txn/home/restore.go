@@ -47,7 +47,7 @@ func (m *Machine) doubt(loss *wire.Loss) {
 		m.state.Recovering = 0
 	}
 	parked := m.outbox.ListParked(0, m.outbox.CountParked())
-	m.outbox.Doubt(uint64(m.wallMs)*1000, loss.MayHaveSentSince) // no history gives out a grant each microsecond
+	m.outbox.Doubt(uint64(m.wallMs)*1000, loss) // no history gives out a grant each microsecond
 	for _, listed := range parked {
 		// The orderer may still list it as refused, and a retry that rests on that must not count.
 		e := m.outbox.Edit(listed.Id)

@@ -16,11 +16,12 @@ func (o *Outbox) Each(visit func(*wire.Effect)) {
 	})
 }
 
-// Doubt marks every effect as one that another relay may have sent, between
-// sinceMs and now. Once an operator allows it (see Resend), its relay resends it under its key,
+// Doubt marks every effect as one that another relay may have sent, in a
+// history that was lost. Once an operator allows it (see Resend), its relay resends it under its key,
 // looks it up, or parks it, as after a crash. Grants go on from the given one.
 // A parked effect may have been retried, so a refusal no longer shows that it had no effect.
-func (o *Outbox) Doubt(grants uint64, sinceMs func(*wire.Effect) int64) {
+func (o *Outbox) Doubt(grants uint64, loss *wire.Loss) {
+	sinceMs := loss.MayHaveSentSince
 	var ids []uint64
 	o.Each(func(e *wire.Effect) { ids = append(ids, e.Id) })
 	for _, id := range ids {
@@ -33,6 +34,7 @@ func (o *Outbox) Doubt(grants uint64, sinceMs func(*wire.Effect) int64) {
 			o.skipHoldRounds(e)
 			o.doubtHold(e)
 		}
+		e.Links.InheritedEarlier = e.Links.InheritedEarlier || loss.Later && o.withholds(e)
 		e.Links.Inherited = e.Links.Inherited || e.Parked == nil
 		if e.Parked != nil {
 			e.Parked = doubted(e.Parked)
@@ -41,6 +43,7 @@ func (o *Outbox) Doubt(grants uint64, sinceMs func(*wire.Effect) int64) {
 	for _, name := range o.Services() {
 		o.service(name).Grants = grants
 		o.service(name).Withholding = true
+		o.service(name).ResendFrom = 0
 	}
 	slices.Sort(ids)
 	for _, id := range ids {

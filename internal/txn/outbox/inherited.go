@@ -10,33 +10,80 @@ import "sluice/internal/transport/wire"
 //   - The history may be a copy for staging, whose configuration still names production's services.
 //
 // The state cannot show either, so an operator settles each effect, or calls Resend for a whole service.
+//
+// Resend rests on the operator's word about what happened after the latest backup. So it leaves what was withheld already:
+//
+//	a mail is retried and sent, and a restore parks it     the operator leaves it parked, and takes a new backup
+//	that backup is restored                                nothing was resolved after it, and yet the mail would go twice
+
+// ResentPerSweep is how many parked effects one step of the log looks at for a Resend, from protocol level 3.
+// A million in one step would stop every replica for half a minute. Only tests change it.
+var ResentPerSweep = 1024
 
 func (o *Outbox) withholds(e *wire.Effect) bool {
-	return e.Links.Inherited && o.peek(e.Service).Withholding
+	return e.Links.Inherited && (e.Links.InheritedEarlier || o.peek(e.Service).Withholding)
+}
+
+// Resendable reports whether a Resend of its service lets a parked effect go.
+func Resendable(parked *wire.Effect) bool {
+	return parked.Links.Inherited && !parked.Links.InheritedEarlier
 }
 
 func (o *Outbox) parkInherited(e *wire.Effect) {
 	o.resume(e)
+	advice := "resolve it, or see `sluice resend --help`"
+	if e.Links.InheritedEarlier {
+		advice = "resolve it, since `sluice resend` speaks only for a later restore"
+	}
 	o.Park(e, &wire.Result{Kind: wire.Result_IN_DOUBT, Reason: "the cluster was restored, and this may have been sent, " +
-		"retried or given up in the history that was lost: resolve it, or see `sluice resend --help`"})
+		"retried or given up in the history that was lost: " + advice})
 }
 
 // Resend lets a service's inherited effects go under their old keys, both those that are parked and those
 // whose turn has not come. It reports whether the service's effects were being withheld.
+// A parked effect stays so, and may be resolved, until a sweep reaches it.
 func (o *Outbox) Resend(service string) bool {
 	if !o.peek(service).Withholding {
 		return false
 	}
 	o.service(service).Withholding = false
-	for _, parked := range o.ListParked(0, o.CountParked()) {
-		if parked.Service != service || !parked.Links.Inherited || parked.Links.Proxy {
-			continue
+	o.resendFrom(service, 1)
+	return true
+}
+
+func (o *Outbox) continueResends() {
+	for _, name := range o.Services() {
+		if from := o.peek(name).ResendFrom; from != 0 {
+			o.resendFrom(name, from)
+		}
+	}
+}
+
+func (o *Outbox) resendFrom(service string, from uint64) {
+	o.service(service).ResendFrom = o.SweepParked(from, func(parked *wire.Effect) {
+		if parked.Service != service || !Resendable(parked) || parked.Links.Proxy {
+			return
 		}
 		e := o.edit(parked.Id)
-		o.parked.Delete(e.Id)
+		o.parked.remove(e.Id)
 		e.Parked = nil
 		e.Links.Resends++ // what an operator found out before this copy was sent must not justify a retry
 		o.ready(e)
+	})
+}
+
+// SweepParked visits as many parked effects as one step may, from an id on. It returns where to go on, or 0 at the end.
+func (o *Outbox) SweepParked(from uint64, visit func(*wire.Effect)) (next uint64) {
+	limit := ResentPerSweep
+	if o.owner.Level() < 3 {
+		limit = o.CountParked() + 1
 	}
-	return true
+	page := o.ListParked(from-1, limit)
+	if len(page) == limit {
+		next = page[limit-1].Id + 1
+	}
+	for _, e := range page {
+		visit(e)
+	}
+	return next
 }

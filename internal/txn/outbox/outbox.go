@@ -44,8 +44,8 @@ type Outbox struct {
 	owner     Owner
 	effects   *table.Table[uint64, effect, *effect]
 	queues    *table.Table[string, wire.Pointer, *wire.Pointer]
-	parked    *table.Table[uint64, wire.Pointer, *wire.Pointer]
-	overdue   *table.Table[uint64, wire.Pointer, *wire.Pointer] // the calls that are listed as parked, and still resent
+	parked    list
+	overdue   list // the calls that are listed as parked, and still resent
 	services  *table.Table[string, service, *service]
 	jobs      *table.Table[uint64, wire.JobRow, *wire.JobRow]
 	relays    *table.Table[uint64, wire.RelayRow, *wire.RelayRow]
@@ -71,8 +71,8 @@ func Load(set *table.Set, owner Owner) *Outbox {
 		owner:     owner,
 		effects:   table.Spilling[uint64, effect](set, 'E', LeastKept),
 		queues:    table.Spilling[string, wire.Pointer](set, 'Q', LeastKept),
-		parked:    table.Resident[uint64, wire.Pointer](set, 'P'),
-		overdue:   table.Resident[uint64, wire.Pointer](set, 'O'),
+		parked:    loadList(set, 'P'),
+		overdue:   loadList(set, 'O'),
 		services:  table.Resident[string, service](set, 'S'),
 		jobs:      table.Resident[uint64, wire.JobRow](set, 'J'),
 		relays:    table.Resident[uint64, wire.RelayRow](set, 'C'),
@@ -186,7 +186,7 @@ func (o *Outbox) follow(e *wire.Effect, id uint64) *wire.Effect {
 func (o *Outbox) finishJob(head *wire.Effect, result *wire.Result) {
 	o.recall(head.Id)
 	if head.Parked != nil {
-		o.parked.Delete(head.Id)
+		o.parked.remove(head.Id)
 	}
 	e := head
 	for left := head.Links.JobSize; left > 1; left-- {
@@ -283,6 +283,7 @@ func (o *Outbox) Status() (services []*api.ServiceStatus) {
 func (o *Outbox) PassTime() {
 	o.Expire(o.owner.ClockUs())
 	o.renewHolds()
+	o.continueResends()
 	o.MarkAllDirty()
 	o.Fit()
 }

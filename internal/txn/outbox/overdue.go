@@ -19,24 +19,24 @@ var overdueReason = &wire.Result{Kind: wire.Result_IN_DOUBT, Reason: "it keeps f
 // ListIfOverdue lists a call that is overdue and holds up an older undo. Call it when either may have become true.
 func (o *Outbox) ListIfOverdue(call uint64) {
 	e := o.get(call)
-	if e == nil || !e.Links.Overdue || e.Links.Successor == 0 || o.overdue.Get(call) != nil {
+	if e == nil || !e.Links.Overdue || e.Links.Successor == 0 || o.overdue.has(call) {
 		return
 	}
 	if undo := o.get(e.Links.Successor); len(undo.Links.Followers) > 0 || undo.Links.NextUndo != 0 {
-		o.overdue.Insert(call).Effect = call
+		o.overdue.add(call)
 	}
 }
 
 func (o *Outbox) unlistOverdue(e *wire.Effect) {
-	if e.Links.Overdue && o.overdue.Get(e.Id) != nil {
-		o.overdue.Delete(e.Id)
+	if e.Links.Overdue && o.overdue.has(e.Id) {
+		o.overdue.remove(e.Id)
 	}
 	e.Links.Overdue = false
 }
 
 // Overdue returns a call if it is listed and still being resent, and otherwise nil.
 func (o *Outbox) Overdue(id uint64) *wire.Effect {
-	if o.overdue.Get(id) == nil {
+	if !o.overdue.has(id) {
 		return nil
 	}
 	return o.get(id)
@@ -52,12 +52,12 @@ func (o *Outbox) StopResending(id uint64) {
 }
 
 // CountListed counts the effects that are parked or overdue.
-func (o *Outbox) CountListed() int { return o.parked.Len() + o.overdue.Len() }
+func (o *Outbox) CountListed() int { return o.parked.count() + o.overdue.count() }
 
 // Listed returns the first of them that come after an id, as an operator sees them.
 func (o *Outbox) Listed(after uint64, limit int) []*wire.Effect {
 	effects := o.ListParked(after, limit)
-	for _, id := range firstAfter(o.overdue, after, limit) {
+	for _, id := range o.overdue.firstAfter(after, limit) {
 		e := wire.Copy(o.get(id))
 		e.Parked = overdueReason
 		effects = append(effects, e)

@@ -5,7 +5,6 @@ import (
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
-	"sluice/internal/txn/table"
 )
 
 // Park leaves an effect, which waits for no other, to an operator.
@@ -15,7 +14,7 @@ func (o *Outbox) Park(e *wire.Effect, reason *wire.Result) {
 		return
 	}
 	o.recall(e.Id)
-	if o.overdue.Get(e.Id) != nil {
+	if o.overdue.has(e.Id) {
 		e.Links.Resends++ // an operator may have looked while it was listed and still being resent: see StopResending
 	}
 	o.unlistOverdue(e)
@@ -24,30 +23,20 @@ func (o *Outbox) Park(e *wire.Effect, reason *wire.Result) {
 	if o.owner.Level() >= 3 {
 		e.Links.Inherited = o.withholds(e) // so that it says whether a Resend will let the effect go
 	}
-	o.parked.Insert(e.Id).Effect = e.Id
+	o.parked.add(e.Id)
 	o.stall(e)
 	o.owner.Parked(e)
 }
 
 // CountParked counts the effects that need an operator.
-func (o *Outbox) CountParked() int { return o.parked.Len() }
+func (o *Outbox) CountParked() int { return o.parked.count() }
 
 // ListParked returns the first of them that come after an id.
 func (o *Outbox) ListParked(after uint64, limit int) (effects []*wire.Effect) {
-	for _, id := range firstAfter(o.parked, after, limit) {
+	for _, id := range o.parked.firstAfter(after, limit) {
 		effects = append(effects, o.get(id))
 	}
 	return effects
-}
-
-func firstAfter(list *table.Table[uint64, wire.Pointer, *wire.Pointer], after uint64, limit int) (ids []uint64) {
-	for p := range list.All() {
-		if p.Effect > after {
-			ids = append(ids, p.Effect)
-		}
-	}
-	slices.Sort(ids)
-	return ids[:min(limit, len(ids))]
 }
 
 // ParkedAheadOf returns the listed effects after an id that are wanted, or that a wanted effect must follow, however
@@ -78,7 +67,7 @@ func (o *Outbox) ParkedAheadOf(after uint64, budget int, wanted func(*wire.Effec
 
 // Parked returns an effect if it needs an operator, and otherwise nil.
 func (o *Outbox) Parked(id uint64) *wire.Effect {
-	if o.parked.Get(id) == nil {
+	if !o.parked.has(id) {
 		return nil
 	}
 	return o.get(id)
@@ -100,7 +89,7 @@ func (o *Outbox) Resolve(r *api.ResolveRequest, configurationVersion uint64) {
 // No earlier copy took effect, so its job may go out on the terms of the present configuration.
 func (o *Outbox) Retry(id, configurationVersion uint64) {
 	e := o.edit(id)
-	o.parked.Delete(id)
+	o.parked.remove(id)
 	for member, left := e, e.Links.JobSize; left > 1; left-- {
 		member = o.edit(member.Links.Followers[0])
 		member.ConfigurationVersion = configurationVersion
@@ -114,7 +103,7 @@ func (o *Outbox) Retry(id, configurationVersion uint64) {
 	}
 	e.InheritedSend = 0
 	e.Generation++
-	e.Links.Inherited = false
+	e.Links.Inherited, e.Links.InheritedEarlier = false, false
 	e.FirstWallMs = 0
 	e.Failing, e.HarmlessSends = nil, 0
 	e.Parked, e.Grants, e.Sends, e.DeadlineWallNs = nil, 0, 0, 0

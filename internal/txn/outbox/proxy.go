@@ -48,7 +48,7 @@ func (o *Outbox) ParkProxy(parked *wire.Effect, home uint32) *wire.Effect {
 	}
 	e.Links.Proxy, e.Links.Home = true, home
 	e.Links.FollowersInHome, e.Links.Followers = e.Links.Followers, followers
-	o.parked.Insert(e.Id).Effect = e.Id
+	o.parked.add(e.Id)
 	return e
 }
 
@@ -57,7 +57,7 @@ func (o *Outbox) UnparkProxy(id uint64) { o.unpark(o.edit(id)) }
 
 func (o *Outbox) unpark(e *wire.Effect) {
 	if e.Parked != nil {
-		o.parked.Delete(e.Id)
+		o.parked.remove(e.Id)
 		e.Parked = nil
 	}
 }
