@@ -86,6 +86,13 @@ def test_a_result_that_is_not_json_aborts(client, order, value):
     assert order.settled() == (10, ["charge()", "refund()"])
 
 
+@pytest.mark.parametrize("tool, text", [("mail", "hi \ud83d"), ("mail\ud83d", "hi")], ids=["argument", "tool"])
+def test_a_call_with_half_of_a_surrogate_pair_aborts(client, order, tool, text):
+    with pytest.raises(UnicodeEncodeError):
+        client.run(lambda tx: [tx.call("charge", order.text()), tx.call(tool, order.text(text))], id=order.id)
+    assert order.settled() == (10, ["charge()", "refund()"])
+
+
 def test_a_call_after_the_function_has_returned_is_refused(client, order):
     kept = []
 

@@ -15,6 +15,8 @@ import pytest
 from conftest import MAX_WAIT_SECONDS, connect, until
 
 import sluice
+from sluice import sluice_pb2 as pb
+from sluice._stream import Stream
 
 
 @dataclass
@@ -80,6 +82,28 @@ def test_a_result_that_json_would_change_is_not_reused(name, caplog):
         handle.result(MAX_WAIT_SECONDS)
     assert seen == [(1, 2), (1, 2)]
     assert "pair is not recorded" in caplog.text
+
+
+def test_a_pause_that_meets_an_overload_is_sent_again(name, monkeypatch):
+    app, send, refused = make_app(), Stream.send, []
+
+    def overloaded_once(stream, request, handle):
+        if not request.HasField("release") or refused:
+            return send(stream, request, handle)
+        refused.append(request.release.kind)
+        return handle(pb.Response(error=pb.Error(code="OVERLOADED", retryable=True)))
+
+    monkeypatch.setattr(Stream, "send", overloaded_once)
+
+    @app.workflow(name=name)
+    def ask() -> None:
+        sluice.pause("go on?")
+
+    with app:
+        handle = ask.start()
+        app.answer(paused(handle), True)
+        handle.result(MAX_WAIT_SECONDS)
+    assert refused == [pb.Release.PAUSE]
 
 
 def test_a_late_answer_does_not_answer_the_next_question(name):

@@ -133,9 +133,15 @@ export class Server {
   /** Sends the steps that the cluster lacks, and then ends the grant. */
   async #release(assignment: Assignment, failure: unknown): Promise<void> {
     const { given, attempt, question, questionNumber, unsaved } = assignment;
-    const send = (kind: pb.Release_Kind, reason: string) => {
+    const send = async (kind: pb.Release_Kind, reason: string): Promise<void> => {
       const value = { workflow: given.workflow, grant: given.grant, attempt, kind, reason, question, questionNumber, retryAfterMs: causeOf(failure)?.retryAfterMs };
-      return this.#link.ask("Release", () => ({ case: "release", value }));
+      for (;;) {
+        try {
+          return void (await this.#link.ask("Release", () => ({ case: "release", value })));
+        } catch (error) {
+          if (!causeOf(error)?.retryable || !(await this.#link.life.sleep(heartbeatMs))) throw error;
+        }
+      }
     };
     const reason = (failure instanceof Error ? `${failure.name}: ${failure.message}` : describe(failure)).slice(0, maxReasonLength);
     const kind = kindOf(failure) === FAIL && this.#link.isRegistering() ? RETRY : kindOf(failure); // the cluster may be about to refuse its functions

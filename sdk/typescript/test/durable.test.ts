@@ -6,6 +6,7 @@ import { test } from "node:test";
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { z } from "zod";
 import { afterCommit, App, type AppConfig, bind, FailedError, type Handle, pause, provisional, Refused, Retraction, SluiceError, type Status, step } from "../src/index.js";
+import { Link } from "../src/link.js";
 
 const maxWaitMs = 120_000;
 const unique = () => `w${randomUUID().replaceAll("-", "")}`;
@@ -37,6 +38,18 @@ test("steps are reused after a pause, unless JSON would change their results", a
   await assert.rejects(app.answer(status, 11), /too late/);
   await app.answer(status, 10); // a repeat of the answer that counted
   assert.deepEqual(paid, ["now", "plan", "nothing", "date", "date"]);
+});
+
+test("a pause that meets an overload is sent again", async (t) => {
+  const [app, ask] = [makeApp(), Link.prototype.ask];
+  t.after(() => app.stop());
+  let releases = 0;
+  t.mock.method(Link.prototype, "ask", function (this: Link, ...args: Parameters<Link["ask"]>) {
+    return args[0] === "Release" && releases++ === 0 ? Promise.reject(new SluiceError("OVERLOADED", "too much is in flight", true)) : ask.apply(this, args);
+  });
+  const handle = await app.workflow(unique(), z.void(), async () => pause<number>("how many?")).start();
+  await app.answer(await paused(handle), 3);
+  assert.equal(await handle.result(), 3);
 });
 
 test("a workflow whose question is new each time is parked", async (t) => {

@@ -52,6 +52,19 @@ class Request:
         self.settled.on(lambda: callback(self.response))
 
 
+class InsistentRequest(Request):
+    """A request that nobody waits for. After an error that may pass, it is sent again with the next heartbeat."""
+
+    def tick(self) -> None:
+        self.advance()
+
+    def _handle(self, response: pb.Response) -> None:
+        if response.error.retryable:
+            self._stream = None
+        else:
+            super()._handle(response)
+
+
 async def ask(link: Link, style: Style, request: pb.Request, timeout: float | None = None) -> pb.Response:
     """Asks until some gateway answers, and raises the answer if that is an error."""
     link.check_process()

@@ -14,7 +14,7 @@ from ._assignment import Assignment
 from ._errors import ClosedError, Code, CommittedError, SluiceError, UnknownOutcomeError, from_wire, retry_after
 from ._json import decode
 from ._link import Link, log
-from ._request import Request
+from ._request import InsistentRequest, Request
 from ._stream import Stream
 from ._style import Awaiting, Blocking, Job, Style, finish
 from ._tx import AsyncTx, BaseTx, Tx
@@ -216,7 +216,7 @@ class Server:
                 )
 
         self._releasing += 1
-        Request(self._link, pb.Request(release=release)).then(answered)
+        InsistentRequest(self._link, pb.Request(release=release)).then(answered)
 
 
 def _release_for(assignment: Assignment, failure: Exception) -> pb.Release:

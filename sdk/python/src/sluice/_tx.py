@@ -195,6 +195,7 @@ class BaseTx:
 
     def _start(self, tool: str, arguments: Arguments, repeat: bool, how_to_repeat: str = "pass repeat=True") -> Entry:
         arguments_json = encode({} if arguments is None else arguments)
+        f"{tool}{arguments_json}".encode()  # bad Unicode must fail here, since a call that is not sent never ends
         self._state.link.check_process()
         with self._state.link.lock:
             self._check_open()
