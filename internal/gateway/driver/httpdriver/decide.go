@@ -19,6 +19,10 @@ import (
 
 var _ driver.Decider = (*Driver)(nil)
 
+// maxVerdictBytes is far above max_answer. A verdict quotes a record that another program may have made as long as it
+// likes, and a store repeats its verdict, so an intent whose verdict cannot be read keeps its locks.
+const maxVerdictBytes = 64 << 20
+
 // step is one element of {@steps}. docs/services.md has the contract.
 type step struct {
 	Op         string         `json:"op"`
@@ -86,7 +90,8 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 	if kind != wire.Verdict_ACCEPTED {
 		decided.Reason = fmt.Sprintf("service %s answered %s", d.service.Name, d.secrets.Quote(v.Reason))
 	}
-	if !v.Found.IsValid() { // as with half of a surrogate pair. Mended, it would be written back altered
+	// Half of a surrogate pair, once mended, would be written back altered. A load says what is wrong with either value.
+	if len(v.Found) > d.service.MaxAnswer || !v.Found.IsValid() {
 		v.Found = nil
 	}
 	// A stale step is of no use to the gateway without what it found.

@@ -67,7 +67,7 @@ func (t *http1) roundTrip(ctx context.Context, deadline time.Time, r *request) (
 	}
 	stop := context.AfterFunc(ctx, c.close)
 	r.encoded = t.encode(r)
-	got, reusable, err := c.exchange(r, t.maxBody)
+	got, reusable, err := c.exchange(r, max(t.maxBody, r.maxBody))
 	if stop() && reusable {
 		t.keep(c)
 	} else {

@@ -73,7 +73,8 @@ func (t *http2) roundTrip(ctx context.Context, deadline time.Time, r *request) (
 		date:         incoming.Header.Get("Date"),
 		age:          strings.Join(incoming.Header.Values("Age"), ","),
 	}
-	if got.body, err = io.ReadAll(io.LimitReader(incoming.Body, int64(t.maxBody)+1)); len(got.body) > t.maxBody {
+	maxBody := max(t.maxBody, r.maxBody)
+	if got.body, err = io.ReadAll(io.LimitReader(incoming.Body, int64(maxBody)+1)); len(got.body) > maxBody {
 		got.body, got.head, got.tooLong = nil, got.body, true
 	}
 	return got, err

@@ -202,6 +202,9 @@ func (d *Driver) exchange(ctx context.Context, deadline time.Time, pattern *cata
 		return driver.Answer{Kind: driver.Refused, Reason: "the request cannot be made: " + err.Error()}, response{}
 	}
 	request.headers = append(request.headers, extra...)
+	if pattern == d.service.HTTP.Decide {
+		request.maxBody = maxVerdictBytes
+	}
 	got, err := d.transport.roundTrip(ctx, deadline, request)
 	switch {
 	case errors.Is(err, errNotSent):

@@ -101,3 +101,31 @@ records.rows = { service = "s", load = { path = "/{@record}", absent.status = [4
 		}
 	}
 }
+
+func TestAVerdictCountsThoughWhatItFoundIsLongerThanMaxAnswer(t *testing.T) {
+	for _, http2 := range []bool{false, true} {
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(w, `{"found":"%0300000d","key":"k","verdict":"stale","step":1}`, 0)
+		}))
+		server.Config.Protocols = new(http.Protocols)
+		server.Config.Protocols.SetHTTP1(!http2)
+		server.Config.Protocols.SetUnencryptedHTTP2(http2)
+		server.Start()
+		t.Cleanup(server.Close)
+		c, err := catalog.Parse("test.toml", fmt.Appendf(nil, `
+services.s = { url = %q, http2 = %t, done = "2xx", dedupe = "key", decide = { path = "/" } }
+records.rows = { service = "s", load = { path = "/{@record}", absent.status = [404] } }
+tools.get = { records = "rows", key = "{key}", op = "get" }
+`, server.URL, http2))
+		if err != nil {
+			t.Fatal(err)
+		}
+		d := New(c.Services["s"])
+		t.Cleanup(d.Close)
+		put := driver.Step{Records: c.Tools["get"].Records, Key: "x", Op: &wire.Op{Kind: wire.Op_PUT, Value: []byte("1")}}
+		verdicts, answer := d.Decide(t.Context(), time.Now().Add(time.Minute), &driver.Batch{Intents: []driver.Intent{{Key: "k", Steps: []driver.Step{put}}}})
+		if len(verdicts) != 1 || verdicts[0].Kind != wire.Verdict_STALE || verdicts[0].Found != nil || verdicts[0].Step != 0 {
+			t.Errorf("with http2 = %t, got %.200v and %+v", http2, verdicts, answer)
+		}
+	}
+}

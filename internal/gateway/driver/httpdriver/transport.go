@@ -29,6 +29,7 @@ type request struct {
 	target  string   // the escaped path and query
 	headers []header // a later one replaces an earlier one of the same name
 	body    []byte   // nil for none
+	maxBody int      // of the response, if that may be longer than max_answer
 
 	rendered, encoded []byte // room for the body, and for all of it in HTTP/1.1
 }
