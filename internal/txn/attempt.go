@@ -41,9 +41,13 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 		return suspended(t.Id)
 	}
 	if abort := command.GetAbort(); abort != nil || reason != nil {
+		stopped := m.operatorStops(t, command)
 		ended := m.abortRun(t, cmp.Or(abort.GetReason(), reason), toolsOf(t, command))
 		if row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant); row != nil && abort.GetMayRecur() && m.log.Level() >= 3 {
 			m.submissions.LoseToRecurrence(row, abort.Reason.GetMessage())
+		}
+		if stopped {
+			m.failSubmissionOf(t, abort.Reason)
 		}
 		return &wire.Reply{Outcome: ended}
 	}

@@ -53,7 +53,7 @@ func (m *Machine) callFinished(e *wire.Effect, result *wire.Result) {
 
 // delivered takes the end of a committed effect or an undo.
 func (m *Machine) delivered(e *wire.Effect, result *wire.Result) {
-	for _, name := range e.Links.Resources {
+	for _, name := range m.resources.TakeOwed(e) {
 		r := m.resources.Get(name)
 		cluster.Assert(r != nil, "a resource has a row while an effect on it is undelivered")
 		if result.Kind != wire.Result_DONE && len(e.Writes) > 0 {
@@ -88,6 +88,7 @@ func (m owner) Parked(e *wire.Effect) {
 	defer m.accounts.MarkParked(e) // after the abort, whose undos follow it
 	defer m.markParkedUndos(e)
 	m.accounts.NoteFalseBounds(e)
+	m.resources.Narrow(e)
 	// Nobody may commit on top of a write that its service has refused, or may have.
 	if e.Parked.Kind == wire.Result_EXTERNAL_WRITE || len(e.Writes) > 0 && e.Links.Refusable {
 		for _, name := range e.Links.Resources {

@@ -42,6 +42,21 @@ func (m *Machine) fenced(t *attempts.Attempt, command *wire.Command) *wire.Reply
 	return suspended(id)
 }
 
+// operatorStops reports whether a command is an operator's abort of a detached attempt. A worker that hears of such
+// an abort fails its submission. This attempt has no worker, so from protocol level 3 the log must do that. Otherwise:
+//
+//	a submitted workflow charges, asks, and leaves its worker     an operator aborts it, and it is refunded
+//	it starts again, charges, and asks                            a colleague says yes
+func (m *Machine) operatorStops(t *attempts.Attempt, command *wire.Command) bool {
+	return command.GetAbort() != nil && command.Attempt.Grant == 0 && detached(t) && m.log.Level() >= 3
+}
+
+func (m *Machine) failSubmissionOf(t *attempts.Attempt, reason *api.Error) {
+	if row := m.submissions.Get(t.Id.Workflow); row != nil {
+		m.fail(row, api.Errorf(api.Error_FAILED, "%s", reason.GetMessage()))
+	}
+}
+
 func suspended(id *wire.Attempt) *wire.Reply {
 	reason := api.Errorf(api.Error_SUSPENDED, "submitted workflow %q has left this worker", id.Workflow)
 	return &wire.Reply{Outcome: &api.Outcome{State: api.Outcome_ABORTED, Attempt: id.Attempt, Error: reason}}

@@ -107,6 +107,8 @@ func (m *Machine) conclude(t *attempts.Attempt, v *wire.Verdict, result []byte) 
 	m.intents.Unpin(intent)
 	switch {
 	case t.Decided:
+	case slices.ContainsFunc(intent.Deferred, func(w *wire.Wait) bool { return m.operatorStops(t, w.Command) }):
+		m.refuse(t, intent.Revoked)
 	case intent.Revoked != nil: // whatever the verdict, or a BUSY one would let a stalled worker seal again
 		m.abort(t, intent.Revoked)
 	case holds:
@@ -131,8 +133,8 @@ func (m *Machine) conclude(t *attempts.Attempt, v *wire.Verdict, result []byte) 
 func (m *Machine) refuse(t *attempts.Attempt, reason *api.Error) {
 	alone := detached(t)
 	m.abort(t, reason)
-	if row := m.submissions.Get(t.Id.Workflow); alone && row != nil {
-		m.fail(row, api.Errorf(api.Error_FAILED, "%s", reason.Message))
+	if alone {
+		m.failSubmissionOf(t, reason)
 	}
 }
 

@@ -244,6 +244,7 @@ func (m *Machine) passTime() {
 		m.waitingLists.ForgetPlaces()
 		m.intents.TendLanes()
 		m.embedded.BuildIndexes()
+		m.resources.NarrowParked(m.outbox.SweepParked)
 		m.claims.TendReadQueues()
 		m.resumeYields()
 		m.wakeThoseThatStandBack()

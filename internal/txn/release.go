@@ -93,9 +93,7 @@ func (m *Machine) release(run sealedRun, decided []byte) {
 			if e.Links.Hold != nil && m.log.Level() >= 3 {
 				e.Links.Hold.FreshForMs = t.PendingCall(held.Hold).FreshForMs // with which the outbox makes it again
 			}
-			for _, resource := range held.Resources {
-				m.resources.Owe(e, m.resources.UseForEffect(resource))
-			}
+			m.resources.OweOpaque(e, held.Resources)
 			if call := decidingCall(seal); chained && chain == 0 && call.GetReferenced() {
 				m.outbox.Reference(call, decided, e)
 			}

@@ -131,7 +131,7 @@ func (m *Machine) listParked(r *api.ListParkedRequest) []*wire.Effect {
 	}
 	onResource := func(name string) bool { return r.HoldsUpResource != "" && frontier.Overlap(name, r.HoldsUpResource) }
 	found := m.outbox.ParkedAheadOf(r.After, maxFollowed, func(e *wire.Effect) bool {
-		return r.HoldsUpWorkflow != "" && e.Workflow == r.HoldsUpWorkflow || slices.ContainsFunc(e.Links.GetResources(), onResource)
+		return r.HoldsUpWorkflow != "" && e.Workflow == r.HoldsUpWorkflow || slices.ContainsFunc(m.resources.OwedOn(e), onResource)
 	})
 	return found[:min(len(found), cluster.PageSize(r.Limit))]
 }

@@ -16,8 +16,8 @@ so a page of them no longer costs a sort of all. Until a sweep reaches it, an ef
 
 ## Tests
 
-`TestAResendOfALongBacklogIsSpreadOverSweeps`, in `internal/txn`.
+`TestAResendOfALongBacklogIsSpreadOverSweeps`, in `internal/txn`. In the tester's run with a million effects, the longest gap between commits is now 0.3 s, as with no resend.
 
 ## Cost
 
-A change of rule and two new fields, behind level 3. A million effects take about 100 s to leave the list, and each parked effect takes about 12 more bytes of memory.
+A change of rule and two new fields, behind level 3. A million effects take two or three minutes to leave the list, and each parked effect takes about 12 more bytes of memory.

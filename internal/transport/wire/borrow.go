@@ -56,8 +56,8 @@ func Overwrite[T any](m, other *T) { *m = *other }
 func (e *Effect) Detach() {
 	links := e.Links
 	size := len(e.Workflow) + len(e.Payload) + len(e.Record)
-	lists := [...]*[]string{&links.OrderingKeys, &links.Resources, &links.ReferencedPaths}
-	names := make([]string, 0, len(links.OrderingKeys)+len(links.Resources)+len(links.ReferencedPaths))
+	lists := [...]*[]string{&links.OrderingKeys, &links.Resources, &links.ExactResources, &links.ReferencedPaths}
+	names := make([]string, 0, len(links.OrderingKeys)+len(links.Resources)+len(links.ExactResources)+len(links.ReferencedPaths))
 	for _, list := range lists {
 		names = append(names, *list...)
 		*list = names[len(names)-len(*list) : len(names) : len(names)]

@@ -2459,8 +2459,9 @@ func (x *ResourceRow) GetDeferredOps() uint32 {
 // ResourcesRow is about all resources.
 type ResourcesRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Horizon       uint64                 `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"` // the last change to any resource that has been forgotten
-	Watched       []string               `protobuf:"bytes,2,rep,name=watched,proto3" json:"watched,omitempty"`  // the first segments under which opaque tools read
+	Horizon       uint64                 `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"`                           // the last change to any resource that has been forgotten
+	Watched       []string               `protobuf:"bytes,2,rep,name=watched,proto3" json:"watched,omitempty"`                            // the first segments under which opaque tools read
+	NarrowFrom    uint64                 `protobuf:"varint,870,opt,name=narrow_from,json=narrowFrom,proto3" json:"narrow_from,omitempty"` // unless 0, parked effects from this id on may be counted on a first segment that is now watched
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2509,6 +2510,58 @@ func (x *ResourcesRow) GetWatched() []string {
 	return nil
 }
 
+func (x *ResourcesRow) GetNarrowFrom() uint64 {
+	if x != nil {
+		return x.NarrowFrom
+	}
+	return 0
+}
+
+// NarrowedRow has the resources on which an effect is counted, in place of those of its links.
+type NarrowedRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Resources     []string               `protobuf:"bytes,1,rep,name=resources,proto3" json:"resources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NarrowedRow) Reset() {
+	*x = NarrowedRow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NarrowedRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NarrowedRow) ProtoMessage() {}
+
+func (x *NarrowedRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NarrowedRow.ProtoReflect.Descriptor instead.
+func (*NarrowedRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *NarrowedRow) GetResources() []string {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
 // IndexRow is about the index of one field of an embedded collection.
 type IndexRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2522,7 +2575,7 @@ type IndexRow struct {
 
 func (x *IndexRow) Reset() {
 	*x = IndexRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2587,7 @@ func (x *IndexRow) String() string {
 func (*IndexRow) ProtoMessage() {}
 
 func (x *IndexRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2600,7 @@ func (x *IndexRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRow.ProtoReflect.Descriptor instead.
 func (*IndexRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IndexRow) GetCollection() string {
@@ -2591,7 +2644,7 @@ type OrderingKeyRow struct {
 
 func (x *OrderingKeyRow) Reset() {
 	*x = OrderingKeyRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2603,7 +2656,7 @@ func (x *OrderingKeyRow) String() string {
 func (*OrderingKeyRow) ProtoMessage() {}
 
 func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2616,7 +2669,7 @@ func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderingKeyRow.ProtoReflect.Descriptor instead.
 func (*OrderingKeyRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OrderingKeyRow) GetKey() string {
@@ -2679,7 +2732,7 @@ type BalanceTracker struct {
 
 func (x *BalanceTracker) Reset() {
 	*x = BalanceTracker{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2744,7 @@ func (x *BalanceTracker) String() string {
 func (*BalanceTracker) ProtoMessage() {}
 
 func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2757,7 @@ func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceTracker.ProtoReflect.Descriptor instead.
 func (*BalanceTracker) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BalanceTracker) GetUncommitted() int64 {
@@ -2875,7 +2928,7 @@ type Reconciliation struct {
 
 func (x *Reconciliation) Reset() {
 	*x = Reconciliation{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +2940,7 @@ func (x *Reconciliation) String() string {
 func (*Reconciliation) ProtoMessage() {}
 
 func (x *Reconciliation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +2953,7 @@ func (x *Reconciliation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconciliation.ProtoReflect.Descriptor instead.
 func (*Reconciliation) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Reconciliation) GetStartedAt() uint64 {
@@ -2950,7 +3003,7 @@ type Unchanged struct {
 
 func (x *Unchanged) Reset() {
 	*x = Unchanged{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3015,7 @@ func (x *Unchanged) String() string {
 func (*Unchanged) ProtoMessage() {}
 
 func (x *Unchanged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3028,7 @@ func (x *Unchanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unchanged.ProtoReflect.Descriptor instead.
 func (*Unchanged) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Unchanged) GetResource() string {
@@ -3010,7 +3063,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3075,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3088,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Reading) GetAccount() string {
@@ -3071,7 +3124,7 @@ type OutcomeRow struct {
 
 func (x *OutcomeRow) Reset() {
 	*x = OutcomeRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3136,7 @@ func (x *OutcomeRow) String() string {
 func (*OutcomeRow) ProtoMessage() {}
 
 func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3149,7 @@ func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRow.ProtoReflect.Descriptor instead.
 func (*OutcomeRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OutcomeRow) GetOutcome() *api.Outcome {
@@ -3180,7 +3233,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3245,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3258,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Pointer) GetEffect() uint64 {
@@ -3241,7 +3294,7 @@ type ServiceRow struct {
 
 func (x *ServiceRow) Reset() {
 	*x = ServiceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3306,7 @@ func (x *ServiceRow) String() string {
 func (*ServiceRow) ProtoMessage() {}
 
 func (x *ServiceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3319,7 @@ func (x *ServiceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRow.ProtoReflect.Descriptor instead.
 func (*ServiceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ServiceRow) GetWithholding() bool {
@@ -3360,7 +3413,7 @@ type JobRow struct {
 
 func (x *JobRow) Reset() {
 	*x = JobRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3372,7 +3425,7 @@ func (x *JobRow) String() string {
 func (*JobRow) ProtoMessage() {}
 
 func (x *JobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3385,7 +3438,7 @@ func (x *JobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRow.ProtoReflect.Descriptor instead.
 func (*JobRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *JobRow) GetEffect() uint64 {
@@ -3441,7 +3494,7 @@ type PostponedRow struct {
 
 func (x *PostponedRow) Reset() {
 	*x = PostponedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3506,7 @@ func (x *PostponedRow) String() string {
 func (*PostponedRow) ProtoMessage() {}
 
 func (x *PostponedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3519,7 @@ func (x *PostponedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostponedRow.ProtoReflect.Descriptor instead.
 func (*PostponedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PostponedRow) GetEffect() uint64 {
@@ -3502,7 +3555,7 @@ type SpanRow struct {
 
 func (x *SpanRow) Reset() {
 	*x = SpanRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3514,7 +3567,7 @@ func (x *SpanRow) String() string {
 func (*SpanRow) ProtoMessage() {}
 
 func (x *SpanRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3527,7 +3580,7 @@ func (x *SpanRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRow.ProtoReflect.Descriptor instead.
 func (*SpanRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SpanRow) GetSpan() uint64 {
@@ -3564,7 +3617,7 @@ type RelayRow struct {
 
 func (x *RelayRow) Reset() {
 	*x = RelayRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3576,7 +3629,7 @@ func (x *RelayRow) String() string {
 func (*RelayRow) ProtoMessage() {}
 
 func (x *RelayRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3589,7 +3642,7 @@ func (x *RelayRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRow.ProtoReflect.Descriptor instead.
 func (*RelayRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RelayRow) GetGateway() uint64 {
@@ -3638,7 +3691,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3650,7 +3703,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3663,7 +3716,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Detour) GetService() string {
@@ -3933,10 +3986,14 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\aversion\x18\r \x01(\x04R\aversion\x12&\n" +
 	"\x0frepair_times_us\x18\x0e \x03(\x03R\rrepairTimesUs\x12\x1a\n" +
 	"\bdeferred\x18\x0f \x03(\x04R\bdeferred\x12!\n" +
-	"\fdeferred_ops\x18\x10 \x01(\rR\vdeferredOps\"B\n" +
+	"\fdeferred_ops\x18\x10 \x01(\rR\vdeferredOps\"d\n" +
 	"\fResourcesRow\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x18\n" +
-	"\awatched\x18\x02 \x03(\tR\awatched\"\x81\x01\n" +
+	"\awatched\x18\x02 \x03(\tR\awatched\x12 \n" +
+	"\vnarrow_from\x18\xe6\x06 \x01(\x04R\n" +
+	"narrowFrom\"+\n" +
+	"\vNarrowedRow\x12\x1c\n" +
+	"\tresources\x18\x01 \x03(\tR\tresources\"\x81\x01\n" +
 	"\bIndexRow\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -4069,7 +4126,7 @@ func file_internal_transport_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_transport_wire_state_proto_rawDescData
 }
 
-var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*ClusterRow)(nil),           // 0: sluice.wire.ClusterRow
 	(*WaitingListsRow)(nil),      // 1: sluice.wire.WaitingListsRow
@@ -4097,72 +4154,73 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*Wait)(nil),                 // 23: sluice.wire.Wait
 	(*ResourceRow)(nil),          // 24: sluice.wire.ResourceRow
 	(*ResourcesRow)(nil),         // 25: sluice.wire.ResourcesRow
-	(*IndexRow)(nil),             // 26: sluice.wire.IndexRow
-	(*OrderingKeyRow)(nil),       // 27: sluice.wire.OrderingKeyRow
-	(*BalanceTracker)(nil),       // 28: sluice.wire.BalanceTracker
-	(*Reconciliation)(nil),       // 29: sluice.wire.Reconciliation
-	(*Unchanged)(nil),            // 30: sluice.wire.Unchanged
-	(*Reading)(nil),              // 31: sluice.wire.Reading
-	(*OutcomeRow)(nil),           // 32: sluice.wire.OutcomeRow
-	(*Pointer)(nil),              // 33: sluice.wire.Pointer
-	(*ServiceRow)(nil),           // 34: sluice.wire.ServiceRow
-	(*JobRow)(nil),               // 35: sluice.wire.JobRow
-	(*PostponedRow)(nil),         // 36: sluice.wire.PostponedRow
-	(*SpanRow)(nil),              // 37: sluice.wire.SpanRow
-	(*RelayRow)(nil),             // 38: sluice.wire.RelayRow
-	(*Detour)(nil),               // 39: sluice.wire.Detour
-	(*Identity)(nil),             // 40: sluice.wire.Identity
-	(*Settings)(nil),             // 41: sluice.wire.Settings
-	(*Mark)(nil),                 // 42: sluice.wire.Mark
-	(*api.Resolution)(nil),       // 43: sluice.v1.Resolution
-	(*Digest)(nil),               // 44: sluice.wire.Digest
-	(*Attempt)(nil),              // 45: sluice.wire.Attempt
-	(api.Submission_State)(0),    // 46: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 47: sluice.v1.Question
-	(*BuriedRead)(nil),           // 48: sluice.wire.BuriedRead
-	(*api.ApprovalDecision)(nil), // 49: sluice.v1.ApprovalDecision
-	(*Base)(nil),                 // 50: sluice.wire.Base
-	(*api.Error)(nil),            // 51: sluice.v1.Error
-	(*Ask)(nil),                  // 52: sluice.wire.Ask
-	(*Op)(nil),                   // 53: sluice.wire.Op
-	(*Command)(nil),              // 54: sluice.wire.Command
-	(*api.Outcome)(nil),          // 55: sluice.v1.Outcome
-	(*Offers)(nil),               // 56: sluice.wire.Offers
+	(*NarrowedRow)(nil),          // 26: sluice.wire.NarrowedRow
+	(*IndexRow)(nil),             // 27: sluice.wire.IndexRow
+	(*OrderingKeyRow)(nil),       // 28: sluice.wire.OrderingKeyRow
+	(*BalanceTracker)(nil),       // 29: sluice.wire.BalanceTracker
+	(*Reconciliation)(nil),       // 30: sluice.wire.Reconciliation
+	(*Unchanged)(nil),            // 31: sluice.wire.Unchanged
+	(*Reading)(nil),              // 32: sluice.wire.Reading
+	(*OutcomeRow)(nil),           // 33: sluice.wire.OutcomeRow
+	(*Pointer)(nil),              // 34: sluice.wire.Pointer
+	(*ServiceRow)(nil),           // 35: sluice.wire.ServiceRow
+	(*JobRow)(nil),               // 36: sluice.wire.JobRow
+	(*PostponedRow)(nil),         // 37: sluice.wire.PostponedRow
+	(*SpanRow)(nil),              // 38: sluice.wire.SpanRow
+	(*RelayRow)(nil),             // 39: sluice.wire.RelayRow
+	(*Detour)(nil),               // 40: sluice.wire.Detour
+	(*Identity)(nil),             // 41: sluice.wire.Identity
+	(*Settings)(nil),             // 42: sluice.wire.Settings
+	(*Mark)(nil),                 // 43: sluice.wire.Mark
+	(*api.Resolution)(nil),       // 44: sluice.v1.Resolution
+	(*Digest)(nil),               // 45: sluice.wire.Digest
+	(*Attempt)(nil),              // 46: sluice.wire.Attempt
+	(api.Submission_State)(0),    // 47: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 48: sluice.v1.Question
+	(*BuriedRead)(nil),           // 49: sluice.wire.BuriedRead
+	(*api.ApprovalDecision)(nil), // 50: sluice.v1.ApprovalDecision
+	(*Base)(nil),                 // 51: sluice.wire.Base
+	(*api.Error)(nil),            // 52: sluice.v1.Error
+	(*Ask)(nil),                  // 53: sluice.wire.Ask
+	(*Op)(nil),                   // 54: sluice.wire.Op
+	(*Command)(nil),              // 55: sluice.wire.Command
+	(*api.Outcome)(nil),          // 56: sluice.v1.Outcome
+	(*Offers)(nil),               // 57: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
-	40, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	41, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	42, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
-	43, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	44, // 4: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	41, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	42, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	43, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
+	44, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	45, // 4: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
 	2,  // 5: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
 	3,  // 6: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	45, // 7: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	46, // 7: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
 	23, // 8: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	46, // 9: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
-	47, // 10: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	47, // 9: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	48, // 10: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
 	7,  // 11: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
 	7,  // 12: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	48, // 13: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	49, // 13: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
 	22, // 14: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
 	22, // 15: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	30, // 16: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	31, // 16: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
 	21, // 17: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	49, // 18: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	30, // 19: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	49, // 20: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	31, // 21: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	50, // 22: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	51, // 23: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	50, // 18: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	31, // 19: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	50, // 20: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	32, // 21: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	51, // 22: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	52, // 23: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
 	23, // 24: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	52, // 25: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	53, // 26: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	54, // 27: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	29, // 28: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	55, // 29: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	53, // 25: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	54, // 26: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	55, // 27: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	30, // 28: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	56, // 29: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
 	20, // 30: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	56, // 31: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	39, // 32: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	57, // 31: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	40, // 32: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
 	33, // [33:33] is the sub-list for method output_type
 	33, // [33:33] is the sub-list for method input_type
 	33, // [33:33] is the sub-list for extension type_name
@@ -4177,14 +4235,14 @@ func file_internal_transport_wire_state_proto_init() {
 	}
 	file_internal_transport_wire_log_proto_init()
 	file_internal_transport_wire_state_proto_msgTypes[23].OneofWrappers = []any{}
-	file_internal_transport_wire_state_proto_msgTypes[28].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_state_proto_rawDesc), len(file_internal_transport_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,7 +16,7 @@ import "sluice/internal/transport/wire"
 //	a mail is retried and sent, and a restore parks it     the operator leaves it parked, and takes a new backup
 //	that backup is restored                                nothing was resolved after it, and yet the mail would go twice
 
-// ResentPerSweep is how many parked effects one step of the log looks at for a Resend, from protocol level 3.
+// ResentPerSweep is how many parked effects one step of the log looks at, as for a Resend, from protocol level 3.
 // A million in one step would stop every replica for half a minute. Only tests change it.
 var ResentPerSweep = 1024
 

@@ -86,7 +86,7 @@ func (t *Table) Change(r *Row) {
 
 // UseForEffect returns the row that stands for an opaque effect's resource. Where no opaque tool
 // reads, one row counts all the effects under a first segment, so a backlog of
-// millions takes no memory; the first to read there waits for that row to drain.
+// millions takes no memory; the first to read there waits for that row to drain. But see Narrow.
 func (t *Table) UseForEffect(name string) *Row {
 	if t.Watched(name) {
 		return t.Use(name)

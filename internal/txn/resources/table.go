@@ -24,6 +24,8 @@ type Table struct {
 	rows  *table.Slab[Row, *Row]
 	cache *table.Pages
 
+	narrowed *table.Table[uint64, wire.NarrowedRow, *wire.NarrowedRow] // by effect
+
 	byName  table.Index
 	deep    deepIndex
 	watched map[string]bool // as in all
@@ -48,11 +50,12 @@ type Row struct {
 	valueRoom [24]byte
 }
 
-// Load opens the tables, whose prefixes are 'r', 's' and 'w'.
+// Load opens the tables, whose prefixes are 'r', 's', 'w' and 'Z'.
 func Load(set *table.Set, log *cluster.State, owner Owner, store *embedded.Store) *Table {
 	t := &Table{
 		log: log, owner: owner, store: store, all: table.LoadSingle[wire.ResourcesRow](set, 'w'),
 		rows: table.LoadSlab[Row](set, 'r'), cache: table.LoadPages(set, 's'), watched: map[string]bool{},
+		narrowed: table.Resident[uint64, wire.NarrowedRow](set, 'Z'),
 	}
 	for _, root := range t.all.Row.Watched {
 		t.watched[root] = true

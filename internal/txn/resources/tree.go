@@ -53,6 +53,9 @@ func (t *Table) Watch(name string) {
 	all := t.all.Edit()
 	all.Watched = append(all.Watched, strings.Clone(Root(name)))
 	t.watched[all.Watched[len(all.Watched)-1]] = true
+	if t.log.Level() >= 3 {
+		all.NarrowFrom = 1
+	}
 	for r := range t.rows.All() {
 		t.link(r) // Earlier changes need not be summed up, since no opaque read is older than this.
 	}
