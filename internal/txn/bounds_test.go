@@ -14,7 +14,7 @@ func TestAPageIsBoundedInBytes(t *testing.T) {
 	w, long := newWorld(t), strings.Repeat("x", wire.PageBytes/3)
 	for i := range 6 {
 		w.step(fmt.Sprintf("open%d: begin %s", i, long))
-		w.step(fmt.Sprintf("parked%d: hold mail/%s", i, long))
+		w.step(fmt.Sprintf("parked%d: hold mail/%s", i, long[:len(long)/2])) // the effect has its resource's name twice
 		w.step(fmt.Sprintf("parked%d: seal", i))
 		w.step(fmt.Sprintf("doubt e%d", i+1))
 	}
