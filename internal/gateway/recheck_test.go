@@ -299,3 +299,36 @@ func (r *rig) endOnTwoRefunds(finish func(*agent) string) (end string) {
 func TestAWorkflowMayReturnItsReasonAfterTwoRefusalsThatHaveRequestIDs(t *testing.T) {
 	onRig(t, invoiceTools, func(r *rig) { r.want("the end", r.endOnTwoRefunds((*agent).commit), "COMMITTED") })
 }
+
+// The log validates the item as of the seal, and by then the profile has changed.
+func TestADeclineDoesNotJoinAnOpaqueReadToALaterCommit(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		a := r.begin("a")
+		a.call("profile", "ann", 0)
+		r.profile++
+		r.commitAside("put", "x", 5)
+		r.want("the item", a.call("get", "x", 0), 5)
+		r.want("the decline", a.decline(), "REPAIR")
+		r.want("the profile", a.call("profile", "ann", 0)[:2], "[1")
+		a.call("get", "x", 0)
+		r.want("the next decline", a.decline(), "ABORTED REQUESTED")
+	})
+}
+
+// The profile is 1 only while the item is 2.
+func TestADeclineDoesNotJoinAnOpaqueReadToARecordThatChangedAndChangedBack(t *testing.T) {
+	if knownbug.Open(t, "decline-on-a-record-that-changed-back") {
+		return
+	}
+	onRig(t, "", func(r *rig) {
+		r.committed("first", "put", "x", 1)
+		a := r.begin("a")
+		r.want("the item", a.call("get", "x", 0), 1)
+		r.committed("second", "put", "x", 2)
+		r.profile = 1
+		a.call("profile", "ann", 0)
+		r.profile = 2
+		r.committed("third", "put", "x", 1)
+		r.want("the decline", a.decline(), "REPAIR")
+	})
+}

@@ -1,0 +1,22 @@
+# decline-joins-a-later-commit: a decline joined an opaque read to a record that was written later
+
+## How it showed
+
+A tester asked whether [decline-between-two-seals](decline-between-two-seals.md) had a twin for opaque reads, and the tests that were written for that showed this.
+A run read a profile. Another program changed it, and a workflow then wrote an item. The run read the item and gave up, and its decline was accepted, though the two had never been true together.
+
+## Cause
+
+The gateway asked again only if a run had two answers that other programs can change. But the log validates a record as of the seal, and one such answer may be older than that.
+
+## Fix
+
+From protocol level 3, every answer from a record or a search has a part in the passes. So an opaque read or a refusal that came before such an answer is made again.
+
+## Tests
+
+`TestADeclineDoesNotJoinAnOpaqueReadToALaterCommit`, in `internal/gateway`.
+
+## Cost
+
+A run that declines after an opaque read and then a read of a record makes the opaque read twice. If it was a refused call, or a repair has changed the record, that takes one more repair.
