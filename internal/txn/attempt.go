@@ -35,6 +35,9 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 	if m.deferCommand(t, gateway, command) {
 		return nil
 	}
+	if adopts(command.Attempt, t) && detachedWithoutSeal(t) && len(command.GetBegin().GetScope()) > 0 && m.log.Level() >= 3 {
+		m.claims.Rejoin(t)
+	}
 	m.adopt(t, command.Attempt)
 	t.Id.Detailed = t.Id.Detailed || command.Attempt.Detailed
 	if m.keepOverOutage(t, command.GetAbort().GetOutage()) {

@@ -247,7 +247,15 @@ func (m *Machine) checkNothingOwed(changed map[string]*wire.Route) *api.Error {
 		}
 	}
 	if owedByThem > 0 {
-		m.outbox.Each(func(e *wire.Effect) { need(e.Route(), e.ConfigurationVersion) })
+		m.outbox.Each(func(e *wire.Effect) {
+			routes := e.Routes()
+			if m.log.Level() < 3 {
+				routes = routes[:1]
+			}
+			for _, route := range routes {
+				need(route, e.ConfigurationVersion)
+			}
+		})
 	}
 	m.dispatch.EachRouteInHomes(need)
 	for t := range m.attempts.All() {

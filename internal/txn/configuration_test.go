@@ -86,6 +86,26 @@ func TestARefusedChangeDoesNotTakeEffectWhenItIsResent(t *testing.T) {
 	}
 }
 
+func TestEveryCollectionOfAStoresIntentKeepsItsTerms(t *testing.T) {
+	w := newWorld(t)
+	w.playSeam("configure records.kv=1 records.kv.other=1", "hear-configuration")
+	f := w.flow("a")
+	w.step("a: put kv/1 5")
+	seal := f.run
+	seal.Number, seal.ConfigurationVersion = 1, 1
+	steps, _ := (&wire.Steps{Steps: []*wire.Step{{Resource: "kv/1"}, {Resource: "kv.other/1"}}}).MarshalVT()
+	seal.Decider = &wire.Decider{Kind: wire.Decider_STORE, Service: "kv", Steps: steps}
+	m := Load(maps.Clone(w.twinStore)) // the pretend store could not read these steps
+	apply := func(c *wire.Command) {
+		m.Apply(&wire.Entry{Batches: []*wire.Batch{{Gateway: 1, Commands: []*wire.Command{c}}}}, nil)
+	}
+	apply(&wire.Command{Id: 1 << 40, Attempt: f.id, Body: &wire.Command_Seal{Seal: seal}})
+	apply(w.configureCommand(arguments{named: map[string]string{"records.kv": "1", "records.kv.other": "2"}}))
+	if m.dispatch.Owed("kv") != 1 || m.configurationVersion() != 1 {
+		t.Errorf("with %d intents owed, the configuration is at version %d", m.dispatch.Owed("kv"), m.configurationVersion())
+	}
+}
+
 func TestAResolveThatIsSentAgainGetsItsFirstAnswer(t *testing.T) {
 	w := newWorld(t)
 	for _, line := range []string{"a: hold mail/a", "a: seal", "doubt e1"} {

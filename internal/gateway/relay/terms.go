@@ -78,8 +78,13 @@ func (t termsChanged) Error() string {
 func (c *Relay) changedTerms(job *wire.Job) error {
 	tools := c.config.Catalog
 	for _, effect := range job.GetEffects() {
-		if effect.ConfigurationVersion < tools.Version && !tools.Honors(effect.Route(), effect.ConfigurationVersion) {
-			return termsChanged(effect.Route())
+		if effect.ConfigurationVersion >= tools.Version {
+			continue
+		}
+		for _, route := range effect.Routes() {
+			if !tools.Honors(route, effect.ConfigurationVersion) {
+				return termsChanged(route)
+			}
 		}
 	}
 	return nil

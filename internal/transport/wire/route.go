@@ -3,6 +3,7 @@ package wire
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 	"unsafe"
 
@@ -39,6 +40,22 @@ func (e *Effect) Route() string {
 	}
 	collection, _, _ := strings.Cut(resource, "/")
 	return RecordsRoute(collection)
+}
+
+// Routes is Route, with the collections of all the other steps of an intent for a store.
+func (e *Effect) Routes() []string {
+	routes := []string{e.Route()}
+	var steps Steps
+	if steps.UnmarshalVT(e.Steps) != nil {
+		return routes
+	}
+	for _, step := range steps.Steps {
+		collection, _, _ := strings.Cut(step.Resource, "/")
+		if route := RecordsRoute(collection); !slices.Contains(routes, route) {
+			routes = append(routes, route)
+		}
+	}
+	return routes
 }
 
 // RouteName is Route for a committed effect, in two parts and without an allocation.

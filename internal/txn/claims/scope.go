@@ -19,6 +19,16 @@ func (c *Table) ClaimScope(t *attempts.Attempt, scope []string) {
 	}
 }
 
+// Rejoin puts an attempt that has no claim at the back of all queues, so that its next Begin claims its scope. Its old
+// timestamp would not do, since younger attempts may have passed the gate while it was paused.
+func (c *Table) Rejoin(t *attempts.Attempt) {
+	if len(c.Of(t)) == 0 {
+		c.End(t)
+		t.Edit()
+		t.Timestamp = 0
+	}
+}
+
 func (c *Table) addToScope(t *attempts.Attempt, resource string, mode frontier.Mode) {
 	h := c.claimant(t)
 	c.add(h, &h.Scope, resource, mode)
@@ -48,7 +58,7 @@ func (c *Table) NarrowScope(t *attempts.Attempt, seal *wire.Seal) {
 // HasScope reports whether an attempt has claims that last until it is decided.
 func (c *Table) HasScope(t *attempts.Attempt) bool { return len(c.of(t).GetScope()) > 0 }
 
-// ReleaseScope ends the attempt's scope for good.
+// ReleaseScope ends the attempt's scope, for good unless it rejoins.
 func (c *Table) ReleaseScope(t *attempts.Attempt) {
 	if c.HasScope(t) {
 		h := c.claimant(t)
