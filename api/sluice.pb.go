@@ -6827,19 +6827,21 @@ func (x *ListParkedResponse) GetParked() []*Parked {
 }
 
 type Parked struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Effect        uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"`
-	Workflow      string                 `protobuf:"bytes,2,opt,name=workflow,proto3" json:"workflow,omitempty"`
-	Service       string                 `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
-	Tool          string                 `protobuf:"bytes,4,opt,name=tool,proto3" json:"tool,omitempty"`
-	ArgumentsJson string                 `protobuf:"bytes,5,opt,name=arguments_json,json=argumentsJson,proto3" json:"arguments_json,omitempty"`
-	Compensation  bool                   `protobuf:"varint,6,opt,name=compensation,proto3" json:"compensation,omitempty"`
-	InDoubt       bool                   `protobuf:"varint,7,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"` // it may have taken effect; otherwise it was refused
-	Reason        string                 `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
-	Followers     []uint64               `protobuf:"varint,9,rep,packed,name=followers,proto3" json:"followers,omitempty"` // the effects directly behind it
-	Round         uint32                 `protobuf:"varint,10,opt,name=round,proto3" json:"round,omitempty"`               // 1, and one more after each RETRY
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Effect         uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"`
+	Workflow       string                 `protobuf:"bytes,2,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Service        string                 `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
+	Tool           string                 `protobuf:"bytes,4,opt,name=tool,proto3" json:"tool,omitempty"`
+	ArgumentsJson  string                 `protobuf:"bytes,5,opt,name=arguments_json,json=argumentsJson,proto3" json:"arguments_json,omitempty"`
+	Compensation   bool                   `protobuf:"varint,6,opt,name=compensation,proto3" json:"compensation,omitempty"`
+	InDoubt        bool                   `protobuf:"varint,7,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"` // it may have taken effect; otherwise it was refused
+	Reason         string                 `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
+	Followers      []uint64               `protobuf:"varint,9,rep,packed,name=followers,proto3" json:"followers,omitempty"`                            // the effects directly behind it
+	Round          uint32                 `protobuf:"varint,10,opt,name=round,proto3" json:"round,omitempty"`                                          // 1, and one more after each RETRY
+	Key            string                 `protobuf:"bytes,11,opt,name=key,proto3" json:"key,omitempty"`                                               // its idempotency key in this round, by which its service may know it
+	CallResultJson string                 `protobuf:"bytes,12,opt,name=call_result_json,json=callResultJson,proto3" json:"call_result_json,omitempty"` // for a compensation, the result of the call that it undoes
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Parked) Reset() {
@@ -6940,6 +6942,20 @@ func (x *Parked) GetRound() uint32 {
 		return x.Round
 	}
 	return 0
+}
+
+func (x *Parked) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Parked) GetCallResultJson() string {
+	if x != nil {
+		return x.CallResultJson
+	}
+	return ""
 }
 
 type ResolveRequest struct {
@@ -9367,7 +9383,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x11holds_up_resource\x18\x03 \x01(\tR\x0fholdsUpResource\x12*\n" +
 	"\x11holds_up_workflow\x18\x04 \x01(\tR\x0fholdsUpWorkflow\"?\n" +
 	"\x12ListParkedResponse\x12)\n" +
-	"\x06parked\x18\x01 \x03(\v2\x11.sluice.v1.ParkedR\x06parked\"\x9c\x02\n" +
+	"\x06parked\x18\x01 \x03(\v2\x11.sluice.v1.ParkedR\x06parked\"\xd8\x02\n" +
 	"\x06Parked\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12\x18\n" +
@@ -9379,7 +9395,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x06reason\x18\b \x01(\tR\x06reason\x12\x1c\n" +
 	"\tfollowers\x18\t \x03(\x04R\tfollowers\x12\x14\n" +
 	"\x05round\x18\n" +
-	" \x01(\rR\x05round\"\x93\x02\n" +
+	" \x01(\rR\x05round\x12\x10\n" +
+	"\x03key\x18\v \x01(\tR\x03key\x12(\n" +
+	"\x10call_result_json\x18\f \x01(\tR\x0ecallResultJson\"\x93\x02\n" +
 	"\x0eResolveRequest\x12\x18\n" +
 	"\aservice\x18\x06 \x01(\tR\aservice\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x128\n" +

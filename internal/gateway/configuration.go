@@ -60,7 +60,7 @@ func (g *Gateway) startWith(c *wire.Configuration) error {
 	if err != nil {
 		return err
 	}
-	g.Relay = relay.New(relay.Config{Catalog: tools, Drivers: drivers, Log: g.LeaderClient, Clock: g.Clock, Cluster: g.Identity.Cluster})
+	g.Relay = relay.New(relay.Config{Catalog: tools, Drivers: drivers, Log: g.LeaderClient, Clock: g.Clock, Cluster: g.Identity.Cluster, AtLevel: g.atLevel})
 	g.configured.inUse.Store(tools)
 	return nil
 }

@@ -134,6 +134,16 @@ func TestTheConsoleSettlesParkedEffects(t *testing.T) {
 	}
 }
 
+// Previews, parked effects and the result of a `done` all go through one function.
+func TestTheConsoleRoundsNoNumber(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	b := c.browse()
+	const amounts = "[0.123456789012345678,100.000000000000000001,1e-400,1e+400,-2.5]"
+	c.park("fine", "{'key':'fine','id':"+amounts+"}")
+	b.sees("#parked", amounts)
+}
+
 func TestNoArgumentScriptsTheConsole(t *testing.T) {
 	t.Parallel()
 	const attack = `"><img id=evil src=x onerror=window.ran=1><svg id=evil onload=window.ran=1>`

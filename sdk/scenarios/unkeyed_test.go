@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
@@ -193,4 +194,38 @@ func TestAWorkflowInAFunctionWithNoKeyOutlivesItsWorkersConnection(t *testing.T)
 			equal(t, "its runs and undos", []int32{u.runs.Load(), u.undone.Load()}, []int32{1, 0})
 		})
 	}
+}
+
+func TestAFunctionWithNoKeyIsNotRetriedWhileItMayStillBeRunning(t *testing.T) {
+	t.Parallel()
+	u := &unkeyedCall{rig: Start(t, Build(t, "sluice/cmd/sluice"), "runtime.lease = '1m'"), end: make(chan error)}
+	app := new(client.App)
+	client.Irreversible(app, client.Tool{Name: "post", Unkeyed: true, Timeout: time.Hour, Resources: []string{}, NeverRefuses: true},
+		func(context.Context, unkeyedOrder) (int, error) {
+			u.runs.Add(1)
+			select {
+			case err := <-u.end:
+				return 1, err
+			case <-t.Context().Done():
+				return 0, t.Context().Err()
+			}
+		})
+	addr, cut := breakable(t, u.rig.Gateways[0].Addr)
+	worker, err := app.Start(t.Context(), client.Config{Gateways: []string{addr}})
+	must(t, err)
+	t.Cleanup(worker.Close)
+	_, err = client.Run(t.Context(), worker, client.Workflow{ID: "w"}, func(ctx context.Context, tx *client.Tx) (any, error) {
+		return client.Call[any](ctx, tx, "post", unkeyedOrder{"1"})
+	})
+	must(t, err)
+	Await(t, "the function to run", func() bool { return u.runs.Load() == 1 })
+	cut() // as at the end of a gateway's drain
+	stage := hostStage{t: t, rig: u.rig}
+	parked := stage.awaitParked()
+	for _, action := range []api.ResolveRequest_Action{api.ResolveRequest_RETRY, api.ResolveRequest_GIVE_UP} {
+		mentions(t, fmt.Sprint(stage.resolve(parked, action)), "may still be running")
+	}
+	u.end <- nil
+	Await(t, "its worker's answer to settle it", stage.idle)
+	equal(t, "its runs", u.runs.Load(), int32(1))
 }

@@ -12,6 +12,7 @@ import (
 	"sluice/internal/catalog"
 	"sluice/internal/gateway"
 	"sluice/internal/gateway/history"
+	"sluice/internal/gateway/relay"
 	"sluice/internal/transport/wire"
 )
 
@@ -44,7 +45,7 @@ func (a admin) ListParked(ctx context.Context, r *api.ListParkedRequest) (*api.L
 	reply, err := a.gateway.LeaderClient.Ask(ctx, &wire.Query{Body: &wire.Query_Parked{Parked: r}})
 	list := &api.ListParkedResponse{}
 	for _, e := range reply.GetParked() {
-		list.Parked = append(list.Parked, describeParked(e))
+		list.Parked = append(list.Parked, describeParked(a.gateway.Identity.Cluster, e))
 	}
 	return typed(list, err)
 }
@@ -54,7 +55,7 @@ func (a admin) ListResolutions(ctx context.Context, r *api.ListResolutionsReques
 	return typed(reply.GetResolutions(), err)
 }
 
-func describeParked(e *wire.Effect) *api.Parked {
+func describeParked(cluster string, e *wire.Effect) *api.Parked {
 	var payload wire.Payload
 	_ = payload.UnmarshalVT(e.Payload) // if it cannot be read, the reason says so
 	if len(e.Writes) > 0 {
@@ -63,10 +64,14 @@ func describeParked(e *wire.Effect) *api.Parked {
 	if e.Record != "" {
 		payload.Arguments = describeDeferred(e)
 	}
+	var callResult []byte
+	if e.Undo && len(e.References) > 0 && json.Valid(e.References[0].Result) {
+		callResult = e.References[0].Result
+	}
 	return &api.Parked{
 		Effect: e.Id, Workflow: e.Workflow, Service: e.Service, Tool: payload.Tool, ArgumentsJson: string(payload.Arguments),
 		Compensation: e.Undo, InDoubt: e.Parked.Kind == wire.Result_IN_DOUBT,
-		Reason: validText(e.Parked.Reason), Round: e.Round(),
+		Reason: validText(e.Parked.Reason), Round: e.Round(), Key: relay.Key(cluster, e), CallResultJson: validText(string(callResult)),
 		Followers: slices.Concat(e.Links.GetFollowers(), e.Links.GetFollowersInHome()),
 	}
 }

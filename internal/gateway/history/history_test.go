@@ -182,7 +182,7 @@ func TestAnEffectShowsOnlyWhatItsRunShows(t *testing.T) {
 	h := &api.History{
 		Runs:       []*api.HistoryRun{recorded(t, `{"pin":"open sesame"}`, nil, plain, quote)},
 		Deliveries: []*api.HistoryDelivery{{ArgumentsJson: plain}, {ArgumentsJson: quote, ValueJson: quote, Reason: quote}},
-		Parked:     []*api.Parked{{ArgumentsJson: plain}, {ArgumentsJson: quote, Reason: quote}},
+		Parked:     []*api.Parked{{ArgumentsJson: plain}, {ArgumentsJson: quote, Reason: quote, CallResultJson: quote}},
 	}
 	(&Keeper{config: Config{Catalog: func() *catalog.Catalog { return c }}}).Redact(h)
 	if strings.Contains(h.String(), "sesame") || h.Deliveries[0].ArgumentsJson != plain || h.Parked[0].ArgumentsJson != plain {

@@ -356,7 +356,7 @@ func (k *Keeper) Redact(h *api.History) {
 	}
 	f.addOutcome(h.Outcome)
 	for _, p := range h.Parked {
-		f.values, f.texts = append(f.values, &p.ArgumentsJson), append(f.texts, &p.Reason)
+		f.values, f.texts = append(f.values, &p.ArgumentsJson, &p.CallResultJson), append(f.texts, &p.Reason)
 	}
 	for _, run := range h.Runs {
 		f.addRun(run)
@@ -384,6 +384,7 @@ func (k *Keeper) Redact(h *api.History) {
 	}
 	for _, p := range h.Parked {
 		show(&p.ArgumentsJson)
+		p.CallResultJson = ""
 		(&fields{texts: []*string{&p.Reason}}).withhold()
 	}
 }

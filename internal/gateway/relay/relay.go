@@ -39,6 +39,8 @@ type Config struct {
 	Log     Log
 	Clock   Clock  // nil for the system's
 	Cluster string // starts every idempotency key
+	// AtLevel reports whether a protocol level is known to be in force. It may be nil.
+	AtLevel func(uint32) bool
 }
 
 // Relay is safe for concurrent use. Each value has one version of the

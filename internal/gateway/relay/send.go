@@ -322,7 +322,7 @@ func (d *delivery) atMostOnce(ctx context.Context, harmlessSends uint32) (*wire.
 		if err := d.awaitWorker(ctx); err != nil {
 			return nil, err
 		}
-		return ended(wire.Result_IN_DOUBT, "an earlier relay may have sent it, and service %s cannot deduplicate", d.service.Name), nil
+		return d.unseen(ended(wire.Result_IN_DOUBT, "an earlier relay may have sent it, and service %s cannot deduplicate", d.service.Name)), nil
 	}
 	for {
 		answer, err := d.logAndSend(ctx)
@@ -337,14 +337,22 @@ func (d *delivery) atMostOnce(ctx context.Context, harmlessSends uint32) (*wire.
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case answer.Kind == driver.NoAnswer:
-			if answer.MayComeLater {
-				if err := d.awaitWorker(ctx); err != nil {
-					return nil, err
-				}
+			doubt := ended(wire.Result_IN_DOUBT, "service %s cannot deduplicate, and: %s", d.service.Name, answer.Reason)
+			if !answer.MayComeLater {
+				return doubt, nil
 			}
-			return ended(wire.Result_IN_DOUBT, "service %s cannot deduplicate, and: %s", d.service.Name, answer.Reason), nil
+			if err := d.awaitWorker(ctx); err != nil {
+				return nil, err
+			}
+			return d.unseen(doubt), nil
 		}
 	}
+}
+
+// unseen marks the doubt about a function whose worker may still be running it: see txn.Machine.mayBeRunning.
+func (d *delivery) unseen(doubt *wire.Result) *wire.Result {
+	doubt.MayBeRunning = d.service.Driver == catalog.DriverWorker && d.config.AtLevel != nil && d.config.AtLevel(3)
+	return doubt
 }
 
 // awaitWorker hands back a reversible function's call while a worker that has lost its gateway may still answer it.

@@ -159,6 +159,16 @@ EFFECT.ROUND  WORKFLOW  SERVICE  TOOL      STATE     FOLLOWERS  REASON   ARGUMEN
 5.2           w         s        undo pay  in doubt  1          silence  {}
 Use --after 5 to see any others.
 [] <nil>`},
+		{"parked undos that are alike", map[string]string{"ListParked": `
+			parked{effect:5 round:1 workflow:"w" service:"s" tool:"pay" compensation:true reason:"no" arguments_json:"{}" key:"k-5-0" call_result_json:'{"id":1}'}
+			parked{effect:6 round:1 workflow:"w" service:"s" tool:"pay" compensation:true reason:"no" arguments_json:"{}" key:"k-6-0"}`},
+			false, func(o op) error { return o.Parked(ctx, 0, 20) }, `
+EFFECT.ROUND  WORKFLOW  SERVICE  TOOL      STATE    FOLLOWERS  REASON  ARGUMENTS
+5.1           w         s        undo pay  refused  0          no      {}
+6.1           w         s        undo pay  refused  0          no      {}
+5.1 has the key k-5-0, and undoes the call that returned {"id":1}
+6.1 has the key k-6-0
+[] <nil>`},
 		{"approvals hide nothing", map[string]string{"ListApprovals": `
 			pending{workflow:"w" attempt:1 position:9 digest:"d1" age_ms:2000 left_ms:60000 preview{
 				effects{tool:"pay" tier:"reversible" arguments_json:'{"to":"a\u202eb"}'} effects{tool:"book" hold:"keep" referenced_as:"{{sluice:1}}" needs_approval:true arguments_json:"{}"}}}

@@ -221,6 +221,13 @@ func (p *page) parked(list []*api.Parked, limit uint32) {
 		}
 		p.row(fmt.Sprintf("%d.%d", e.Effect, e.Round), e.Workflow, e.Service, tool, state, len(e.Followers), shorten(e.Reason), shorten(e.ArgumentsJson))
 	}
+	for _, e := range list { // two undos of one tool may differ in nothing else
+		if e.CallResultJson != "" {
+			p.line("%d.%d has the key %s, and undoes the call that returned %s", e.Effect, e.Round, e.Key, shorten(e.CallResultJson))
+		} else if e.Key != "" {
+			p.line("%d.%d has the key %s", e.Effect, e.Round, e.Key)
+		}
+	}
 	if len(list) == int(limit) {
 		p.line("Use --after %d to see any others.", list[len(list)-1].Effect)
 	}

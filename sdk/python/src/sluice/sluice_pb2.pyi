@@ -1183,7 +1183,7 @@ class ListParkedResponse(_message.Message):
     def __init__(self, parked: _Optional[_Iterable[_Union[Parked, _Mapping]]] = ...) -> None: ...
 
 class Parked(_message.Message):
-    __slots__ = ("effect", "workflow", "service", "tool", "arguments_json", "compensation", "in_doubt", "reason", "followers", "round")
+    __slots__ = ("effect", "workflow", "service", "tool", "arguments_json", "compensation", "in_doubt", "reason", "followers", "round", "key", "call_result_json")
     EFFECT_FIELD_NUMBER: _ClassVar[int]
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     SERVICE_FIELD_NUMBER: _ClassVar[int]
@@ -1194,6 +1194,8 @@ class Parked(_message.Message):
     REASON_FIELD_NUMBER: _ClassVar[int]
     FOLLOWERS_FIELD_NUMBER: _ClassVar[int]
     ROUND_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    CALL_RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
     effect: int
     workflow: str
     service: str
@@ -1204,7 +1206,9 @@ class Parked(_message.Message):
     reason: str
     followers: _containers.RepeatedScalarFieldContainer[int]
     round: int
-    def __init__(self, effect: _Optional[int] = ..., workflow: _Optional[str] = ..., service: _Optional[str] = ..., tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., compensation: bool = ..., in_doubt: bool = ..., reason: _Optional[str] = ..., followers: _Optional[_Iterable[int]] = ..., round: _Optional[int] = ...) -> None: ...
+    key: str
+    call_result_json: str
+    def __init__(self, effect: _Optional[int] = ..., workflow: _Optional[str] = ..., service: _Optional[str] = ..., tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., compensation: bool = ..., in_doubt: bool = ..., reason: _Optional[str] = ..., followers: _Optional[_Iterable[int]] = ..., round: _Optional[int] = ..., key: _Optional[str] = ..., call_result_json: _Optional[str] = ...) -> None: ...
 
 class ResolveRequest(_message.Message):
     __slots__ = ("service", "effect", "action", "result_json", "round", "by")

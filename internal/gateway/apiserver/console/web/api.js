@@ -5,9 +5,12 @@ import { $ } from "./view.js";
 const timeoutMs = 10_000;
 const refreshMs = 1000;
 
+const significantDigits = (number) => number.replace(/e.*|[-.]/gi, "").replace(/^0+|0+$/g, "");
+const isRounded = (value, source) => Math.abs(value) > Number.MAX_SAFE_INTEGER || significantDigits(source) !== significantDigits(String(value));
+
 // exact keeps a number that a double would round, or cannot hold, such as one in an effect's arguments.
 const exact = (_, value, context) =>
-  typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER && context ? JSON.rawJSON(context.source) : value;
+  typeof value === "number" && context && isRounded(value, context.source) ? JSON.rawJSON(context.source) : value;
 
 export const parse = (text) => JSON.parse(text, exact);
 

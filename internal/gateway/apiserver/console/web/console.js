@@ -156,8 +156,9 @@ const refreshParked = keep(async () => {
   const buttons = (e) => Object.entries(actions).map(([action, { label }]) =>
     html("button", { "data-action": action, "data-effect": e.effect, "data-round": e.round, "data-workflow": e.workflow }, label));
   const { parked } = await call("ListParked", { limit: pageSize });
-  table("parked", ["Effect", "Workflow", "Service", "Tool", "Arguments", "Why", "Followers", ""], parked.map((e) => [
+  table("parked", ["Effect", "Workflow", "Service", "Tool", "Arguments", "Key", "Why", "Followers", ""], parked.map((e) => [
     e.effect, link(e.workflow), e.service, `${e.compensation ? "undo " : ""}${e.tool ?? "writes"}`, span("long", JSON.stringify(e.arguments ?? null)),
+    span("long", e.key ?? "", e.call_result === undefined ? "" : `, undoes the call that returned ${JSON.stringify(e.call_result)}`),
     span("long", span("red", e.in_doubt ? "in doubt: " : "refused: "), e.reason ?? ""), e.followers.length, buttons(e),
   ]), "Nothing is parked.");
 });
