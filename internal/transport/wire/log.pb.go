@@ -6989,17 +6989,18 @@ func (x *Effect) GetOps() []*Op {
 // Links is an effect's place in the outbox.
 type Links struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
-	Inherited         bool                   `protobuf:"varint,310,opt,name=inherited,proto3" json:"inherited,omitempty"`                             // it was owed at a restore, and no operator has let it go since
-	HoldWaived        bool                   `protobuf:"varint,844,opt,name=hold_waived,json=holdWaived,proto3" json:"hold_waived,omitempty"`         // an operator has said that it may go without a good hold
-	HoldLingers       bool                   `protobuf:"varint,861,opt,name=hold_lingers,json=holdLingers,proto3" json:"hold_lingers,omitempty"`      // the undo of its last hold failed, so that may be in the way of the next
-	Loose             bool                   `protobuf:"varint,845,opt,name=loose,proto3" json:"loose,omitempty"`                                     // it is a renewal that its purchase does not wait for
-	HoldLastsUs       int64                  `protobuf:"varint,846,opt,name=hold_lasts_us,json=holdLastsUs,proto3" json:"hold_lasts_us,omitempty"`    // unless 0, until when a renewed hold lasts if its last request made it
-	FirstClockUs      int64                  `protobuf:"varint,843,opt,name=first_clock_us,json=firstClockUs,proto3" json:"first_clock_us,omitempty"` // unless 0, first_wall_ms by this log's clock
-	HoldRound         uint32                 `protobuf:"varint,840,opt,name=hold_round,json=holdRound,proto3" json:"hold_round,omitempty"`            // the generation of the next effect that makes its hold again, or releases it
-	HoldRefused       bool                   `protobuf:"varint,841,opt,name=hold_refused,json=holdRefused,proto3" json:"hold_refused,omitempty"`      // its hold had expired and was refused again, while nothing else kept it from being sent
-	HoldEndsUs        int64                  `protobuf:"varint,842,opt,name=hold_ends_us,json=holdEndsUs,proto3" json:"hold_ends_us,omitempty"`       // hold_expires_wall_ms by this log's clock
-	Resends           uint32                 `protobuf:"varint,311,opt,name=resends,proto3" json:"resends,omitempty"`                                 // how often an operator had it sent again under the same key
-	OrderingKeys      []string               `protobuf:"bytes,1,rep,name=ordering_keys,json=orderingKeys,proto3" json:"ordering_keys,omitempty"`      // it follows the effect before it under each
+	Inherited         bool                   `protobuf:"varint,310,opt,name=inherited,proto3" json:"inherited,omitempty"`                                       // it was owed at a restore, and no operator has let it go since
+	InheritedEarlier  bool                   `protobuf:"varint,870,opt,name=inherited_earlier,json=inheritedEarlier,proto3" json:"inherited_earlier,omitempty"` // it was still withheld at a later loss, so no RESEND lets it go
+	HoldWaived        bool                   `protobuf:"varint,844,opt,name=hold_waived,json=holdWaived,proto3" json:"hold_waived,omitempty"`                   // an operator has said that it may go without a good hold
+	HoldLingers       bool                   `protobuf:"varint,861,opt,name=hold_lingers,json=holdLingers,proto3" json:"hold_lingers,omitempty"`                // the undo of its last hold failed, so that may be in the way of the next
+	Loose             bool                   `protobuf:"varint,845,opt,name=loose,proto3" json:"loose,omitempty"`                                               // it is a renewal that its purchase does not wait for
+	HoldLastsUs       int64                  `protobuf:"varint,846,opt,name=hold_lasts_us,json=holdLastsUs,proto3" json:"hold_lasts_us,omitempty"`              // unless 0, until when a renewed hold lasts if its last request made it
+	FirstClockUs      int64                  `protobuf:"varint,843,opt,name=first_clock_us,json=firstClockUs,proto3" json:"first_clock_us,omitempty"`           // unless 0, first_wall_ms by this log's clock
+	HoldRound         uint32                 `protobuf:"varint,840,opt,name=hold_round,json=holdRound,proto3" json:"hold_round,omitempty"`                      // the generation of the next effect that makes its hold again, or releases it
+	HoldRefused       bool                   `protobuf:"varint,841,opt,name=hold_refused,json=holdRefused,proto3" json:"hold_refused,omitempty"`                // its hold had expired and was refused again, while nothing else kept it from being sent
+	HoldEndsUs        int64                  `protobuf:"varint,842,opt,name=hold_ends_us,json=holdEndsUs,proto3" json:"hold_ends_us,omitempty"`                 // hold_expires_wall_ms by this log's clock
+	Resends           uint32                 `protobuf:"varint,311,opt,name=resends,proto3" json:"resends,omitempty"`                                           // how often an operator had it sent again under the same key
+	OrderingKeys      []string               `protobuf:"bytes,1,rep,name=ordering_keys,json=orderingKeys,proto3" json:"ordering_keys,omitempty"`                // it follows the effect before it under each
 	Followers         []uint64               `protobuf:"varint,2,rep,packed,name=followers,proto3" json:"followers,omitempty"`
 	Blockers          uint32                 `protobuf:"varint,3,opt,name=blockers,proto3" json:"blockers,omitempty"`
 	Successor         uint64                 `protobuf:"varint,4,opt,name=successor,proto3" json:"successor,omitempty"` // the follower that inherits its references and its result
@@ -7015,9 +7016,10 @@ type Links struct {
 	Noop              bool                   `protobuf:"varint,10,opt,name=noop,proto3" json:"noop,omitempty"`                         // an undo of something that never took effect
 	Gateway           uint64                 `protobuf:"fixed64,11,opt,name=gateway,proto3" json:"gateway,omitempty"`                  // the preferred relay
 	Resources         []string               `protobuf:"bytes,12,rep,name=resources,proto3" json:"resources,omitempty"`
-	Attempt           uint64                 `protobuf:"varint,13,opt,name=attempt,proto3" json:"attempt,omitempty"`        // for a pending call or an undo, when its attempt was born
-	Submission        uint64                 `protobuf:"varint,410,opt,name=submission,proto3" json:"submission,omitempty"` // for an undo, the birth of the submission that counts it as owed
-	Account           bool                   `protobuf:"varint,14,opt,name=account,proto3" json:"account,omitempty"`        // it makes or undoes an entry of
+	ExactResources    []string               `protobuf:"bytes,871,rep,name=exact_resources,json=exactResources,proto3" json:"exact_resources,omitempty"` // from level 3, if a first segment stands for any of them in resources
+	Attempt           uint64                 `protobuf:"varint,13,opt,name=attempt,proto3" json:"attempt,omitempty"`                                     // for a pending call or an undo, when its attempt was born
+	Submission        uint64                 `protobuf:"varint,410,opt,name=submission,proto3" json:"submission,omitempty"`                              // for an undo, the birth of the submission that counts it as owed
+	Account           bool                   `protobuf:"varint,14,opt,name=account,proto3" json:"account,omitempty"`                                     // it makes or undoes an entry of
 	Delta             int64                  `protobuf:"zigzag64,15,opt,name=delta,proto3" json:"delta,omitempty"`
 	SentAt            uint64                 `protobuf:"varint,60,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"` // for an entry or its undo, when a relay first got it
 	Reissued          bool                   `protobuf:"varint,61,opt,name=reissued,proto3" json:"reissued,omitempty"`           // it takes the place of a credit's undo that was refused for want of funds
@@ -7069,6 +7071,13 @@ func (*Links) Descriptor() ([]byte, []int) {
 func (x *Links) GetInherited() bool {
 	if x != nil {
 		return x.Inherited
+	}
+	return false
+}
+
+func (x *Links) GetInheritedEarlier() bool {
+	if x != nil {
+		return x.InheritedEarlier
 	}
 	return false
 }
@@ -7244,6 +7253,13 @@ func (x *Links) GetGateway() uint64 {
 func (x *Links) GetResources() []string {
 	if x != nil {
 		return x.Resources
+	}
+	return nil
+}
+
+func (x *Links) GetExactResources() []string {
+	if x != nil {
+		return x.ExactResources
 	}
 	return nil
 }
@@ -7984,6 +8000,7 @@ type Result struct {
 	Balance        *int64                 `protobuf:"zigzag64,4,opt,name=balance,proto3,oneof" json:"balance,omitempty"` // of an account, just after this entry or refusal
 	Version        uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	HoldExpired    bool                   `protobuf:"varint,6,opt,name=hold_expired,json=holdExpired,proto3" json:"hold_expired,omitempty"`              // it was parked because of its hold_expires_wall_ms
+	MayBeRunning   bool                   `protobuf:"varint,870,opt,name=may_be_running,json=mayBeRunning,proto3" json:"may_be_running,omitempty"`       // from level 3, with IN_DOUBT: its worker was lost from sight before its send's deadline
 	Loaded         bool                   `protobuf:"varint,7,opt,name=loaded,proto3" json:"loaded,omitempty"`                                           // with DONE, for a load: value and version are the record's
 	Status         uint32                 `protobuf:"varint,260,opt,name=status,proto3" json:"status,omitempty"`                                         // of a refusal over HTTP
 	HoldLifetimeMs int64                  `protobuf:"varint,910,opt,name=hold_lifetime_ms,json=holdLifetimeMs,proto3" json:"hold_lifetime_ms,omitempty"` // with DONE, for a renewal: the lifetime that its tool has now, or 0 for ever
@@ -8060,6 +8077,13 @@ func (x *Result) GetVersion() uint64 {
 func (x *Result) GetHoldExpired() bool {
 	if x != nil {
 		return x.HoldExpired
+	}
+	return false
+}
+
+func (x *Result) GetMayBeRunning() bool {
+	if x != nil {
+		return x.MayBeRunning
 	}
 	return false
 }
@@ -8850,10 +8874,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\xe4\n" +
-	"\n" +
+	"\x12_version_at_commit\"\xbc\v\n" +
 	"\x05Links\x12\x1d\n" +
-	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12 \n" +
+	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12,\n" +
+	"\x11inherited_earlier\x18\xe6\x06 \x01(\bR\x10inheritedEarlier\x12 \n" +
 	"\vhold_waived\x18\xcc\x06 \x01(\bR\n" +
 	"holdWaived\x12\"\n" +
 	"\fhold_lingers\x18\xdd\x06 \x01(\bR\vholdLingers\x12\x15\n" +
@@ -8884,7 +8908,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04noop\x18\n" +
 	" \x01(\bR\x04noop\x12\x18\n" +
 	"\agateway\x18\v \x01(\x06R\agateway\x12\x1c\n" +
-	"\tresources\x18\f \x03(\tR\tresources\x12\x18\n" +
+	"\tresources\x18\f \x03(\tR\tresources\x12(\n" +
+	"\x0fexact_resources\x18\xe7\x06 \x03(\tR\x0eexactResources\x12\x18\n" +
 	"\aattempt\x18\r \x01(\x04R\aattempt\x12\x1f\n" +
 	"\n" +
 	"submission\x18\x9a\x03 \x01(\x04R\n" +
@@ -8958,14 +8983,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\flast_wall_ms\x18\x03 \x01(\x03R\n" +
 	"lastWallMs\x12\x1b\n" +
 	"\tblamed_ms\x18\x04 \x01(\x03R\bblamedMs\x12\x13\n" +
-	"\x04sent\x18\xd7\x01 \x01(\bR\x04sent\"\x9a\x03\n" +
+	"\x04sent\x18\xd7\x01 \x01(\bR\x04sent\"\xc1\x03\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1d\n" +
 	"\abalance\x18\x04 \x01(\x12H\x00R\abalance\x88\x01\x01\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12!\n" +
-	"\fhold_expired\x18\x06 \x01(\bR\vholdExpired\x12\x16\n" +
+	"\fhold_expired\x18\x06 \x01(\bR\vholdExpired\x12%\n" +
+	"\x0emay_be_running\x18\xe6\x06 \x01(\bR\fmayBeRunning\x12\x16\n" +
 	"\x06loaded\x18\a \x01(\bR\x06loaded\x12\x17\n" +
 	"\x06status\x18\x84\x02 \x01(\rR\x06status\x12)\n" +
 	"\x10hold_lifetime_ms\x18\x8e\a \x01(\x03R\x0eholdLifetimeMs\x12/\n" +

@@ -7455,6 +7455,29 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ExactResources) > 0 {
+		for iNdEx := len(m.ExactResources) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ExactResources[iNdEx])
+			copy(dAtA[i:], m.ExactResources[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExactResources[iNdEx])))
+			i--
+			dAtA[i] = 0x36
+			i--
+			dAtA[i] = 0xba
+		}
+	}
+	if m.InheritedEarlier {
+		i--
+		if m.InheritedEarlier {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x36
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.HoldLingers {
 		i--
 		if m.HoldLingers {
@@ -8451,6 +8474,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x38
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.MayBeRunning {
+		i--
+		if m.MayBeRunning {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x36
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Status != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Status))
@@ -11947,6 +11982,15 @@ func (m *Links) SizeVT() (n int) {
 	if m.HoldLingers {
 		n += 3
 	}
+	if m.InheritedEarlier {
+		n += 3
+	}
+	if len(m.ExactResources) > 0 {
+		for _, s := range m.ExactResources {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12195,6 +12239,9 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.Status != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Status))
+	}
+	if m.MayBeRunning {
+		n += 3
 	}
 	if m.HoldLifetimeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldLifetimeMs))
@@ -30512,6 +30559,58 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HoldLingers = bool(v != 0)
+		case 870:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedEarlier", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InheritedEarlier = bool(v != 0)
+		case 871:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactResources", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExactResources = append(m.ExactResources, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32079,6 +32178,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 870:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeRunning", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeRunning = bool(v != 0)
 		case 910:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HoldLifetimeMs", wireType)
