@@ -62,7 +62,7 @@ var mutants = []mutant{
 		{"seal.ConfigurationVersion == repair.ConfigurationVersion && ", ""},
 	}},
 	{name: "effect-sent-on-new-terms", file: "internal/gateway/relay/terms.go", edits: []edit{
-		{"if effect.ConfigurationVersion < tools.Version &&", "if false &&"},
+		{"if effect.ConfigurationVersion >= tools.Version {", "if true {"},
 	}},
 	{name: "raised-lifetime-revives-a-key", file: "internal/catalog/terms.go", edits: []edit{
 		{"version < earlier.RaisedIn {", "false {"},
