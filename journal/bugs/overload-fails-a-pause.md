@@ -12,6 +12,9 @@ The gateway refused the `Release` with a retryable `OVERLOADED`. The Python and 
 
 All three SDKs now send a release of any kind again after a retryable error, and fail the workflow only if a pause meets a final one.
 
+The same run showed a large commit refused for its token's room, which aborts an attempt that has begun with a retryable error. That is not fixed:
+a request that waits for room takes as much memory as one that is served. It belongs to [memory-share-aborts-begun-attempts](memory-share-aborts-begun-attempts.md).
+
 ## Tests
 
 `test_a_pause_that_meets_an_overload_is_sent_again` in Python, and "a pause that meets an overload is sent again" in TypeScript.
