@@ -218,6 +218,12 @@ func fullDisk(l *lab) {
 		l.wantAnswer(l.batch(fill, steps{l.add("stock/a", 1)}), driver.NoAnswer, "53100")
 	}
 	l.want("SELECT n FROM stock ORDER BY k", "102;100")
+	last := l.batch(steps{l.add("stock/a", 1)})
+	for range 10 {
+		l.wantAnswer(last, driver.NoAnswer, "53100")
+	}
+	l.db.Run(l, "DROP TRIGGER at_commit ON sluice_progress")
+	l.wantVerdicts(l.finish(last), "accepted")
 }
 
 func alteringStatement(l *lab) {
