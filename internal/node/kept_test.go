@@ -82,6 +82,28 @@ func TestOneTokensOpenAttemptsCannotKeepAllOfAGatewaysMemory(t *testing.T) {
 	must(t, begin(hog, "more"))
 }
 
+// Attempts that have begun may grow beyond the token's quarter, but no new one begins there.
+func TestATokenBeginsNothingOnceItKeepsNearlyAQuarterOfTheMemory(t *testing.T) {
+	t.Parallel()
+	const argumentBytes, memory = 32_000, 4 << 20
+	c := prepare(t, "idle = '10m'")
+	c.config.MemoryBytes = memory
+	hog := c.startWithWorkers(t, "hog")[0]
+	made := []*api.MadeCall{{Tool: "none", ArgumentsJson: strings.Repeat("x", argumentBytes)}}
+	for kept := 0; kept <= memory/4; kept += 2 * argumentBytes {
+		id := fmt.Sprint(kept)
+		if _, err := hog.Begin(t.Context(), &api.BeginRequest{Workflow: id, Attempt: 1}); err != nil {
+			if kept < memory/6 || !strings.Contains(err.Error(), "keep") {
+				t.Errorf("with %d bytes kept, its next workflow gets %v", kept, err)
+			}
+			return
+		}
+		_, err := hog.Call(t.Context(), &api.CallRequest{Workflow: id, Attempt: 1, Run: 1, Index: 1, Made: made, Tool: "get", ArgumentsJson: `{"key":"a"}`})
+		must(t, err)
+	}
+	t.Error("none of its workflows was refused")
+}
+
 // abortedForMemory has attempts begin while they are small, grow to a part of their gateway's memory, and counts those that abort.
 func abortedForMemory(t *testing.T, percent int) (aborted int) {
 	const attempts, calls, argumentBytes = 20, 8, 8_000

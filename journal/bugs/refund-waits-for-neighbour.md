@@ -16,7 +16,7 @@ The present fix of refund-waits lists the call whatever it overlaps, and the ref
 
 ## Tests
 
-`TestARefundWaitsForNoUnansweredCallOnOtherResources`, `TestARefundWaitsForNoUnansweredCallOfALongAttempt` and `TestARefundBehindAnUndoThatIsOwedDoesNotWaitUnseen` in `internal/txn`.
+`TestARefundDoesNotWaitUnseenForACallOnOtherResources`, `TestARefundDoesNotWaitUnseenForACallOfALongAttempt` and `TestARefundBehindAnUndoThatIsOwedDoesNotWaitUnseen` in `internal/txn`.
 The first two wanted the refund to pass the call, which the promised order forbids. They now want the call to be listed, and the refund to follow an operator's word.
 
 ## Cost

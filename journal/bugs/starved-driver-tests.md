@@ -27,6 +27,8 @@ A lane that took over 3 s to get going also had the quick one refused as `OVERLO
 
 The package was run under `-race` with four and with seven copies at once on three cores.
 
+A [second reading](../changed-tests.md) found that `readLocks`, the second start and `slowStream` had become laxer, and made them strict again.
+
 ## Cost
 
 None.

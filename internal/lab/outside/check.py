@@ -436,6 +436,8 @@ class Check:
             self.figures["listed while resent"] += 1
             keyed = call["tool"] in (REVERSIBLE | {"pg_hold"}) - UNKEYED and not call["compensation"]
             self.rule("a call that is listed and resent needs no operator", keyed and (call["workflow"], call["effect"]) not in stopped | left, call)
+            if self.r.harness[0].get("name") != "clocks" and (began := self.first_begin.get(call["workflow"])):  # a step of a gateway's clock ages its calls
+                self.rule("only an overdue call is listed while it is resent", call["t"] > began + self.r.harness[0].get("retry_timeout", 30) / 2, began, call)
         self.figures["parked submissions"] += len({event["workflow"] for event in of(self.r.harness, "parked_submission")})
 
     def endings(self):

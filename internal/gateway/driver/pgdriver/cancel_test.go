@@ -37,7 +37,7 @@ func TestAHandlerDoesNotCatchThePoolsTimeOuts(t *testing.T) {
 
 // startRollup has a trigger that runs first, counts an update of stock/a in a total, and has a handler.
 func (l *lab) startRollup(first, handler string) {
-	l.start(stockSchema+"CREATE TABLE total (n int); INSERT INTO total VALUES (0); CREATE SEQUENCE tries;"+
+	l.start(stockSchema+"CREATE TABLE total (n int); INSERT INTO total VALUES (0);"+
 		trigger("rollup", "AFTER UPDATE ON stock", "BEGIN "+first+" UPDATE total SET n = n + 1 WHERE new.k = 'a'; EXCEPTION WHEN "+handler+"; END"), stockConfig)
 }
 
@@ -52,9 +52,10 @@ func caughtLockWait(handler string) func(*lab) {
 	}
 }
 
+// The step is slow in a first attempt, and quick in the long one.
 func caughtSlowStep(action string) func(*lab) {
 	return func(l *lab) {
-		l.startRollup("PERFORM pg_sleep(600) WHERE nextval('tries') = 1;", "query_canceled "+action)
+		l.startRollup("PERFORM pg_sleep(600) WHERE current_setting('statement_timeout')::interval < '1 s';", "query_canceled "+action)
 		l.one("accepted", l.add("stock/a", 1))
 		l.want("SELECT n FROM total", "1")
 	}

@@ -181,12 +181,33 @@ func absentAfterEarlierDelete(l *lab) {
 	l.wantRecord("stock/a", `{"n":1}`)
 }
 
+// decideUnderOwnLock is decide, but sends an intent again if it was rationed, or if its cancellation
+// was answered so late that the driver could not tell whose lock it had met.
+func (l *lab) decideUnderOwnLock(want string, intents ...steps) []*wire.Verdict {
+	l.Helper()
+	l.expectRationing()
+	verdicts := l.finish(l.batch(intents...))
+	for i := range verdicts {
+		l.await(func() bool {
+			v := verdicts[i]
+			again := isRationed(v) || v.Kind == wire.Verdict_BUSY && strings.Contains(v.Reason, "it was cancelled while it waited")
+			if again {
+				verdicts[i] = l.finish(l.batch(intents[i]))[0]
+			}
+			return !again
+		})
+	}
+	return l.wantVerdicts(verdicts, want)
+}
+
 func absentUnderOwnLock(l *lab) {
 	l.start(stockSchema, stockConfig, statement("truncate", "bufferable", "TRUNCATE stock", ""))
 	truncate := l.call("truncate", "{}")
 	intents := []steps{{l.get("stock/c"), truncate}, {l.delete("stock/c")}, {truncate, l.delete("stock/c"), l.add("stock/d", 1)}}
-	l.wantVerdicts(l.settle(l.finish(l.batch(intents...)), intents...), "accepted accepted accepted")
-	l.one("stale", l.saw("stock/d", ""), truncate)
+	if v := l.decideUnderOwnLock("accepted accepted accepted", intents...); v[0].Number > v[2].Number {
+		l.db.Run(l, "INSERT INTO stock VALUES ('d', 1)") // the first was sent again, and has truncated the third's row
+	}
+	l.decideUnderOwnLock("stale", steps{l.saw("stock/d", ""), truncate})
 }
 
 func readUnderOwnLock(l *lab) {
@@ -197,9 +218,9 @@ func readUnderOwnLock(l *lab) {
 		statement("gently", "bufferable", "REFRESH MATERIALIZED VIEW CONCURRENTLY report", ""))
 	count := l.read("count")
 	for _, tool := range []string{"truncate", "refresh"} {
-		l.wantIn(l.one("refused", count, l.call(tool, "{}")).Reason, "use DELETE or REFRESH MATERIALIZED VIEW CONCURRENTLY")
+		l.wantIn(l.decideUnderOwnLock("refused", steps{count, l.call(tool, "{}")})[0].Reason, "use DELETE or REFRESH MATERIALIZED VIEW CONCURRENTLY")
 	}
-	l.one("accepted", count, l.call("delete", "{}"), l.call("gently", "{}"))
+	l.decideUnderOwnLock("accepted", steps{count, l.call("delete", "{}"), l.call("gently", "{}")})
 }
 
 const tellSQL = "pg_notify('labels', '')::text = ''"
@@ -486,7 +507,7 @@ func closedUnderFrozenRelay(l *lab) {
 	l.start(stockSchema+gateSchema, stockConfig, gateConfig)
 	batch := l.batch(steps{l.add("stock/a", 1), l.call("wait", "{}")})
 	var relay sync.WaitGroup
-	relay.Go(func() { l.driver.Decide(l.Context(), soon().Add(10*maxWait), batch) })
+	relay.Go(func() { l.request(l.driver, soon().Add(10*maxWait), batch) })
 	l.awaitGate()
 	if l.closeLane(1, idOf(1)) {
 		l.Error("it is said to be applied")

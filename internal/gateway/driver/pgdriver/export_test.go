@@ -2,6 +2,8 @@
 
 package pgdriver
 
+const QuickLimit = quickLimit
+
 // LaneTraffic counts what the lane's idle session has sent.
 func (d *Driver) LaneTraffic() (roundTrips, statements int) {
 	p := preparedOn(d.idleSession.Load().conn)

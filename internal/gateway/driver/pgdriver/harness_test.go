@@ -42,6 +42,7 @@ type lab struct {
 	// See runInOrder.
 	mayStartOver, unrationed bool
 	reordered, startsOver    atomic.Bool
+	inLane                   atomic.Int64 // the nanoseconds that all requests have taken
 }
 
 // runAll gives each check a database of its own.
@@ -66,6 +67,7 @@ func runModes(t *testing.T, checks map[string]func(*lab), modes ...bool) {
 // runInOrder runs a check with the rationing that is shipped. Most checks expect their intents to be applied in the order given.
 // But a starved machine makes any statement slow, and the lane then rightly sends an intent away while later ones pass.
 // A check that fails after that says nothing, so it starts over in a new database, where nothing is rationed, and must pass there.
+// A lane that has not yet spent the time of one first attempt has no cause to ration, and gets no second start.
 func runInOrder(t *testing.T, server *pgtest.Database, stepwise bool, check func(*lab)) {
 	l := newLab(t, server.Another(t))
 	l.stepwise, l.mayStartOver = stepwise, true
@@ -90,7 +92,8 @@ func (l *lab) Fatal(args ...any) {
 
 func (l *lab) Fatalf(format string, args ...any) {
 	l.Helper()
-	if l.mayStartOver && l.reordered.Load() {
+	if l.mayStartOver && l.reordered.Load() && time.Duration(l.inLane.Load()) > pgdriver.QuickLimit {
+		l.Logf("before it starts over: "+format, args...)
 		l.startsOver.Store(true)
 		runtime.Goexit()
 	}
@@ -99,7 +102,9 @@ func (l *lab) Fatalf(format string, args ...any) {
 
 // request is Decide, and notes any intent that is rationed.
 func (l *lab) request(d *pgdriver.Driver, deadline time.Time, batch *driver.Batch) ([]*wire.Verdict, driver.Answer) {
+	began := time.Now()
 	verdicts, answer := d.Decide(l.Context(), deadline, batch)
+	l.inLane.Add(int64(time.Since(began)))
 	if slices.ContainsFunc(verdicts, isRationed) {
 		l.reordered.Store(true)
 	}

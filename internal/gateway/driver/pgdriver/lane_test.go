@@ -35,6 +35,7 @@ func TestLane(t *testing.T) {
 		"a lock that no probe can see is backed off from":          lockedParent,
 		"the lane gives way in a deadlock":                         deadlock,
 		"a row that was read stays locked until the commit":        readLocks,
+		"so does one that a first attempt has read":                quickReadLocks,
 	})
 }
 
@@ -113,7 +114,7 @@ func frozenPredecessor(l *lab) {
 
 	l.open()
 	l.grant = 9
-	if _, answer := l.driver.Decide(l.Context(), time.Now().Add(300*time.Millisecond), l.batch(stuck[:1])); answer.Kind == driver.Done {
+	if _, answer := l.request(l.driver, time.Now().Add(300*time.Millisecond), l.batch(stuck[:1])); answer.Kind == driver.Done {
 		l.Fatal(answer)
 	}
 	l.awaitGate()
@@ -343,6 +344,18 @@ func deadlock(l *lab) {
 	verdicts, _ := answer()
 	l.must(<-updated)
 	l.wantIn(l.wantVerdicts(verdicts, "busy")[0].Reason, "55P03")
+}
+
+// The gate is in the COMMIT, so the intent is pipelined and needs no long attempt.
+func quickReadLocks(l *lab) {
+	l.start(stockSchema+gateSchema, stockConfig)
+	l.atCommit("PERFORM wait()")
+	answer := l.inBackground(l.batch(steps{l.get("stock/a"), l.atLeast("stock/b", 1)}))
+	l.awaitGate()
+	l.want("SELECT k FROM stock FOR NO KEY UPDATE SKIP LOCKED", "")
+	l.openGate()
+	verdicts, _ := answer()
+	l.wantVerdicts(verdicts, "accepted")
 }
 
 func readLocks(l *lab) {

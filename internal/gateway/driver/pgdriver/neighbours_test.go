@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice/internal/gateway/driver/pgdriver"
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
 	"sluice/internal/lab/knownbug"
 )
@@ -147,8 +148,9 @@ func slowStream(slow func(l *lab, i int) steps) func(*lab) {
 			stockConfig, napConfig, collection("slow", "n"))
 		var intents []steps
 		for i := range 40 {
-			intents = append(intents, slow(l, i), steps{l.add("stock/a", 1)})
+			intents = append(intents, slow(l, i), steps{l.add(fmt.Sprint("stock/quick", i), 1)}) // the lane would take equal intents for one
 		}
+		l.db.Run(l, "INSERT INTO stock SELECT 'quick' || i, 0 FROM generate_series(0, 39) i")
 		l.expectRationing()
 		began := time.Now()
 		verdicts := l.finish(l.batch(intents...))
@@ -161,10 +163,18 @@ func slowStream(slow func(l *lab, i int) steps) func(*lab) {
 		if naps > max(10, 4+int(rest/(60*time.Millisecond))) {
 			l.Fatalf("%d slow intents were applied, and all else took %v", naps, rest)
 		}
-		for i := 1; i < len(intents) && rest > 250*time.Millisecond; i += 2 { // a quick intent may then have needed a long attempt
+		// A quick intent may be rationed only if its own first attempt has run out of time.
+		rationed := 0
+		for i := 1; i < len(intents); i += 2 {
+			if !isRationed(verdicts[i]) {
+				continue
+			}
+			if rationed++; rationed > int(rest/pgdriver.QuickLimit) {
+				l.Fatalf("%d quick intents were rationed, and all but the slow ones took %v", rationed, rest)
+			}
 			l.settle(verdicts[i:i+1], intents[i])
 		}
-		l.want("SELECT n FROM stock WHERE k = 'a'", "140")
+		l.want("SELECT count(*) FROM stock WHERE n = 1", "40")
 		l.eventually(slow(l, 40)...)
 	}
 }
