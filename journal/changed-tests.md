@@ -1,0 +1,41 @@
+# Tests that were changed, and whether they are as strict
+
+A reader who wrote none of them went through the older tests whose limits, timing, workload, seeds or expectations changed after 439312c. Where there was doubt, the code was broken on purpose.
+Commits 2940d225, de238028, 636fcb2f and 33f2c39c were read separately. No stricter test found a fault in the system.
+
+## Those that had become laxer
+
+| test | what it missed | now |
+| --- | --- | --- |
+| `readLocks` in `pgdriver` | It looked only at a long attempt, which is never pipelined. With no row lock in a pipelined read, the whole package passed, and the old test failed | `quickReadLocks` holds a pipelined intent in its `COMMIT`, and fails on that break |
+| The second start of `pgdriver`'s checks | A driver that rationed without cause excused itself, and 61 checks started over without rationing | There is no second start unless the lane has spent the time of one first attempt. About 60 checks then fail on that driver. The first failure is logged. With six cores, no check of the sound driver started over |
+| `slowStream` in `pgdriver` | Once the rest of the batch had taken 250 ms, all the quick intents could be rationed | One may be for each 250 ms. They now differ, since the lane takes equal intents for one |
+| `TestOneTokensOpenAttemptsCannotKeepAllOfAGatewaysMemory` | Its bound rightly went from a quarter to a half, but nothing then pinned the quarter at which new workflows are refused | `TestATokenBeginsNothingOnceItKeepsNearlyAQuarterOfTheMemory` does, and fails if that limit is doubled |
+| The outside check's rule for a call that is listed while it is resent | Such a call is documented, so the old rule was wrong. But the new one would have let a call be listed at its first failure, and no forgery tried it | It must not be listed within half of `retry_timeout` of its workflow's start. Each of the two rules has a forgery. Whether an older undo waits for the call is left to the script `overdue_call_is_listed_and_resent` |
+
+## Those that are as strict
+
+| test | verdict |
+| --- | --- |
+| The bound of `slowStream` that grows with time, and its namesake in `TestPostgreSQL` | The share is of time, so a fixed count was wrong. Both fail without rationing. `TestASlowKindGetsAQuarterOfTheLane` pins the share on any machine |
+| `lockedRow`, `fullDisk` | They fail if the driver forgets locks, or blames a full disk on the intent. `fullDisk` now has both a disk that fails one workflow and one that fails all |
+| `deadlock`, `slowIntents` | Their verdicts are unchanged. Old and new alike pass with a lock time-out of 2 s, or with no memory of waiting intents, since the canceller and the accounts of slow kinds then do the same job |
+| `TestPostgresBacklog` | In `make test` it was marked so that it could not fail. It now can, in `make test-full-load`, which this reader did not run. CI's `TestADeclineKeepsNoClaimOnARecordWhileItsLedgerAnswers` fails if the claim is kept |
+| The stubs' time-out of a minute | The tests that wait for a time-out keep the old one. `TestLargeQuotedResultsDoNotStopAGateway` fails without `maxReferencedBytes` |
+| `TestARepairDoesNotUndoACallBeneathOneThatIsInFlight` | Either order is serial, and the order's final status is now checked too. Neither the old form nor the new fails without the latch any more, since the repair keeps the third call. `TestAnUndoWaitsForTheCallsThatAreUnderWay` does |
+| `TestDeclaredFunctionsAreBoundedAndCanBeForgottenTogether` | Only its worker changed |
+| Three tests in `internal/gateway` whose ledger now numbers its refusals | An equal refusal needs no repair. All three fail on the mutant `refusal-outlasts-a-yes` |
+| The tests of refunds behind an unanswered call, and two deleted scripts | They wanted an order that D8 forbids. The tests now also want that no refund passes the failing call, and two have names that say what they check |
+| The scripts of a retry behind a parked refund, and the SDKs' tests of defaults and of `undefined` | They follow documented changes, and their expectations are as exact |
+| The reproductions' waits of 60 s | They are stricter. A time-out of 5 or 20 s used to pass as a refusal, and now a time-out fails, as does a refusal for another reason. The same holds for the hostile tests that returned early |
+| The audit's `approvals` and `consent` | A yielded call used to be made again in a repair, which this rule skipped. Each round is now checked, and the debit must still stand once |
+| The audit's `turns` and `shortcuts` | Admission's floor of 128 and the cold read are older than 1ecd375, so the probes were out of date. The overtaken read must still not commit. The audit was read, and not run |
+| The simulator | No pinned seed was dropped, and 585077320448 is back in `foundBugs`. The exceptions in its checks apply only to the new tools with holds that expire. The open bug's test has 200 dice in place of 20 |
+| The mutants' limits of 10 and 12 minutes | A suite that runs out of time is unclear, and never counts as a catch, so a longer limit excuses nothing. Three mutants with new patterns were run, and caught: `commit-without-a-verdict`, `lease-ends-an-intent` and `pg-lost-sessions-are-final` |
+
+## Newer tests that failed on a starved machine
+
+Seven copies of `pgdriver`'s tests ran at once on three cores, under the race detector, and two failed once each. The driver was right in both. These changes have had no second reader.
+
+- `caughtSlowStep` slept in its trigger's first run. If the first attempt ran out of time before that, the long one slept. It now sleeps under a first attempt's time limit only.
+- `absentUnderOwnLock` got `BUSY`, since a cancellation was answered too late to show whose lock it had met. It and `readUnderOwnLock` now send such an intent again, as a gateway would, and want the same verdicts.
