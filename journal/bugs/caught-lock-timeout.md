@@ -12,7 +12,7 @@ A handler that names `query_canceled` caught the lane's `statement_timeout` in t
 
 ## Fix
 
-The user's code runs with no `lock_timeout`. A second session, the canceller, looks at a request that is taking long, and cancels it once it has kept waiting for one holder of a lock.
+The user's code runs with no `lock_timeout`. A second session, the canceller, looks at a request that is taking long, and cancels it once two looks in a row find it waiting for the same lock.
 `OTHERS` does not catch a cancellation, and the driver treats the error as it treated the time-out. A transaction whose intents use only plain tables keeps `lock_timeout`.
 
 If a request was cancelled and did not fail of that, nothing of it is kept: the lane's transaction is made again with one intent at a time, and the intent to blame is `BUSY`.

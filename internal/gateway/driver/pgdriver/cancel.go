@@ -20,26 +20,18 @@ import (
 //	its EXCEPTION WHEN OTHERS logs that and returns      the workflow commits without the trigger's write
 //
 // So the user's code runs with no lock_timeout. Another session, the canceller, looks at a request that is taking long, and
-// cancels it if it keeps waiting for one holder. OTHERS does not catch a cancellation. If the canceller cannot connect,
+// cancels it if it keeps waiting for one lock. OTHERS does not catch a cancellation. If the canceller cannot connect,
 // statement_timeout ends the wait, which is a cancellation too.
 //
 // A handler can still name query_canceled. So nothing is kept of a request that was cancelled and did not fail of that,
 // and where any code has such a handler, nothing is kept of a step that lasted until its statement_timeout.
 
-// lockWaitSQL names the holder that session $1 waits for, lists the sessions directly in its way, and cancels it if that holder is $2.
-// The holder is the transactions at the head of its queue, or only their sessions for an advisory lock, which may outlast a transaction.
-// It asks the lock manager, which is costly, only if the session waits.
-const lockWaitSQL = `WITH RECURSIVE waiting (kind) AS MATERIALIZED (
-		SELECT wait_event FROM pg_stat_activity WHERE $1::int IN (pid, leader_pid) AND wait_event_type = 'Lock' LIMIT 1),
-	ahead (pid) AS (SELECT unnest(pg_blocking_pids($1::int)) FROM waiting UNION SELECT unnest(pg_blocking_pids(pid)) FROM ahead)
-	SELECT holder, array_to_string(pg_blocking_pids($1::int), ' '), CASE WHEN holder = $2 THEN pg_cancel_backend($1::int) END
-	FROM (SELECT CASE WHEN $1::int IN (TABLE ahead) THEN '` + inDeadlock + `' ELSE
-		(SELECT string_agg(concat(pid, '/', CASE WHEN kind <> 'advisory' THEN backend_xid END), ' ' ORDER BY pid)
-			FROM ahead LEFT JOIN pg_stat_activity USING (pid) WHERE cardinality(pg_blocking_pids(pid)) = 0) END
-		FROM waiting OFFSET 0) awaited (holder)`
-
-// inDeadlock is the holder for a session that waits for itself, through others.
-const inDeadlock = "deadlock"
+// lockWaitSQL describes the lock that session $1 waits for, lists the sessions in its way, and cancels it if that lock is $2.
+// It reads pg_locks, which is costly, only if the session waits.
+const lockWaitSQL = `WITH waiting AS MATERIALIZED (SELECT pid FROM pg_stat_activity WHERE $1::int IN (pid, leader_pid) AND wait_event_type = 'Lock')
+	SELECT lock, array_to_string(pg_blocking_pids($1::int), ' '), CASE WHEN lock = $2 THEN pg_cancel_backend($1::int) END
+	FROM (SELECT l::text AS lock FROM pg_locks l
+		WHERE EXISTS (SELECT FROM waiting) AND NOT granted AND pid IN (TABLE waiting) ORDER BY pid LIMIT 1) awaited`
 
 // cancellerTimeout bounds one look, with the connecting that it may need.
 const cancellerTimeout = 5 * time.Second
@@ -63,24 +55,8 @@ func (t *transaction) mayCatchCancels(a *attempt) bool {
 // errCancelUnseen says that nothing of a request can be trusted, since the user's code may have caught its cancellation.
 var errCancelUnseen = errors.New("it was cancelled while it waited for another program's lock")
 
-// unseenError is errCancelUnseen with the holder that the request waited for.
-type unseenError struct{ holder string }
-
-func (unseenError) Error() string { return errCancelUnseen.Error() }
-func (unseenError) Unwrap() error { return errCancelUnseen }
-
-// holderOf returns the holder that a request was cancelled behind, or "" if that is not known.
-func holderOf(err error) string {
-	if unseen, ok := errors.AsType[unseenError](err); ok {
-		return unseen.holder
-	}
-	lock, _ := errors.AsType[lockError](err)
-	return lock.holder
-}
-
 // lockError stands for the error that lock_timeout would have raised.
 type lockError struct {
-	holder   string
 	blockers []string // the process ids of the sessions that were in the way
 }
 
@@ -96,11 +72,11 @@ type lockWait struct {
 	ended chan struct{}
 
 	// mu is held during a look that may cancel. The request's end waits for it, so that no later request is cancelled in its place.
-	mu      sync.Mutex
-	cancels int
-	first   time.Time // when the first cancellation was asked for
-	met     lockError
-	inDoubt bool // a cancellation may still be on its way
+	mu       sync.Mutex
+	cancels  int
+	first    time.Time // when the first cancellation was asked for
+	blockers []string
+	inDoubt  bool // a cancellation may still be on its way
 }
 
 // limitLockWaits makes a request on a session that has no lock_timeout, and cancels it once it has waited about limit for a lock.
@@ -118,9 +94,9 @@ func (d *Driver) limitLockWaits(ctx context.Context, conn *pgconn.PgConn, limit 
 	case w.cancels == 0 || conn.IsClosed():
 		return err
 	case w.cancels == 1 && ranOutOfTime(err) && time.Since(w.first) < d.limitFor(false): // too soon for a later statement's time-out
-		return w.met
+		return lockError{w.blockers}
 	}
-	return unseenError{w.met.holder}
+	return errCancelUnseen
 }
 
 // withoutLockTimeout is limitLockWaits for a borrowed connection, whose reset restores the time-out.
@@ -131,39 +107,28 @@ func (d *Driver) withoutLockTimeout(ctx context.Context, conn *pgconn.PgConn, re
 	return d.limitLockWaits(ctx, conn, poolLockTimeout, request)
 }
 
-// followLockWaits looks at a request until it ends. It cancels the request whenever looks that are half of limit apart find
-// it waiting for one holder. In a deadlock it does not wait for that, or the server might abort the other program.
+// followLockWaits looks at a request until it ends, and cancels it whenever two looks in a row find it waiting for the same lock.
 func (d *Driver) followLockWaits(w *lockWait, limit time.Duration) {
-	var holder string
-	var since time.Time
-	interval := min(limit, poolLockTimeout) / 2
-	for pause := interval; ; {
+	for lock, pause := "", limit/2; ; {
 		select {
 		case <-w.ended:
 			return
 		case <-time.After(pause):
 		}
-		overdue := ""
-		if holder == inDeadlock || time.Since(since) >= limit/2 {
-			overdue = holder
-		}
-		found, err := d.look(w, overdue)
-		if found != holder {
-			holder, since = found, time.Now()
-		}
-		switch {
+		var err error
+		switch lock, err = d.look(w, lock); {
 		case err != nil:
 			pause = min(2*pause, quickLimit)
-		case holder == "":
-			pause = max(interval, laneLockTimeout/2)
+		case lock == "":
+			pause = max(limit, laneLockTimeout) / 2
 		default:
-			pause = interval
+			pause = limit / 2
 		}
 	}
 }
 
-// look returns the holder that a request waits for, if any. If that is overdue, it cancels the request instead.
-func (d *Driver) look(w *lockWait, overdue string) (holder string, err error) {
+// look returns the lock that a request waits for, if any. If that is the lock which the last look found, it cancels the request.
+func (d *Driver) look(w *lockWait, last string) (lock string, err error) {
 	var conn *pgconn.PgConn
 	select {
 	case conn = <-d.canceller:
@@ -179,10 +144,10 @@ func (d *Driver) look(w *lockWait, overdue string) (holder string, err error) {
 		}
 	}
 	var blockers, cancelled string
-	look := query{sql: lockWaitSQL, params: texts(w.pid, overdue), onRow: scan(&holder, &blockers, &cancelled)}
-	if overdue == "" {
+	look := query{sql: lockWaitSQL, params: texts(w.pid, last), onRow: scan(&lock, &blockers, &cancelled)}
+	if last == "" {
 		_, err = exchange(ctx, conn, look)
-		return holder, err
+		return lock, err
 	}
 
 	w.mu.Lock()
@@ -199,9 +164,9 @@ func (d *Driver) look(w *lockWait, overdue string) (holder string, err error) {
 	w.inDoubt = w.inDoubt || err != nil && causeOf(err) == causeSession
 	if cancelled == "t" {
 		w.cancels++
-		w.met, holder = lockError{holder, strings.Fields(blockers)}, ""
+		w.blockers, lock = strings.Fields(blockers), ""
 	}
-	return holder, err
+	return lock, err
 }
 
 // openCanceller connects as the role that logs in, since only that role may see and cancel the driver's other sessions.

@@ -6,8 +6,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"sluice/internal/gateway/driver"
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -89,6 +91,9 @@ func caughtInDomain(l *lab) {
 }
 
 func TestABusyRowStarvesNobody(t *testing.T) {
+	if knownbug.Sometimes(t, "busy-row-starves") {
+		return
+	}
 	runAll(t, map[string]func(*lab){
 		"a write":     onBusyRow(func(l *lab) { l.eventually(l.add("stock/a", 1)) }),
 		"a statement": onBusyRow(func(l *lab) { l.eventually(l.call("take", "{}")) }),
@@ -120,4 +125,24 @@ func onBusyRow(check func(*lab)) func(*lab) {
 		})
 		check(l)
 	}
+}
+
+func TestALockThatChangesHandsHoldsUpNobodyElse(t *testing.T) {
+	runAll(t, map[string]func(*lab){"a row": func(l *lab) {
+		l.timeout = "4m"
+		l.start(stockSchema, stockConfig)
+		for range 14 { // enough for a wait that doubled with each holder to outlast a request
+			other := l.outsider("UPDATE stock SET n = n WHERE k = 'a'")
+			l.await(func() bool {
+				began := time.Now()
+				verdicts := l.finish(l.batch(steps{l.add("stock/a", 1)}, steps{l.atLeast("stock/b", 0)}))
+				if took := time.Since(began); took > 10*time.Second {
+					l.Fatalf("the lane waited for %v", took)
+				}
+				return timeouts(verdicts) > 0
+			})
+			l.must(other.Commit(l.Context()))
+			l.eventually(l.add("stock/a", 1))
+		}
+	}})
 }

@@ -169,7 +169,7 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 	if err := t.decide(ctx, attempts); err != nil {
 		if errors.Is(err, errCancelUnseen) && !s.conn.IsClosed() {
 			if len(attempts) == 1 {
-				d.noteBlocked(attempts[0].Steps, -1, holderOf(err))
+				d.noteBlocked(attempts[0].Steps, -1)
 			}
 			d.suspects.commitFailed(batch, len(attempts), d.verdictFor(wire.Verdict_BUSY, -1, lockError{}))
 			return nil, driver.Answer{}, errRedo

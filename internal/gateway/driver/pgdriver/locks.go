@@ -111,13 +111,12 @@ func (l *locks) verdict(steps []driver.Step) *wire.Verdict {
 }
 
 // noteBlocked records that a step timed out on a lock. If step is -1, a deferred constraint did, and the last write is blamed.
-func (d *Driver) noteBlocked(steps []driver.Step, step int, holder string) {
+func (d *Driver) noteBlocked(steps []driver.Step, step int) {
 	d.locks.mu.Lock()
 	defer d.locks.mu.Unlock()
 	d.locks.stalled = time.Now()
 	for i, s := range slices.Backward(steps) {
 		if i == step || step < 0 && (s.Call != nil || record.Writes(s.Op)) {
-			d.queues.note(&s, holder, d.longLimit())
 			d.watch(nameOf(&s), s.Records, true)
 			if s.Call == nil {
 				d.watch(tableName(s.Records), s.Records, false)
@@ -149,12 +148,8 @@ func (d *Driver) watch(name lockName, records *catalog.Records, blocking bool) *
 func (d *Driver) runWatch(name lockName, records *catalog.Records, w *watch) {
 	l := &d.locks
 	seen := false
-	for last := ""; records != nil && d.background.Err() == nil; {
-		holder, locked := d.probe(name, records)
-		if !locked || seen && holder != last { // a lock that changes hands may never be found free (patience.go)
-			break
-		}
-		seen, last = true, holder
+	for records != nil && d.background.Err() == nil && d.probe(name, records) {
+		seen = true
 		l.mu.Lock()
 		w.blocking, w.backoff = true, 0
 		abandoned := time.Since(w.wanted) > maxBackoff
@@ -191,7 +186,7 @@ func (d *Driver) pause(duration time.Duration) {
 
 // probe waits a little for a lock, lets it go at once, and reports whether another program still has it.
 // After any other failure the lane must find out for itself.
-func (d *Driver) probe(name lockName, records *catalog.Records) (holder string, locked bool) {
+func (d *Driver) probe(name lockName, records *catalog.Records) (locked bool) {
 	d.locks.probes <- struct{}{}
 	defer func() { <-d.locks.probes }()
 	ctx, cancel := context.WithTimeout(d.background, d.service.Timeout)
@@ -205,16 +200,13 @@ func (d *Driver) probe(name lockName, records *catalog.Records) (holder string, 
 		if err != nil {
 			return err
 		}
-		err = d.withoutLockTimeout(ctx, conn, func() error {
-			_, err := exchange(ctx, conn, query{sql: "BEGIN"}, lock, query{sql: "ROLLBACK"})
-			return err
-		})
+		_, err = exchange(ctx, conn, query{sql: "BEGIN"}, lock, query{sql: "ROLLBACK"})
 		if err != nil {
 			_, _ = exchange(ctx, conn, query{sql: "ROLLBACK"}) // or else the pool drops the connection
 		}
 		return err
 	})
-	return holderOf(err), err != nil && causeOf(err) == causeLock
+	return err != nil && causeOf(err) == causeLock
 }
 
 func (t *table) lockQuery(name lockName) (query, error) {

@@ -52,7 +52,6 @@ type Driver struct {
 	putOff      atomic.Uint64 // the ID of the last intent that errNotFirst left to the next transaction
 	suspects    suspects
 	locks       locks
-	queues      queues
 	long        longAttempts
 	explanation atomic.Pointer[explanation]
 

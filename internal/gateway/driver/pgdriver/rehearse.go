@@ -85,13 +85,8 @@ func (d *Driver) rehearseApart(ctx context.Context, a *attempt, mode ...query) (
 	defer release()
 	err = d.readApart(ctx, d.longLimit(), func(t *transaction) (err error) {
 		t.pending = slices.Insert(t.pending, 1, mode...)
-		patience, _ := d.queues.patience(a.Steps)
-		t.lockLimit = func() time.Duration { return max(patience, poolLockTimeout) }
 		began := time.Now()
 		value, err = t.rehearse(ctx, a)
-		if holder := holderOf(err); holder != "" {
-			d.queues.note(&a.Steps[len(a.Steps)-1], holder, d.longLimit())
-		}
 		if time.Since(began) >= d.longLimit() && t.mayCatchCancels(a) {
 			return errTooSlow
 		}

@@ -38,7 +38,7 @@ type transaction struct {
 	guesses      map[*usage]*stored
 	notifiers    *notifiers // see notify.go
 	typeChecks   []query    // before and after its intents, if those run the user's code (types.go)
-	// lockLimit says how long a request may wait for a lock, if the canceller is to see to that (cancel.go), and not lock_timeout.
+	// lockLimit is set while the user's code may run, and says how long that may wait for a lock (cancel.go).
 	lockLimit func() time.Duration
 
 	verdicts []*wire.Verdict
@@ -212,8 +212,10 @@ func (a *attempt) subtransactions() int {
 // decide appends verdicts for the attempts, in order. It stops early, without an error,
 // if an intent cannot be applied now but those before it may still commit, or if the batch has taken long.
 func (t *transaction) decide(ctx context.Context, attempts []*attempt) error {
-	t.limitLockWaits(attempts)
-	defer func() { t.lockLimit = nil }() // a cancellation would end the COMMIT's wait for a standby
+	if slices.ContainsFunc(attempts, (*attempt).mayRunUserCode) {
+		t.lockLimit = t.driver.locks.laneLimit
+		defer func() { t.lockLimit = nil }() // a cancellation would end the COMMIT's wait for a standby
+	}
 	t.pending = slices.Concat(t.pending, t.typeChecks, []query{{sql: "SAVEPOINT intent"}}, t.limits())
 	if err := t.guess(ctx, attempts); err != nil {
 		return err
@@ -378,7 +380,7 @@ func (t *transaction) fail(a *attempt, step int, err error) error {
 	case cause == causeSession:
 		return err
 	case cause == causeLock:
-		t.driver.noteBlocked(a.Steps, step, holderOf(err))
+		t.driver.noteBlocked(a.Steps, step)
 		t.conclude(a, t.driver.verdictFor(wire.Verdict_BUSY, step, err))
 	case !a.replanned && t.driver.doubtsPlans(err):
 		a.replanned = true
