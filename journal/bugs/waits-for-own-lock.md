@@ -13,14 +13,14 @@ SQL reads and absent rows are checked once more after the writes, in a second se
 The [canceller](caught-lock-timeout.md) reports whose lock a session waited for. If that is the lane's:
 
 - For an absent row, the intent is applied again, and takes the table's lock before it reads. No other program can then insert the row, so there is no second check.
-- For a SQL read, the workflow is refused, and the error names `DELETE`, `REFRESH MATERIALIZED VIEW CONCURRENTLY` and an irreversible tool. To lock first would not do here: the read may use other tables too,
+- For a SQL read, the workflow is refused, and the error names `DELETE` and `REFRESH MATERIALIZED VIEW CONCURRENTLY`. To lock first would not do here: the read may use other tables too,
   whose second check prevents a lost update, and `LOCK TABLE` does not take a materialized view.
 
 Only the driver changes, so the fix applies at every level.
 
 ## Tests
 
-`TestEdgesOfTheLane`, in `internal/gateway/driver/pgdriver`, has both cases, and the first two of the safe ways.
+`TestEdgesOfTheLane`, in `internal/gateway/driver/pgdriver`, has both cases, and both safe ways.
 
 ## Cost
 

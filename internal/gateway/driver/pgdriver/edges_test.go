@@ -218,7 +218,11 @@ func readUnderOwnLock(l *lab) {
 		statement("gently", "bufferable", "REFRESH MATERIALIZED VIEW CONCURRENTLY report", ""))
 	count := l.read("count")
 	for _, tool := range []string{"truncate", "refresh"} {
-		l.wantIn(l.decideUnderOwnLock("refused", steps{count, l.call(tool, "{}")})[0].Reason, "use DELETE or REFRESH MATERIALIZED VIEW CONCURRENTLY")
+		reason := l.decideUnderOwnLock("refused", steps{count, l.call(tool, "{}")})[0].Reason
+		l.wantIn(reason, "use DELETE or REFRESH MATERIALIZED VIEW CONCURRENTLY")
+		if strings.Contains(reason, "irreversible") { // such a TRUNCATE would remove rows that came after the commit
+			l.Fatalf("the advice is unsafe: %s", reason)
+		}
 	}
 	l.decideUnderOwnLock("accepted", steps{count, l.call("delete", "{}"), l.call("gently", "{}")})
 }

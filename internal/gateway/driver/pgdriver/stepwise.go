@@ -152,8 +152,7 @@ func (s *stepper) readCommitted(ctx context.Context) error {
 		})
 		if s.isOwnLock(err) {
 			return misfitf("the workflow locks a table against all readers, as TRUNCATE, ALTER TABLE and REFRESH MATERIALIZED VIEW do, so its read "+
-				"%s cannot be checked after its writes; use DELETE or REFRESH MATERIALIZED VIEW CONCURRENTLY, "+
-				"or make that statement's tool irreversible, so that it runs after the commit", s.Steps[i].Call.Tool.Name)
+				"%s cannot be checked after its writes; use DELETE or REFRESH MATERIALIZED VIEW CONCURRENTLY", s.Steps[i].Call.Tool.Name)
 		} else if err != nil {
 			return s.apart(ctx, err)
 		}
