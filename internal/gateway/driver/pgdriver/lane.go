@@ -116,13 +116,10 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 			}
 		} else if !errors.Is(err, errRedo) {
 			session.close()
-			if control, ok := errors.AsType[controlError](err); ok {
-				err = control.cause
-			}
 			if answer.Kind == driver.Done {
 				return verdicts, answer
 			}
-			return nil, d.failed(driver.NoAnswer, err)
+			return nil, d.failed(driver.NoAnswer, withoutControl(err))
 		}
 	}
 }
@@ -175,7 +172,7 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 			return nil, driver.Answer{}, errRedo
 		}
 		if causeOf(err) == causeSession && !errors.Is(err, errAgedSession) && !errors.Is(ctx.Err(), context.Canceled) {
-			d.suspects.sessionLost(batch, len(attempts), d.reason(err))
+			d.suspects.sessionLost(batch, len(attempts), d.reason(withoutControl(err)))
 		}
 		return nil, driver.Answer{}, err
 	}

@@ -21,6 +21,7 @@ func TestWorkflowsDoNotDisturbEachOther(t *testing.T) {
 		"what a check sets ends with its intent":             expressionSettingsEnd("ALTER TABLE plain ADD CHECK (enter())"),
 		"what a policy sets ends with its intent":            expressionSettingsEnd(policySchema),
 		"what a policy sets ends with a load":                loadSettingsEnd,
+		"a role that may not call set_config is reset":       roleWithoutSetConfig,
 		"a history keyed by now() refuses nobody":            sharedClock,
 		"nor does a plain table's default":                   sharedDefault,
 		"a slow intent that is applied again keeps its turn": slowAndAppliedAgain,
@@ -177,4 +178,12 @@ func slowStream(slow func(l *lab, i int) steps) func(*lab) {
 		l.want("SELECT count(*) FROM stock WHERE n = 1", "40")
 		l.eventually(slow(l, 40)...)
 	}
+}
+
+func roleWithoutSetConfig(l *lab) {
+	l.start(stockSchema+"REVOKE EXECUTE ON FUNCTION set_config FROM PUBLIC", stockConfig,
+		statement("enter", "bufferable", "SELECT set_config('role', 'pg_monitor', true)", ""), statement("nap", "bufferable", "SELECT pg_sleep(0.3)", ""))
+	l.decide("accepted accepted", steps{l.call("enter", "{}")}, steps{l.add("stock/a", 1)})
+	slow := steps{l.call("enter", "{}"), l.call("nap", "{}")}
+	l.wantVerdicts(l.settle(l.finish(l.batch(slow)), slow), "accepted")
 }

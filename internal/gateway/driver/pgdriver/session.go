@@ -57,9 +57,10 @@ const durableSQL = `SELECT set_config('synchronous_commit', 'on', true) WHERE cu
 // resetSession returns the statements that remove what the user's code may have left in a session. Workflows share
 // sessions and transactions, so one that sets app.tenant or its role would otherwise set them for the next one too.
 // DISCARD ALL does the same, but not within a transaction, and it drops the prepared statements.
+// The role comes first, since the one that a workflow has left may not be allowed to call set_config.
 func resetSession(conn *pgconn.PgConn) []query {
 	return []query{
-		{sql: "RESET ALL"}, preparedOn(conn).settings, {sql: "RESET SESSION AUTHORIZATION"}, {sql: "RESET ROLE"}, {sql: "CLOSE ALL"},
+		{sql: "RESET SESSION AUTHORIZATION"}, {sql: "RESET ROLE"}, {sql: "RESET ALL"}, preparedOn(conn).settings, {sql: "CLOSE ALL"},
 		{sql: "DISCARD TEMP"}, {sql: "DISCARD SEQUENCES"}, {sql: "SELECT pg_advisory_unlock_all()"},
 	}
 }

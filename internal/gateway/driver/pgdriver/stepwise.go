@@ -116,7 +116,8 @@ func (s *stepper) timed(counted bool, part func() error) error {
 		return errTooSlow
 	}
 	if s.long {
-		s.pending = append(s.pending, limitStatements(s.timeLeft()))
+		// An earlier step may have taken a role that may not call set_config.
+		s.pending = append(s.pending, query{sql: "SET LOCAL statement_timeout = " + milliseconds(s.timeLeft()), parseAgain: true})
 	}
 	began, limit := time.Now(), s.timeLeft()
 	err := part()

@@ -82,6 +82,14 @@ type controlError struct{ cause error }
 
 func (e controlError) Error() string { return e.cause.Error() }
 
+// withoutControl returns the error to report. A controlError does not unwrap, or its cause would be blamed on an intent.
+func withoutControl(err error) error {
+	if control, ok := errors.AsType[controlError](err); ok {
+		return control.cause
+	}
+	return err
+}
+
 // send runs the pending control statements and then queries, and returns how many of queries succeeded.
 func (t *transaction) send(ctx context.Context, queries ...query) (int, error) {
 	control := len(t.pending)
