@@ -20,6 +20,12 @@ const typePartsSQL = `(WITH RECURSIVE parts (whole, name, type) AS (
 	SELECT json_object_agg(whole, named ORDER BY whole)
 	FROM (SELECT whole, json_object_agg(name, type::int8 ORDER BY name) AS named FROM parts GROUP BY whole) types)`
 
+// checkColumn is checkMembers for the JSON of one of the configured columns.
+func (t *table) checkColumn(i int, member string) error {
+	name := t.records.Table.Columns[i]
+	return t.checkMembers(t.TypeParts[0][name], name, gjson.Parse(member))
+}
+
 // checkMembers fails with errMisfit if a value for a type has a member, at any depth, that the type has no attribute for.
 func (t *table) checkMembers(oid uint32, path string, v gjson.Result) (err error) {
 	parts := t.TypeParts[oid]

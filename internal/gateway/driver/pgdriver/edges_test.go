@@ -36,6 +36,7 @@ func TestEdgesOfTheLane(t *testing.T) {
 		"intarray and implicit casts to text confuse no query":   ambiguousOperators,
 		"a table that is being replaced is not missing":          tableBeingReplaced,
 		"no member of a composite value is dropped":              compositeMembers,
+		"an attribute that was renamed fails no add":             addAfterRenaming,
 		"a table is followed into another schema":                tableChangesSchema,
 		"a check's notifications are not merged":                 notifications("ALTER TABLE stock ADD CHECK (" + tellSQL + ") NOT VALID"),
 		"nor are those of a check's function": notifications("CREATE FUNCTION tell() RETURNS bool LANGUAGE sql AS $$ SELECT " + tellSQL +
@@ -122,6 +123,25 @@ func compositeMembers(l *lab) {
 	}
 	l.db.Run(l, "ALTER TYPE address ADD ATTRIBUTE postcode text")
 	l.one("accepted", shallow, deep)
+}
+
+func addAfterRenaming(l *lab) {
+	l.start(`CREATE TYPE address AS (zip text, floor int); CREATE TABLE people (k text PRIMARY KEY, n int, home address);
+		INSERT INTO people VALUES ('a', 0, ('1', 0))`, collection("people", "n", "home"))
+	vet := func(field string, before []byte) driver.Answer {
+		add := l.add("people/a", 1)
+		add.Op.Field, add.Before = field, before
+		return l.driver.Vet(l.Context(), soon(), &add)
+	}
+	old := l.load("people/a").Value
+	l.wantIn(vet("home.storey", old).Reason, `a member "storey"`)
+	l.db.Run(l, "ALTER TYPE address RENAME ATTRIBUTE zip TO postcode")
+	l.open()
+	for _, field := range []string{"n", "home.floor"} {
+		if answer := vet(field, old); answer.Kind != driver.Done {
+			l.Fatalf("%s: got %+v", field, answer)
+		}
+	}
 }
 
 func absentRowDeleted(l *lab) {

@@ -18,7 +18,16 @@ import (
 type value []string
 
 // parseValue fails with errMisfit if the JSON has a member that is not one of the columns, or of a column's attributes.
-func (t *table) parseValue(text []byte) (v value, err error) {
+func (t *table) parseValue(text []byte) (value, error) {
+	v, err := t.splitValue(text)
+	for i := 0; err == nil && i < len(v); i++ {
+		err = t.checkColumn(i, v[i])
+	}
+	return v, err
+}
+
+// splitValue is parseValue that does not look into the columns.
+func (t *table) splitValue(text []byte) (v value, err error) {
 	if len(text) == 0 {
 		return nil, nil
 	}
@@ -33,8 +42,8 @@ func (t *table) parseValue(text []byte) (v value, err error) {
 			err = misfitf("the value has a member %q, but the columns are %v", name.Str, t.records.Table.Columns)
 			return false
 		}
-		v[i], err = member.Raw, t.checkMembers(t.TypeParts[0][name.Str], name.Str, member)
-		return err == nil
+		v[i] = member.Raw
+		return true
 	})
 	return v, err
 }

@@ -91,11 +91,18 @@ func (t *table) examine(step *driver.Step) (after value, doubtful []int, err err
 		return nil, nil, err
 	}
 	text, _ := record.Apply(step.Before, step.Op)
-	after, err = t.parseValue(text)
+	after, err = t.splitValue(text)
 	if err != nil || after == nil {
 		return nil, nil, err
 	}
-	before, _ := t.parseValue(step.Before) // a value that does not parse only has more columns checked
+	before, _ := t.splitValue(step.Before) // a value that does not parse only has more columns checked
+	for i := range after {
+		// An add's base may be older than a change to a column's type. The lane adds to the row as it is now.
+		outdated := step.Op.Kind == wire.Op_ADD && before != nil && t.checkColumn(i, before[i]) != nil
+		if err := t.checkColumn(i, after[i]); err != nil && !outdated {
+			return nil, nil, err
+		}
+	}
 	inserts := len(step.Before) == 0
 	if err := t.checkNulls(step, after, inserts); err != nil {
 		return nil, nil, err
