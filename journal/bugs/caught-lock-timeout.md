@@ -27,4 +27,4 @@ Only the driver changes, so the fix applies at every level.
 ## Cost
 
 One more connection from each gateway, which is opened when it is first needed, and a query on it for every 10 ms that a request takes in the lane. The lane waits 20 to 30 ms for a lock, and longer while that connection is being opened.
-If the server has no room for it, a lock holds the lane as a slow statement does. A load that may run the user's code takes one more round trip, as does a value that only the server can vet.
+If the server has no room for it, a lock [holds the lane for longer](no-canceller-aborts.md). A load that may run the user's code takes one more round trip, as does a value that only the server can vet.

@@ -85,6 +85,19 @@ func (l *longAttempts) request(steps []driver.Step) bool {
 	return false
 }
 
+// postpone remembers that an intent needs a long attempt when it comes again.
+func (l *longAttempts) postpone(steps []driver.Step) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.waiting == nil {
+		l.waiting = map[[sha256.Size]byte]bool{}
+	}
+	l.waiting[digestOf(steps)] = true
+	if now := time.Now(); now.After(l.due) {
+		l.due = now // or isWaiting would take it to have gone
+	}
+}
+
 // isWaiting reports whether an intent is known to need a long attempt, and whether one is due.
 func (l *longAttempts) isWaiting(steps []driver.Step) (waiting, due bool) {
 	l.mu.Lock()

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
 )
 
 // The user's code must never see an error that only Sluice's impatience has caused. lock_timeout raises an ordinary one:
@@ -21,7 +22,7 @@ import (
 //
 // So the user's code runs with no lock_timeout. Another session, the canceller, looks at a request that is taking long, and
 // cancels it if it keeps waiting for one lock. OTHERS does not catch a cancellation. If the canceller cannot connect,
-// statement_timeout ends the wait, which is a cancellation too.
+// statement_timeout ends the wait, which is a cancellation too (see failUnwatched).
 //
 // A handler can still name query_canceled. So nothing is kept of a request that was cancelled and did not fail of that,
 // and where any code has such a handler, nothing is kept of a step that lasted until its statement_timeout.
@@ -136,6 +137,13 @@ func (d *Driver) look(w *lockWait, last string) (lock string, err error) {
 	case <-w.ended:
 		return "", nil
 	}
+	defer func() {
+		if err != nil {
+			d.cancellerFailure.Store(new(err))
+		} else {
+			d.cancellerFailure.Store(nil)
+		}
+	}()
 	ctx, cancel := context.WithTimeout(d.background, cancellerTimeout)
 	defer cancel()
 	if conn == nil || conn.IsClosed() {
@@ -167,6 +175,30 @@ func (d *Driver) look(w *lockWait, last string) (lock string, err error) {
 		w.blockers, lock = strings.Fields(blockers), ""
 	}
 	return lock, err
+}
+
+// failUnwatched returns a verdict for an attempt that ran out of time while the canceller was failing, and otherwise nil.
+// The attempt may have waited for a lock, which is no reason to refuse it, nor to let it hold the lane for longer. It may
+// also be slow. So it waits outside the lane as it would for a lock, and has a long attempt when no probe finds one.
+func (t *transaction) failUnwatched(a *attempt, step int, err error) *wire.Verdict {
+	d := t.driver
+	failure := d.cancellerFailure.Load()
+	if failure == nil || t.lockLimit == nil || !ranOutOfTime(err) {
+		return nil
+	}
+	d.noteBlocked(a.Steps, step)
+	d.long.postpone(a.Steps)
+	return &wire.Verdict{Kind: wire.Verdict_BUSY, Step: uint32(step + 1), Reason: "it ran out of time, and may have waited for a lock. " +
+		`The session that ends such waits has failed (see "Privileges" in docs/configuration.md): ` + d.reason(*failure)}
+}
+
+// checkCanceller makes a look that finds nothing, which needs the same privileges as any other.
+func (d *Driver) checkCanceller(ctx context.Context, conn *pgconn.PgConn) error {
+	_, err := exchange(ctx, conn, query{sql: "SET ROLE NONE"}, query{sql: lockWaitSQL, params: texts("0", "")})
+	if err != nil {
+		return misfitf("the role that logs in must be able to end its own sessions' waits for locks: %s", d.reason(err))
+	}
+	return nil
 }
 
 // openCanceller connects as the role that logs in, since only that role may see and cancel the driver's other sessions.

@@ -3,6 +3,7 @@
 package pgdriver_test
 
 import (
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -87,6 +88,28 @@ func caughtInDomain(l *lab) {
 	l.outsider("LOCK rights")
 	if answer := l.driver.Vet(l.Context(), soon(), new(l.put("stock/c", `{"n":1}`))); answer.Kind != driver.Done {
 		l.Fatalf("got %+v", answer)
+	}
+}
+
+func TestALockAbortsNobodyWithoutTheCanceller(t *testing.T) {
+	runBothWays(t, map[string]func(*lab){
+		"that may not cancel": withoutCanceller("EXECUTE ON FUNCTION", "pg_cancel_backend"),
+		"that may not look":   withoutCanceller("SELECT ON", "pg_stat_activity"),
+	})
+}
+
+func withoutCanceller(privilege, object string) func(*lab) {
+	return func(l *lab) {
+		l.startAsUser(stockSchema+"ALTER TABLE stock ADD parent text REFERENCES stock; REVOKE "+privilege+" "+object+" FROM PUBLIC",
+			stockConfig, statement("nap", "bufferable", "SELECT pg_sleep(0.3)", ""))
+		other := l.outsider("UPDATE stock SET n = n WHERE k = 'a'")
+		l.wantIn(l.one("busy", l.add("stock/a", 1)).Reason, object)
+		l.eventually(l.add("stock/b", 1))
+		l.must(other.Commit(l.Context()))
+		l.eventually(l.add("stock/a", 1))
+		l.eventually(l.call("nap", "{}"))
+		l.want("SELECT n FROM stock", "101;101")
+		l.wantIn(strings.Join(l.driver.Check(l.Context(), l.catalog), "\n"), object)
 	}
 }
 

@@ -35,6 +35,7 @@ func (d *Driver) Check(ctx context.Context, c *catalog.Catalog) (mistakes []stri
 	if !check("services."+d.service.Name, checkUsable) {
 		return mistakes
 	}
+	check("services."+d.service.Name, d.checkCanceller)
 	for _, name := range slices.Sorted(maps.Keys(c.Records)) {
 		if records := c.Records[name]; records.Service == d.service && !records.Documents { // whose table may not be made yet
 			check("records."+name, func(ctx context.Context, conn *pgconn.PgConn) error { return d.checkTable(ctx, conn, c, records) })

@@ -374,7 +374,10 @@ func (t *transaction) advanceStepwise(ctx context.Context, a *attempt, later []*
 
 // fail rolls an intent back after an error in one of its steps, or in its deferred constraints if step is -1.
 func (t *transaction) fail(a *attempt, step int, err error) error {
+	unwatched := t.failUnwatched(a, step, err)
 	switch cause := causeOf(err); {
+	case unwatched != nil:
+		t.conclude(a, unwatched)
 	case errors.Is(err, errNotFirst):
 		t.rollBack()
 		return err
