@@ -50,6 +50,7 @@ func (d *Driver) CloseLane(ctx context.Context, deadline time.Time, lane string,
 func closeLane(ctx context.Context, conn *pgconn.PgConn, lane string, others ...query) (at progress, err error) {
 	queries := append([]query{
 		{sql: terminateSQL, params: texts(sessionPrefix(lane), number(closedGrant))},
+		{sql: terminateNamelessSQL, params: texts(lane, number(closedGrant))},
 		{sql: closeLaneSQL, params: texts(lane, number(closedGrant)), onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
 			at = progress{decided: parseNumber(c[0]), intentID: parseNumber(c[1]), forgotten: parseNumber(c[2])}
 		}},

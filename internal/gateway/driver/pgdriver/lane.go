@@ -38,6 +38,11 @@ const (
 	terminateSQL = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
 		WHERE datname = current_database() AND pid <> pg_backend_pid() AND backend_xid IS NOT NULL
 		AND substring(application_name FROM '^' || $1 || '(\d+)$')::numeric <= $2::numeric`
+	// terminateNamelessSQL ends a session that has no name and has locked the row of the lane $1. Behind a pooler, a lane's session
+	// has none in the middle of a reset. Unlike terminateSQL, this may have to wait for a lock on the table, so it comes second.
+	terminateNamelessSQL = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+		WHERE datname = current_database() AND pid <> pg_backend_pid() AND application_name = '' AND usename = session_user
+		AND backend_xid = (SELECT xmax FROM sluice_progress WHERE lane = $1 AND last_grant <= $2::numeric)`
 )
 
 // verdictsKept is how many numbers' verdicts outlive their logging. A relay that was given the lane just before
@@ -230,7 +235,8 @@ func (s *laneSession) begin(ctx context.Context, t *transaction, shared bool) (a
 // PostgreSQL's time-outs would, since they do not fire while it waits for the rest of a pipeline.
 func (s *laneSession) terminatePredecessors(ctx context.Context) error {
 	terminate := query{sql: terminateSQL, params: texts(sessionPrefix(s.lane), number(s.grant))}
-	if _, err := exchange(ctx, s.conn, query{sql: "ROLLBACK"}, terminate); err != nil {
+	nameless := query{sql: terminateNamelessSQL, params: texts(s.lane, number(s.grant))}
+	if _, err := exchange(ctx, s.conn, query{sql: "ROLLBACK"}, terminate, nameless); err != nil && !hasCode(err, lockNotAvailable) {
 		return err
 	}
 	return errRedo

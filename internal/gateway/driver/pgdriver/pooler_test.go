@@ -19,6 +19,19 @@ func TestSettingsHoldBehindAPooler(t *testing.T) {
 	runAll(t, map[string]func(*lab){"that refuses other parameters": behindPooler(true), "that ignores them": behindPooler(false)})
 }
 
+// Behind a pooler, that is what a cut just after RESET ALL leaves.
+func TestAPredecessorThatHasLostItsNameIsEnded(t *testing.T) {
+	runAll(t, map[string]func(*lab){"and no other session": func(l *lab) {
+		l.start(stockSchema, stockConfig)
+		l.one("accepted", l.add("stock/a", 1))
+		other := l.outsider("SET LOCAL application_name = ''; UPDATE stock SET n = 1 WHERE k = 'b'")
+		l.outsider("SET LOCAL application_name = ''; SELECT FROM sluice_progress FOR NO KEY UPDATE")
+		verdicts, _ := l.request(l.driver, soon(), l.batch(steps{l.add("stock/a", 1)}))
+		l.wantVerdicts(verdicts, "accepted")
+		l.must(other.Commit(l.Context()))
+	}})
+}
+
 func behindPooler(strict bool) func(*lab) {
 	return func(l *lab) {
 		const settings = `concat_ws(' ', current_setting('timezone'), current_setting('intervalstyle'), left(current_setting('application_name'), 6))`
