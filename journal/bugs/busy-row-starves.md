@@ -1,23 +1,27 @@
-# busy-row-starves: no workflow could write a row that other programs kept busy
+# busy-row-starves: no workflow can write a row that other programs keep busy
+
+This bug is open.
 
 ## How it showed
 
-A tester of the connectors found it. Three sessions updated one row in transactions of 30 ms, back to back. A plain client got its turn within 0.3 s, but six workflows were unanswered after 40 s.
+A tester of the connectors found it. Three sessions updated one row in transactions of 30 ms, back to back. A plain client got its turn within 0.3 s, but six workflows were unanswered after 40 s. With transactions of 10 ms, all committed.
+A tester of the PostgreSQL driver's fixes showed that one session is enough, if its transactions of 1 s follow each other and each takes a table's lock or an advisory lock that the workflow needs.
 
 ## Cause
 
-The lane left the lock's queue after 20 ms, and started again at its end. The probe for which the workflows waited seldom found the row free, and passed it straight on when it did.
+PostgreSQL grants a lock in the order of its queue. The lane leaves that queue after 20 ms, and starts again at its end. The probe for which the workflows wait seldom finds the row free, and passes it straight on when it does.
 
-## Fix
+## What was tried
 
-The [canceller](caught-lock-timeout.md) names the transaction at the head of the queue. Each time that a step times out behind a new holder, its wait doubles, from 100 ms up to a quarter of `timeout`.
-Behind the same holder the wait is short again, so one transaction that keeps its lock costs the lane little more than it did. A probe's watch ends when the lock changes hands, and rehearsals have the same patience.
-The canceller ends a deadlock as soon as it sees one, so the lane still gives way. Only the driver changes, so the fix applies at every level.
+The lane's wait doubled with each new holder. That let the workflows commit, but it [held up those on other rows](patience-starves-bystanders.md), and was undone. Any wait in the lane does that.
+
+## What is left to try
+
+The wait must be outside the lane, and must keep its place. A second session could queue for the row, and then become the lane's session for one transaction while it still holds the lock.
+That would serve a record's row. A lock that a statement or a trigger takes would need the whole intent to be applied in that session.
+
+Until then, leave gaps between the other programs' transactions, or write such a row with a reversible or irreversible statement, which has a transaction of its own and stays in the queue.
 
 ## Tests
 
-`TestABusyRowStarvesNobody`, in `internal/gateway/driver/pgdriver`.
-
-## Cost
-
-While the lane stands in a queue, other workflows on that database wait. That time is rationed as a slow statement's is. A queue that takes longer than a quarter of `timeout` aborts the workflow with a retryable `SERVICE_FAILED`.
+`TestABusyRowStarvesNobody` and `TestOneSessionsTransactionsStarveNobody`, in `internal/gateway/driver/pgdriver`, are expected to fail. A try that falls just before the lock changes hands lets them pass.

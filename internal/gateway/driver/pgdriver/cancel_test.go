@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/driver/pgdriver/pgtest"
 	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
@@ -118,18 +119,32 @@ func TestABusyRowStarvesNobody(t *testing.T) {
 		return
 	}
 	runAll(t, map[string]func(*lab){
-		"a write":     onBusyRow(func(l *lab) { l.eventually(l.add("stock/a", 1)) }),
-		"a statement": onBusyRow(func(l *lab) { l.eventually(l.call("take", "{}")) }),
-		"a rehearsal": onBusyRow(func(l *lab) {
-			l.await(func() bool {
-				return l.driver.Rehearse(l.Context(), soon(), steps{l.add("stock/a", 1), l.step("stock/a", &wire.Op{Kind: wire.Op_GET})}).Kind == driver.Done
-			})
+		"a write":     onBusyRow(func(l *lab) bool { return kinds(l.finish(l.batch(steps{l.add("stock/a", 1)}))) == "accepted" }),
+		"a statement": onBusyRow(func(l *lab) bool { return kinds(l.finish(l.batch(steps{l.call("take", "{}")}))) == "accepted" }),
+		"a rehearsal": onBusyRow(func(l *lab) bool {
+			return l.driver.Rehearse(l.Context(), soon(), steps{l.add("stock/a", 1), l.step("stock/a", &wire.Op{Kind: wire.Op_GET})}).Kind == driver.Done
 		}),
 	})
 }
 
+func TestOneSessionsTransactionsStarveNobody(t *testing.T) {
+	if knownbug.Sometimes(t, "busy-row-starves") {
+		return
+	}
+	l := newLab(t, pgtest.Start(t))
+	l.start("", statement("lock", "bufferable", "SELECT pg_advisory_xact_lock(1)", ""))
+	var other sync.WaitGroup
+	defer other.Wait()
+	other.Go(func() {
+		_, _ = l.db.Exec(l.Context(), "DO $$ BEGIN FOR i IN 1..3 LOOP PERFORM pg_advisory_xact_lock(1), pg_sleep(2); COMMIT; END LOOP; END $$") // only the load matters
+	})
+	l.awaitGate()
+	l.eventually(l.call("lock", "{}"))
+	l.want("SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query LIKE 'DO %'", "1") // so it had its turn between two of them
+}
+
 // onBusyRow has three other programs take turns with a row. They queue for the table's lock, which is granted strictly in order.
-func onBusyRow(check func(*lab)) func(*lab) {
+func onBusyRow(try func(*lab) bool) func(*lab) {
 	return func(l *lab) {
 		l.start(stockSchema, stockConfig, statement("take", "bufferable", "UPDATE stock SET n = n - 1", ""))
 		var others sync.WaitGroup
@@ -146,7 +161,11 @@ func onBusyRow(check func(*lab)) func(*lab) {
 		l.await(func() bool {
 			return l.db.Text(l, "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'") == "2"
 		})
-		check(l)
+		for deadline := time.Now().Add(5 * time.Second); !try(l); time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				l.Fatal("it never had its turn")
+			}
+		}
 	}
 }
 
@@ -154,7 +173,7 @@ func TestALockThatChangesHandsHoldsUpNobodyElse(t *testing.T) {
 	runAll(t, map[string]func(*lab){"a row": func(l *lab) {
 		l.timeout = "4m"
 		l.start(stockSchema, stockConfig)
-		for range 14 { // enough for a wait that doubled with each holder to outlast a request
+		for range 14 { // a wait that doubled with each holder would reach 30 s
 			other := l.outsider("UPDATE stock SET n = n WHERE k = 'a'")
 			l.await(func() bool {
 				began := time.Now()
