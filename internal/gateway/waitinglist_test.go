@@ -23,3 +23,17 @@ func TestABeginThatIsRefusedWithoutACommandKeepsItsPlace(t *testing.T) {
 		r.want("the patient caller is refused again", refused("patient"), false)
 	})
 }
+
+func TestTheBoundOnOpenAttemptsRefusesNoneThatHasBegun(t *testing.T) {
+	onRigWith(t, strings.Replace(companyConfig, "[runtime]", "[runtime]\nmax_cluster_open = 1", 1), func(r *rig) {
+		early, other := r.begin("early"), r.begin("other")
+		other.call("add_line", "b", 1)
+		early.call("add_line", "a", 1)
+		_, outcome, err := r.gateway.Begin(r.Context(), &api.BeginRequest{Workflow: "other", Attempt: 1}, nil)
+		r.want("a repeated Begin is accepted", outcome == nil && err == nil, true)
+		_, _, err = r.gateway.Begin(r.Context(), &api.BeginRequest{Workflow: "late", Attempt: 1}, nil)
+		r.want("a newcomer is refused", err != nil, true)
+		_, outcome, _ = r.gateway.Begin(r.Context(), &api.BeginRequest{Workflow: "early", Attempt: 1}, nil)
+		r.want("the early attempt is open", outcome == nil, true)
+	})
+}

@@ -35,6 +35,8 @@ func TestOnlyNewWorkIsHeldBackWhileTheReplicasKeepTooMuch(t *testing.T) {
 		must(t, err)
 		return status
 	}
+	c.curl("Begin", `{"workflow":"early","attempt":1}`)
+	c.curl("Call", `{"workflow":"early","attempt":1,"tool":"put","arguments":{"key":"early","n":1}}`)
 	for i := range all {
 		must(t, submit(fmt.Sprint(i)))
 	}
@@ -48,6 +50,9 @@ func TestOnlyNewWorkIsHeldBackWhileTheReplicasKeepTooMuch(t *testing.T) {
 	if refusal := c.curl("Submit", `{"workflow":"late","name":"buy"}`); !strings.Contains(fmt.Sprint(refusal), "max_kept_mib") {
 		t.Errorf("a new submission gets %v", refusal)
 	}
+	if end := c.curl("Commit", `{"workflow":"early","attempt":1,"calls":1}`); !strings.Contains(fmt.Sprint(end), "COMMITTED") {
+		t.Errorf("an attempt that had begun ends with %v", end)
+	}
 	must(t, submit("0"))
 	if next, err := worker.Status(t.Context(), fmt.Sprint(fit), 0); err != nil || next.Starts > 0 {
 		t.Errorf("one too many has started: %v", err)
@@ -58,7 +63,7 @@ func TestOnlyNewWorkIsHeldBackWhileTheReplicasKeepTooMuch(t *testing.T) {
 		_, err := client.Await[bool](t.Context(), worker, fmt.Sprint(i))
 		must(t, err)
 	}
-	if seen, _ := c.shop.seen(); len(seen) != all {
+	if seen, _ := c.shop.seen(); len(seen) != all+1 { // with the put of the early attempt
 		t.Errorf("the shop saw %q", seen)
 	}
 }

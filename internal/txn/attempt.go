@@ -28,7 +28,7 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 	var reason *api.Error
 	if t == nil {
 		t = m.attempts.Open(command.Attempt)
-		reason = m.unwelcome(t)
+		reason = m.unwelcome(t, command)
 		m.inherit(t, command.GetBegin().GetScope())
 	}
 	t.Edit()
@@ -126,7 +126,7 @@ func moved(t *attempts.Attempt) *wire.Reply {
 const maxBranches = 128
 
 // unwelcome says why an attempt that has just opened cannot go on.
-func (m *Machine) unwelcome(t *attempts.Attempt) *api.Error {
+func (m *Machine) unwelcome(t *attempts.Attempt, command *wire.Command) *api.Error {
 	switch {
 	case !m.leases.Admits(t.Id):
 		return leases.Lost(t.Id.Lease)
@@ -134,12 +134,23 @@ func (m *Machine) unwelcome(t *attempts.Attempt) *api.Error {
 		return m.tooLate(t)
 	case m.log.Level() >= 3 && len(m.attempts.Branches(t.Id.Workflow)) > maxBranches:
 		return api.Errorf(api.Error_OVERLOADED, "%d attempts of workflow %q are open already", maxBranches, t.Id.Workflow)
+	case m.log.Level() >= 3 && hasBegun(command):
+		m.waitingLists.NoteAdmission(wire.OpenBound, t.Id.Workflow)
 	case !m.mayStart(t.Id):
 		return m.log.KeepsTooMuch()
 	case !m.waitingLists.Admits(wire.OpenBound, t.Id.Workflow, m.countOpen()-1, uint64(m.log.Settings.MaxOpen)):
 		return m.tooMany()
 	}
 	return nil
+}
+
+// hasBegun reports whether the first command that the log sees of an attempt follows a Begin that was answered by a peek.
+// The bounds on new work were applied then. Otherwise:
+//
+//	a is let in by a peek, and pays for its model's steps     others reach the bound
+//	a seals, which opens it in the log                        it is refused as new work
+func hasBegun(first *wire.Command) bool {
+	return first.GetBegin() == nil || first.Attempt.Incarnation > 0
 }
 
 // mayStart reports whether the replicas have room for a new attempt. A submitted workflow was let in by its first grant.

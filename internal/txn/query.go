@@ -69,7 +69,8 @@ func (m *Machine) peek(id *wire.Attempt) *wire.Reply {
 	if t == nil && !m.mayStart(id) {
 		return &wire.Reply{Error: m.log.KeepsTooMuch()}
 	}
-	if !m.waitingLists.HasRoomFor(wire.OpenBound, id.Workflow, m.countOpen(), uint64(m.log.Settings.MaxOpen)) {
+	isNew := t == nil || m.log.Level() < 3
+	if isNew && !m.waitingLists.HasRoomFor(wire.OpenBound, id.Workflow, m.countOpen(), uint64(m.log.Settings.MaxOpen)) {
 		return &wire.Reply{Error: m.tooMany()}
 	}
 	r := m.blank()

@@ -35,11 +35,16 @@ func (l *Table) Admits(bound, workflow string, count, limit uint64) bool {
 		l.NoteRefusal(bound, workflow)
 		return false
 	}
+	l.NoteAdmission(bound, workflow)
+	return true
+}
+
+// NoteAdmission stops keeping room for a workflow that has got in.
+func (l *Table) NoteAdmission(bound, workflow string) {
 	if place := l.waitingList(bound).PlaceOf(workflow); place != nil {
 		l.lists.Edit()
 		place.ExpectedUntilUs = 0
 	}
-	return true
 }
 
 // AdmitsWithoutGrowing is Admits for a queue that has no set limit, and has been found too long.
