@@ -92,6 +92,9 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
+	for _, intent := range batch.Intents {
+		d.settingReaders.note(intent.Steps...)
+	}
 	session, err := d.takeSession(ctx, batch)
 	if err != nil {
 		return nil, d.failed(driver.Retry, err)
@@ -165,8 +168,13 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 	if attempts[0].foregone == nil {
 		attempts[0].foregone = suspicion.verdict
 	}
-	if mayAge && slices.ContainsFunc(attempts, (*attempt).mayRunUserCode) {
-		t.typeChecks = []query{sameTypes(s.conn)}
+	if slices.ContainsFunc(attempts, (*attempt).mayRunUserCode) {
+		if err := t.watchSettings(ctx, mayAge); err != nil {
+			return nil, driver.Answer{}, err
+		}
+		if mayAge {
+			t.typeChecks = []query{sameTypes(s.conn)}
+		}
 	}
 	if err := t.decide(ctx, attempts); err != nil {
 		if errors.Is(err, errCancelUnseen) && !s.conn.IsClosed() {
@@ -410,7 +418,7 @@ func (d *Driver) openSession(ctx context.Context, batch *driver.Batch) (*laneSes
 	s.conn = conn
 	err = d.createTables(ctx, conn)
 	if err == nil {
-		err = noteTypes(ctx, conn)
+		err = d.noteTypes(ctx, conn)
 	}
 	if err == nil && batch.After == 0 {
 		err = closeEarlierLanes(ctx, conn, batch.Lane)

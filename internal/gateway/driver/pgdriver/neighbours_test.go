@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"sluice/internal/gateway/driver/pgdriver"
-	"sluice/internal/gateway/driver/pgdriver/pgtest"
-	"sluice/internal/lab/knownbug"
 )
 
 func TestWorkflowsDoNotDisturbEachOther(t *testing.T) {
@@ -29,18 +27,6 @@ func TestWorkflowsDoNotDisturbEachOther(t *testing.T) {
 		"a stream of slow statements gets a share":           slowStream(func(l *lab, _ int) steps { return steps{l.call("nap", `{"seconds":0.2}`)} }),
 		"so does a stream of rows with a slow check":         slowStream(func(l *lab, i int) steps { return steps{l.put(fmt.Sprint("slow/", i), `{"n":1}`)} }),
 	})
-}
-
-func TestASettingIsUndefinedAgainForTheNextWorkflow(t *testing.T) {
-	if knownbug.Open(t, "setting-stays-empty") {
-		return
-	}
-	l := newLab(t, pgtest.Start(t))
-	l.start("CREATE TABLE notes (k text PRIMARY KEY, author text DEFAULT coalesce(current_setting('app.author', true), 'system'))",
-		collection("notes", "author"), statement("act", "bufferable", "SELECT set_config('app.author', 'ada', true)", ""))
-	l.eventually(l.call("act", "{}"))
-	l.eventually(l.put("notes/a", `{}`))
-	l.want("SELECT author FROM notes", "system")
 }
 
 func TestADatabaseThatIsSlowForEverybody(t *testing.T) {

@@ -50,6 +50,8 @@ type Driver struct {
 	parameters sync.Map      // a statement's SQL to parameterTypes
 	planDoubts atomic.Uint64 // counts the errors that an aged plan may have caused (plans.go)
 
+	settingReaders settingReaders
+
 	idleSession atomic.Pointer[laneSession]
 	putOff      atomic.Uint64 // the ID of the last intent that errNotFirst left to the next transaction
 	suspects    suspects
@@ -87,12 +89,13 @@ func New(service *catalog.Service) (*Driver, error) {
 		}
 	}
 	d.configure(&config.ConnConfig.Config, poolLockTimeout, service.Timeout, nil)
-	config.AfterConnect, config.PrepareConn = notePooledTypes, d.renewPooledPlans
+	config.AfterConnect, config.PrepareConn = d.notePooledTypes, d.renewPooledPlans
 	d.pool, err = pgxpool.NewWithConfig(context.Background(), config)
 	if err != nil {
 		return nil, fmt.Errorf("services.%s: %w", service.Name, err)
 	}
 	d.locks.watches, d.locks.probes = map[lockName]*watch{}, make(chan struct{}, max(1, service.Postgres.Connections/4))
+	d.settingReaders.statements = map[string]bool{}
 	d.canceller = make(chan *pgconn.PgConn, 1)
 	d.canceller <- nil
 	d.background, d.stop = context.WithCancel(context.Background())

@@ -18,6 +18,7 @@ import (
 func (d *Driver) Rehearse(ctx context.Context, deadline time.Time, steps []driver.Step) driver.Answer {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
+	d.settingReaders.note(steps...)
 	return d.insist(ctx, deadline, func(judge judge) driver.Answer { return d.rehearseOnce(ctx, deadline, steps, judge) })
 }
 

@@ -111,6 +111,7 @@ type prepared struct {
 	pid        string // of its server process, which a pooler does not pass on
 	// catchesCancels is catchesCancelsSQL when the session was opened. A change to a function ages the session.
 	catchesCancels bool
+	definedAtFirst []string // see settings.go
 
 	roundTrips, executed int // for the benchmark
 }

@@ -32,6 +32,7 @@ const (
 func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
+	d.settingReaders.note(driver.Step{Call: call})
 	try := func(judge judge) driver.Answer {
 		for replaced := 0; ; replaced++ {
 			if answer, aged := d.sendOnce(ctx, deadline, call, judge, replaced < maxReplaced); !aged {

@@ -38,6 +38,7 @@ type transaction struct {
 	guesses      map[*usage]*stored
 	notifiers    *notifiers // see notify.go
 	typeChecks   []query    // before and after its intents, if those run the user's code (types.go)
+	undefined    string     // the names of the settings that it watches, with spaces between them (settings.go)
 	// lockLimit is set while the user's code may run, and says how long that may wait for a lock (cancel.go).
 	lockLimit func() time.Duration
 
@@ -233,10 +234,18 @@ func (t *transaction) decide(ctx context.Context, attempts []*attempt) error {
 		if a.foregone == nil && !a.long && a.userSteps <= maxPipelinedCalls && !t.mayCatchCancels(a) {
 			a.plan = planOf(a, t.guesses)
 		}
+		if t.undefined != "" && !a.isPlain() {
+			a.plan = nil // in a pipeline, its successor would run before its settings are looked at
+		}
 	}
 	for len(t.verdicts) < len(attempts) {
 		if len(t.verdicts) > 0 && time.Since(t.began) > maxBatchTime {
 			return nil
+		}
+		if len(t.verdicts) > 0 {
+			if defined, err := t.hasDefinedASetting(ctx); defined || err != nil {
+				return err
+			}
 		}
 		err := t.advance(ctx, attempts[len(t.verdicts):])
 		if errors.Is(err, errNotFirst) {

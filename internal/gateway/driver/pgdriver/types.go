@@ -35,40 +35,48 @@ const maxReplaced = 2
 var errAgedSession = errors.New("the database's types have changed since the session was opened")
 
 // noteTypes is the first thing that a session does.
-func noteTypes(ctx context.Context, conn *pgconn.PgConn) error {
+func (d *Driver) noteTypes(ctx context.Context, conn *pgconn.PgConn) error {
 	var catches string
+	var settings readSettings
 	state := preparedOn(conn)
-	_, err := exchange(ctx, conn, query{sql: "SELECT " + typesSQL + ", pg_backend_pid(), " + catchesCancelsSQL, onRow: scan(&state.types, &state.pid, &catches)})
-	state.catchesCancels = catches == "t"
+	_, err := exchange(ctx, conn, query{sql: "SELECT " + typesSQL + ", pg_backend_pid(), " + catchesCancelsSQL, onRow: scan(&state.types, &state.pid, &catches)},
+		d.settingReaders.list(conn, &settings))
+	state.catchesCancels, state.definedAtFirst = catches == "t", settings.defined
 	return err
 }
 
-func notePooledTypes(ctx context.Context, conn *pgx.Conn) error { return noteTypes(ctx, conn.PgConn()) }
+func (d *Driver) notePooledTypes(ctx context.Context, conn *pgx.Conn) error {
+	return d.noteTypes(ctx, conn.PgConn())
+}
 
 // sameTypes returns a query that fails with errAgedSession if the session has aged.
 func sameTypes(conn *pgconn.PgConn) query {
 	return query{sql: "SELECT sluice_unexpected() WHERE " + typesSQL + " <> $1", params: texts(preparedOn(conn).types), guards: errAgedSession}
 }
 
-// acquire returns one of the pool's connections that has not aged.
+// acquire returns one of the pool's connections that has not aged, and in which no workflow has defined a setting (settings.go).
 func (d *Driver) acquire(ctx context.Context) (*pgxpool.Conn, error) {
-	for replaced := 0; ; replaced++ {
+	for replaced := 0; ; {
 		conn, err := d.pool.Acquire(ctx)
-		if err != nil || replaced == maxReplaced {
-			return conn, err
-		}
-		session := conn.Conn().PgConn()
-		var types string
-		_, err = exchange(ctx, session, query{sql: "SELECT " + typesSQL, onRow: scan(&types)})
-		if err == nil && types == preparedOn(session).types {
-			return conn, nil
-		}
-		if err == nil {
-			d.pool.Reset() // the others have most likely aged too
-		}
-		conn.Release()
 		if err != nil {
 			return nil, err
 		}
+		session := conn.Conn().PgConn()
+		var types string
+		var settings readSettings
+		_, err = exchange(ctx, session, query{sql: "SELECT " + typesSQL, onRow: scan(&types)}, d.settingReaders.list(session, &settings))
+		switch {
+		case err != nil:
+			conn.Release()
+			return nil, err
+		case !settings.areAsOpened(session):
+			_ = session.Close(ctx) // the socket is closed in any case
+		case replaced == maxReplaced || types == preparedOn(session).types:
+			return conn, nil
+		default:
+			replaced++
+			d.pool.Reset() // the others have most likely aged too
+		}
+		conn.Release()
 	}
 }
