@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/tidwall/gjson"
@@ -72,7 +73,8 @@ func (c *Call) Completion() *Call {
 			}
 		}
 	}
-	if given == len(optional.names) && !optional.nested {
+	mayHaveNull := bytes.Contains(c.Arguments, []byte("null")) // in whose place a worker may put a default too
+	if given == len(optional.names) && !optional.nested && !mayHaveNull {
 		return nil
 	}
 	tool := &Tool{Name: c.Tool.Name, Service: c.Tool.Service, Tier: Read, Request: c.Tool.Request, Completes: true}

@@ -12,7 +12,9 @@ func TestAWorkerIsAskedForDefaultsOnlyIfACallMayLeaveSomethingOut(t *testing.T) 
 		asked             bool
 	}{
 		{required, `{"a":1}`, false},
-		{flat, `{"a":1,"b":null}`, false},
+		{flat, `{"a":1,"b":2}`, false},
+		{flat, `{"a":1,"b":null}`, true},
+		{required, `{"a":[null]}`, true},
 		{flat, `{"a":1,"c":2}`, true},
 		{`{"properties":{"x":` + required + `},"required":["x"]}`, `{"x":{"a":1}}`, false},
 		{`{"properties":{"x":{"items":{"$ref":"#/$defs/F"}}},"required":["x"],"$defs":{"F":` + flat + `}}`, `{"x":[{"a":1}]}`, true},

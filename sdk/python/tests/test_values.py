@@ -197,6 +197,37 @@ def test_each_run_of_a_call_and_its_undo_get_the_same_defaults_from_a_caller_wit
     assert seen == [([Stay(DAY)], 1)] * 3
 
 
+class Visit(pydantic.BaseModel):
+    day: Annotated[datetime.date | None, pydantic.AfterValidator(lambda day: day or today[0])]
+
+
+def test_an_undo_gets_the_value_that_took_the_place_of_its_calls_null():
+    app, name, seen, today[0] = new_app(), unique(), [], DAY
+
+    @app.reversible(name=name, undo=lambda _, visit: seen.append(visit.day), dedupe="key", resources=[])
+    def hold(visit: Visit) -> None:
+        seen.append(visit.day)
+        today[0] += datetime.timedelta(days=1)
+
+    with app:
+        with pytest.raises(ZeroDivisionError):
+            app.client.run(lambda tx: (tx.call(name, {"visit": {"day": None}}), 1 / 0), id=unique())
+        until(lambda: len(seen) == 2)
+    assert seen == [DAY, DAY]
+
+
+def test_a_null_is_refused_if_no_argument_can_stand_for_what_takes_its_place():
+    app, name = new_app(), unique()
+    Weekday = Annotated[datetime.date | None, pydantic.AfterValidator(lambda day: (day or today[0]).strftime("%A"))]
+
+    @app.reversible(name=name, undo=lambda _, day: None, dedupe="key", resources=[])
+    def hold(day: Weekday) -> None:
+        pass
+
+    with app, pytest.raises(sluice.SluiceError, match="would get other arguments"):
+        app.client.run(lambda tx: tx.call(name, {"day": None}), id=unique())
+
+
 def test_the_undo_of_a_later_release_gets_the_default_of_its_call():
     old, new, name, released = new_app(), new_app(), unique(), []
     declare = {"name": name, "undo": lambda _, nights: released.append(nights), "dedupe": "key", "resources": []}

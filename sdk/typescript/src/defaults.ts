@@ -33,8 +33,9 @@ export async function withAllDefaults(schema: Schema<any, unknown>, given: unkno
   return isDeepStrictEqual((await load(filled))?.value, wanted) ? filled : start;
 }
 
-/** Names a member that a JSON Schema lists, that an input lacks, and that its parsed form has. */
+/** Names a member that a JSON Schema lists, that an input lacks or gives as null, and that its parsed form has. */
 export function defaultedMember(given: unknown, parsed: unknown, schema: any, path: string, root = schema): string | undefined {
+  if (given === null && parsed !== null && parsed !== undefined) return path;
   const inner = (value: unknown, back: unknown, part: unknown, place: string) => defaultedMember(value, back, part, place, root);
   for (const form of formsOf(given, schema, root)) {
     let found;
@@ -61,8 +62,9 @@ function jsonOf(value: unknown, path: string): unknown {
   }
 }
 
-/** Adds to some JSON the members, at any depth, that only its parsed form has. */
+/** Adds to some JSON the members, at any depth, that only its parsed form has. A null counts as left out. */
 function withDefaults(given: unknown, complete: unknown): unknown {
+  if (given === null) return complete ?? null;
   if (Array.isArray(given) && Array.isArray(complete)) return given.map((item, i) => withDefaults(item, complete[i]));
   if (!isObject(given) || !isObject(complete)) return given;
   return { ...complete, ...Object.fromEntries(Object.entries(given).map(([name, member]) => [name, withDefaults(member, complete[name])])) };

@@ -37,6 +37,8 @@ const dependOnToday: Record<string, [z.ZodType, object]> = {
   nested: [z.object({ legs: z.array(Leg.nullable()), byName: z.record(z.string(), Leg) }), { legs: [{}, null], byName: { a: {} } }],
   union: [z.object({ leg: z.discriminatedUnion("by", [z.object({ by: z.literal("air"), gate: day }), Leg.extend({ by: z.literal("sea") })]) }), { leg: { by: "sea" } }],
   list: [z.array(Leg), { input: [{}] }],
+  nullish: [z.object({ day: z.string().nullish().transform((given) => given ?? today) }), { day: null }],
+  nullable: [z.object({ days: z.array(z.string().nullable().transform((given) => given ?? today)) }), { days: [null] }],
   prefault: [z.object({ day: z.string().transform((name) => name.length).prefault(() => today) }), {}],
 };
 for (const [name, [schema]] of Object.entries(dependOnToday)) {
@@ -44,6 +46,8 @@ for (const [name, [schema]] of Object.entries(dependOnToday)) {
 }
 const Late = z.object({ day: z.string().transform((name) => name.length).default(() => today.length) });
 app.reversible("late", Late, () => {}, { undo: () => {}, dedupe: "key", resources: [] });
+const LateForNull = z.object({ day: z.string().nullable().transform((name) => (name ?? today).length) });
+app.reversible("lateForNull", LateForNull, () => {}, { undo: () => {}, dedupe: "key", resources: [] });
 let releases = 0;
 const release = async () => (++releases === 1 ? Promise.reject(new Error("it is busy")) : undone.emit("seat"));
 const seats = app.reversible("seats", z.array(z.string()), () => {}, { undo: (_, all) => all.map(release), dedupe: "key", resources: [] });
@@ -217,6 +221,7 @@ test("each run of a call gets the same defaults as its undo", async () => {
 test("a default that no input can stand for must be given", async () => {
   const client = await app.client();
   await assert.rejects(client.run({ id: randomUUID() }, (tx) => tx.call("late", {})), /put the default before the transform/);
+  await assert.rejects(client.run({ id: randomUUID() }, (tx) => tx.call("lateForNull", { day: null })), /cannot be kept for the undo/);
   await client.run({ id: randomUUID() }, (tx) => tx.call("late", { day: today }));
 });
 

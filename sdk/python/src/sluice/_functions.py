@@ -23,7 +23,7 @@ from ._tasks import note_change, note_task, on_own_thread
 from ._tx import BaseCall, BaseTx
 from ._types import Placeholder
 from ._unit import current_unit
-from ._values import difference, has_made_default
+from ._values import difference, has_made_default, replaces_null
 
 F = TypeVar("F", bound=Callable[..., Any])
 Seconds = float | timedelta
@@ -284,7 +284,8 @@ class HostedTool:
         """Finds a default that was not filled in, because JSON cannot hold it or the cluster is being upgraded."""
         if self._undo:
             again = self._signature.load(invocation.arguments_json)
-            has_new_default = has_made_default(bound.arguments, decode(invocation.arguments_json))
+            given = decode(invocation.arguments_json)
+            has_new_default = has_made_default(bound.arguments, given) or replaces_null(bound.arguments, given)
             if has_new_default or difference(bound.arguments, again.arguments, "", plain):
                 raise Refused(
                     f"the undo of {self.name} would get other arguments: give those that have no fixed default"

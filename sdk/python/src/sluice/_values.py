@@ -131,12 +131,24 @@ def _is_same(given: Any, back: Any, plain: Callable[[Any], Any]) -> bool:
 
 
 def with_defaults(given: Any, complete: Any) -> Any:
-    """Adds to some JSON the members, at any depth, that only its loaded form has."""
+    """Adds to some JSON the members, at any depth, that only its loaded form has. A null counts as left out."""
     if isinstance(given, dict) and isinstance(complete, dict):
         return complete | {name: with_defaults(member, complete.get(name)) for name, member in given.items()}
     if isinstance(given, list) and isinstance(complete, list) and len(given) == len(complete):
         return list(map(with_defaults, given, complete))
-    return given
+    return complete if given is None else given
+
+
+def replaces_null(loaded: Any, given: Any) -> bool:
+    """Reports whether loading some JSON has put a value in the place of a null, as a validator may."""
+    if isinstance(loaded, pydantic.RootModel | Enum):
+        return replaces_null(loaded.value if isinstance(loaded, Enum) else loaded.root, given)
+    if isinstance(given, dict) and (has_fields(loaded) or isinstance(loaded, Mapping)):
+        members = _members(loaded) if has_fields(loaded) else loaded
+        return any(replaces_null(member, given[str(name)]) for name, member in members.items() if str(name) in given)
+    if isinstance(given, list) and isinstance(loaded, list | tuple) and len(given) == len(loaded):
+        return any(map(replaces_null, loaded, given))
+    return given is None and loaded is not None
 
 
 def as_loaded(given: Any, loaded: Any) -> Any:
