@@ -81,6 +81,8 @@ func causeOf(err error) cause {
 		return causeLock
 	case failure.Routine == raiseRoutine && !asksAgain(err): // a trigger can raise any code, and that says nothing about the server
 		return causeIntent
+	case isHstoreSyntax(failure):
+		return causeIntent
 	case is("58P"): // a file that a statement names is missing, or is there already
 		return causeTransient
 	case is("53100", "57P", "58", "XX001", "XX002"):
@@ -92,6 +94,11 @@ func causeOf(err error) cause {
 		return causeTransient
 	}
 	return causeIntent
+}
+
+// isHstoreSyntax reports whether a text is no hstore. Before version 16, PostgreSQL calls that an internal error.
+func isHstoreSyntax(failure *pgconn.PgError) bool {
+	return failure.File == "hstore_io.c" && hasPrefix(failure.Code, "XX000", "42601")
 }
 
 // reason describes an error without any secret.

@@ -37,7 +37,7 @@ const (
 	// terminateSQL ends the lane's other sessions that may hold locks, and whose grant is no later than $2.
 	terminateSQL = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
 		WHERE datname = current_database() AND pid <> pg_backend_pid() AND backend_xid IS NOT NULL
-		AND substring(application_name FROM '^' || $1 || '(\d+)$')::numeric <= $2::numeric`
+		AND substring(application_name FROM '^' || $1 || '([0-9]+)$')::numeric <= $2::numeric`
 	// terminateNamelessSQL ends a session that has no name and has locked the row of the lane $1. Behind a pooler, a lane's session
 	// has none in the middle of a reset. Unlike terminateSQL, this may have to wait for a lock on the table, so it comes second.
 	terminateNamelessSQL = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity

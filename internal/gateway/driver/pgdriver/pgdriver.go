@@ -239,7 +239,11 @@ func (d *Driver) failed(kind driver.Kind, err error) driver.Answer {
 		return driver.Answer{Kind: kind, Reason: err.Error()}
 	}
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return driver.Answer{Kind: kind, Reason: fmt.Sprintf("service %s answered %s: %s", d.service.Name, failure.Code, d.secrets.Quote(failure.Message))}
+		reason := fmt.Sprintf("service %s answered %s: %s", d.service.Name, failure.Code, d.secrets.Quote(failure.Message))
+		if isHstoreSyntax(failure) {
+			reason += `; an hstore is read as an object, but must be written as a string, such as "a=>1, b=>NULL"`
+		}
+		return driver.Answer{Kind: kind, Reason: reason}
 	}
 	return driver.Answer{Kind: kind, Reason: "no answer: " + driver.Describe(err)}
 }

@@ -32,7 +32,7 @@ const plainSQL = `(c.relkind = 'r' AND NOT c.relispartition AND NOT c.relrowsecu
 	AND NOT EXISTS (SELECT FROM (SELECT adbin::text FROM pg_attrdef WHERE adrelid = c.oid
 			UNION ALL SELECT conbin::text FROM pg_constraint WHERE conrelid = c.oid
 			UNION ALL SELECT concat(indexprs, indpred) FROM pg_index WHERE indrelid = c.oid) expressions (tree),
-		regexp_matches(tree, 'funcid (\d+)', 'g') id JOIN pg_proc p ON p.oid = id[1]::oid
+		regexp_matches(tree, 'funcid ([0-9]+)', 'g') id JOIN pg_proc p ON p.oid = id[1]::oid
 		WHERE provolatile <> 'i' AND p.oid <> 'pg_catalog.now'::regproc))`
 
 // isPlain reports whether all the attempt's steps are on records of plain tables.
