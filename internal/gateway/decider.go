@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"sluice/api"
 	"sluice/internal/catalog"
@@ -30,6 +31,7 @@ const (
 // verdicts is what an attempt has learned from the verdicts that sent it back.
 type verdicts struct {
 	stale, busy int
+	blocked     time.Duration                 // how long it has waited after verdicts that found one of its steps busy
 	misguessed  int                           // the stale verdicts and the reviews that only showed what the run's own writes had stored, as far as is known
 	unrepeated  int                           // the rehearsals whose value a verdict did not find again, though the records were as the run had seen them
 	findings    map[[sha256.Size]byte]finding // by Attempt.history
@@ -289,7 +291,7 @@ func (t *Attempt) takeVerdict(ctx context.Context, reply *wire.Reply, steps []*C
 	case wire.Verdict_STALE:
 		return t.takeStale(ctx, v, reply.Bases, c, steps)
 	case wire.Verdict_BUSY:
-		return t.awaitUnlocked(ctx, c, steps)
+		return t.awaitUnlocked(ctx, v, c, steps)
 	}
 	return nil
 }
@@ -410,10 +412,16 @@ func (t *Attempt) asStored(c *Call, predicted []byte) []byte {
 	return predicted
 }
 
-// awaitUnlocked waits here, and not in the lane, for another program to give up its lock.
-func (t *Attempt) awaitUnlocked(ctx context.Context, c *Call, steps []*Call) error {
+// awaitUnlocked waits here, and not in the lane, for another program to give up its lock. c is the call that met
+// the lock, or nil. The relay can watch only a record's own row, so the waits for a statement or a trigger are bounded by their sum.
+func (t *Attempt) awaitUnlocked(ctx context.Context, v *wire.Verdict, c *Call, steps []*Call) error {
 	if len(steps) == 0 {
 		return nil
+	}
+	service := steps[0].Tool.Service
+	if c != nil && t.verdicts.blocked >= service.RetryTimeout {
+		message := fmt.Sprintf("service %s: %s has been kept waiting for longer than retry_timeout: %s", service.Name, c.Tool.Name, v.Reason)
+		return &api.Error{Code: api.Error_SERVICE_FAILED, Message: message, Retryable: true}
 	}
 	t.verdicts.busy++
 	var resource string
@@ -421,7 +429,11 @@ func (t *Attempt) awaitUnlocked(ctx context.Context, c *Call, steps []*Call) err
 		resource = c.Resources[0]
 	}
 	var err *api.Error
-	t.unlocked(func() { err = t.gateway.Relay.AwaitUnlocked(ctx, steps[0].Tool.Service, resource, t.verdicts.busy) })
+	began := t.gateway.Clock.Now()
+	t.unlocked(func() { err = t.gateway.Relay.AwaitUnlocked(ctx, service, resource, t.verdicts.busy) })
+	if c != nil {
+		t.verdicts.blocked += t.gateway.Clock.Now().Sub(began)
+	}
 	switch {
 	case ctx.Err() != nil:
 		return unavailable(ctx.Err())

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
@@ -54,4 +55,20 @@ func TestOnlyWritesThatAreSeenToVaryAreRefused(t *testing.T) {
 			r.want(name, end, story.want)
 		})
 	}
+}
+
+// The record's own row is always found free, as when the lock is met by a trigger. A statement has no row to watch either.
+func TestAWaitForALockThatCannotBeWatchedEndsAtTheRetryTimeout(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		service := r.gateway.Catalog().Services["company"]
+		service.Decides, service.RetryTimeout = true, time.Second
+		r.verdict = &wire.Verdict{Kind: wire.Verdict_BUSY, Step: 1, Reason: "a row is locked"}
+		a, began := r.begin("a"), time.Now()
+		a.call("put", "x", 1)
+		ctx, cancel := context.WithTimeout(r.Context(), time.Minute)
+		defer cancel()
+		response, err := a.attempt.Commit(ctx, &api.CommitRequest{Run: 1, Calls: new(uint32(1))})
+		r.want("the commit", describe(response.GetOutcome(), err), "ABORTED SERVICE_FAILED")
+		r.want("it has waited, but not for long", time.Since(began) >= time.Second && time.Since(began) < 5*time.Second, true)
+	})
 }

@@ -1,0 +1,22 @@
+# A workflow whose statement met a lock waited beyond `retry_timeout`
+
+## How it showed
+
+A tester suspected it from reading, and a test confirmed it. A workflow waits for another program's lock for up to `retry_timeout`. If a statement or a trigger met the lock, it asked again until its deadline, and kept its own locks and holds meanwhile.
+
+## Cause
+
+The limit applied to one watch of a record's row. A statement has no row to watch, and a trigger's lock is on another row, so each wait ended at once.
+
+## Fix
+
+The gateway adds up an attempt's waits after the verdicts that find one of its steps busy. Once those reach `retry_timeout`, the next such verdict aborts it with a retryable `SERVICE_FAILED`, as for a record.
+A verdict that names no step is still bounded only by the deadline. That is one for the slow workflows' share of the lane, or for a lock that a deferred constraint meets first.
+
+## Tests
+
+`TestAWaitForALockThatCannotBeWatchedEndsAtTheRetryTimeout`.
+
+## Cost
+
+A workflow that would have got its lock later is now undone and tried again.
