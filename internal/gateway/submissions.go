@@ -244,14 +244,23 @@ func (g *Gateway) Take(ctx context.Context, r *api.Take, owner string) ([]*api.A
 
 // RecordSteps sends steps to the log ahead of any later command, without blocking. done and wait are as in
 // LeaderClient.Start. Steps that are too large, are not text, or come in an overload, are dropped.
+//
+// An overload spares a mark, which has at most one byte, and by which an SDK says that a step has streamed events. Otherwise:
+//
+//	the mark and the events are dropped     the overload ends, and the step's result is recorded
+//	a later run reuses the result           it streams nothing, so its user never sees the events
 func (g *Gateway) RecordSteps(ctx context.Context, r *api.RecordSteps, done func(error)) (wait func()) {
 	kept := &api.RecordSteps{Workflow: r.Workflow, Grant: r.Grant}
+	limit, overloaded := maxStepBytes, g.LeaderClient.Backlog() > maxBacklogForSteps
+	if overloaded {
+		limit = 1
+	}
 	for _, step := range wire.Cut(r.Steps, maxRecordBytes) {
-		if len(step.ResultJson) <= maxStepBytes && utf8.ValidString(step.ResultJson) && checkStepKey(step.Key) == nil {
+		if len(step.ResultJson) <= limit && utf8.ValidString(step.ResultJson) && checkStepKey(step.Key) == nil {
 			kept.Steps = append(kept.Steps, step)
 		}
 	}
-	if checkName("workflow", r.Workflow) != nil || g.LeaderClient.Backlog() > maxBacklogForSteps {
+	if checkName("workflow", r.Workflow) != nil || overloaded && len(kept.Steps) == 0 {
 		return func() { done(nil) }
 	}
 	command := &wire.Command{Body: &wire.Command_RecordSteps{RecordSteps: kept}}
