@@ -39,3 +39,9 @@ Seven copies of `pgdriver`'s tests ran at once on three cores, under the race de
 
 - `caughtSlowStep` slept in its trigger's first run. If the first attempt ran out of time before that, the long one slept. It now sleeps under a first attempt's time limit only.
 - `absentUnderOwnLock` got `BUSY`, since a cancellation was answered too late to show whose lock it had met. It and `readUnderOwnLock` now send such an intent again, as a gateway would, and want the same verdicts.
+
+## The simulator's check of a lapsed approval
+
+Seed 4261580002929 failed with "is told that it was not approved in time". The system was right: the request had ended at a deadline that its caller chose.
+A worker with an old grant then began another attempt, which never asked, and was told the workflow's last word. The check looked for that word's request only among later attempts.
+It now takes the workflow's last request, whichever attempt made it.

@@ -131,10 +131,23 @@ func abortedForMemory(t *testing.T, percent int) (aborted int) {
 
 func TestSeveralTokensOpenAttemptsFitInAGatewaysMemory(t *testing.T) {
 	t.Parallel()
-	const attempts, calls, argumentBytes, memory = 40, 8, 8_000, 8 << 20
+	tokensFitInMemory(t, 3, 40)
+}
+
+func TestManyTokensOpenAttemptsFitInAGatewaysMemory(t *testing.T) {
+	t.Parallel()
+	tokensFitInMemory(t, 32, 2)
+}
+
+func tokensFitInMemory(t *testing.T, tokens, attempts int) {
+	const calls, argumentBytes, memory = 8, 8_000, 8 << 20
 	c := prepare(t, "idle = '10m'")
 	c.config.MemoryBytes = memory
-	workers := c.startWithWorkers(t, "first", "second", "third")
+	var names []string
+	for i := range tokens {
+		names = append(names, fmt.Sprint("token", i))
+	}
+	workers := c.startWithWorkers(t, names...)
 	var made []*api.MadeCall
 	for i := range uint32(calls) {
 		made = append(made, &api.MadeCall{Index: i, Tool: "none", ArgumentsJson: strings.Repeat("x", argumentBytes)})

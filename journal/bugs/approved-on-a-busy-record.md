@@ -4,6 +4,8 @@
 
 **Open.** A mail quotes a record that is written during every wait. Each yes is for a value that has gone. Since [approval-starves](approval-starves.md) was fixed, the workflow ends with an error that names a way out, but it does not commit.
 
+The simulator meets it too, about once in 30,000 fresh seeds. In seed 4261579978012 an approved call's arguments follow from a record that a stream of rivals keeps changing, and the workflow does not settle.
+
 ## Cause
 
 Three promises meet. A yes covers only the effects that were shown, a run is validated after its yes, and a workflow that waits for a person blocks nobody.

@@ -13,6 +13,7 @@ import (
 //   - Beyond all of it, those go on for as long as the gateway can bear it. Once all tokens together keep half of its memory, and
 //     the collector needs the rest, one that grows is aborted, unless it is small or is the only one that keeps much.
 //   - Once all tokens keep five eighths, that goes for a token with an eighth of its share too. Or each could still add its quarter.
+//     From eleven sixteenths it goes for every token, however many there are.
 
 // keptPerCall is what a call takes besides its texts.
 const keptPerCall = 512
@@ -74,10 +75,13 @@ func (k *kept) add(c *caller, bytes int) (fits bool) {
 	k.run += int64(bytes)
 	all, own := c.keep(int64(bytes)), k.run+k.before
 	share, total := limit, c.keptByAll.Load()
-	if total > c.memory/8*5 {
+	switch {
+	case total > c.memory/16*11:
+		share = 0
+	case total > c.memory/8*5:
 		share /= 8
 	}
-	k.shed = total > c.memory/2 && all > share && all-own > share/2 && own > limit/2/int64(c.Latest().MaxOpen)
+	k.shed = total > c.memory/2 && all > share && all-own >= share/2 && own > limit/2/int64(c.Latest().MaxOpen)
 	if k.shed {
 		k.releaseLocked(c) // or all the others would be aborted too, before this one has gone
 	}

@@ -124,14 +124,14 @@ func (p *promises) checkLapse(t *attempt, outcome *api.Outcome) {
 		return
 	}
 	w := p.world
-	if outcome.Attempt == 0 { // a submitted workflow's last word, which its earlier attempts hear too, is about its last request
-		for _, later := range w.attempts[t.number:] {
-			if later.flow == t.flow && later.consent.asked && later.consent.since != 0 {
-				t = later
+	if outcome.Attempt == 0 { // a submitted workflow's last word, which its other attempts hear too, is about its last request
+		for _, other := range w.attempts {
+			if other.flow == t.flow && other.consent.asked && other.consent.since > t.consent.since {
+				t = other
 			}
 		}
 	}
-	if waited := w.now - t.consent.since; waited < w.plan.Approval.Wait-clockLag {
+	if waited := w.now - t.consent.since; t.deadline == 0 && waited < w.plan.Approval.Wait-clockLag {
 		w.fail("%s.%d is told that it was not approved in time, after %v", t.flow.id, t.number, waited)
 	}
 }
