@@ -4,15 +4,16 @@
 
 This is what remains of [unset-fields-become-set](unset-fields-become-set.md), whose author found it. **It is open.** A function that applies `model_dump(exclude_unset=True)` sees a field that nobody gave, with the value that the sender's object had, in these cases:
 
-- In an argument or an input, the field's default may vary, as with `default_factory=uuid4`, or has been changed in place, or the field is a union's tag or names a resource.
+- In an argument or an input, the field's default is neither `None` nor empty, as with `active: bool = True` or `default_factory=uuid4`, or has been changed in place, or the field is a union's tag or names a resource.
 - In a result, its default is not `None`.
+- Only its unset fields tell the model from another class of its union.
 - The model is a record, or is given to the client's own methods, such as `tx.call`, which know no type.
 
 Pass `patch.model_dump(exclude_unset=True)` itself in those cases.
 
 ## Cause
 
-The value must be in the JSON, since its reader could not make it again. Nothing in that JSON says that it was not set.
+The value must be in the JSON, since its reader [may have another default](default-changes-in-flight.md). Nothing in that JSON says that it was not set.
 
 ## What was tried
 

@@ -10,7 +10,7 @@ The gateway names a resource from the JSON, and the function is given the parsed
 
 ## Fix
 
-A worker refuses a call if an argument that names a resource has another spelling after parsing, and that spelling parses to the same value. The refusal says how to spell it. For a held call that is part of [the check before the commit](bad-argument-after-commit.md). A caller that has the function sends the parsed spelling. A transform whose output is not an input, as from a day to a `Date`, has no such spelling and is left alone.
+A worker refuses a call if an argument that names a resource has another spelling after parsing, and that spelling parses to the same value. The refusal says how to spell it. For a held call that is part of [the check before the commit](bad-argument-after-commit.md). A caller that has the function sends the parsed spelling, unless its schema is [asynchronous](async-schema-reorders-calls.md). A transform whose output is not an input, as from a day to a `Date`, has no such spelling and is left alone.
 
 ## Tests
 

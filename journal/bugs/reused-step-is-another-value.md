@@ -20,4 +20,4 @@ Not recording any such step would have been simpler. But a step that returns `me
 
 ## Cost
 
-A step walks through its result and its arguments once more. A recorded result that shares something has a new format, which an older SDK does not read as it was meant.
+A step walks through its result and its arguments once more. A recorded result that shares something has a new format, which is [kept from an older SDK](old-worker-misreads-step.md).

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-This is what remains of [bad-argument-after-commit](bad-argument-after-commit.md), whose author found it. **It is open.** A caller that lacks the function, such as an MCP client, calls it while no worker offers it, or before the log has heard of one. If the function's own type refuses the arguments, the workflow commits and the call is parked. If they spell a resource in another way, the call is [not isolated](resource-named-before-parsing.md).
+This is what remains of [bad-argument-after-commit](bad-argument-after-commit.md), whose author found it. **It is open.** A caller that lacks the function, such as an MCP client, calls it while no worker offers it, or before the log has heard of one. A tester of the SDKs' values found that the arguments also go unchecked if the only worker is paused, for as little as 1.6 seconds, or is of the last release, which cannot be asked. If the function's own type refuses the arguments, the workflow commits and the call is parked. If they spell a resource in another way, the call is [not isolated](resource-named-before-parsing.md).
 
 ## Cause
 

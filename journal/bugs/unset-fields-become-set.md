@@ -12,17 +12,17 @@ The Python SDK dumped every field, so every field was set when the JSON was load
 
 Each kind of value has the rule that its reader allows.
 
-- An argument, and a submitted workflow's input, leave out a field that is unset and has its fixed default. The function's own type fills it in. A union's tag, and a field that names a resource, are always sent.
+- An argument, and a submitted workflow's input, leave out a field that is unset and has its default, if that is `None` or [empty](default-changes-in-flight.md). The function's own type fills it in. A union's tag, and a field that names a resource, are always sent.
 - A reversible call is still logged with all its defaults. The worker that fills them in adds the member `$unset`, which lists them, and the function and its undo get them as not set.
 - A step's result is recorded with the same list. A step's input, and the input of a direct run, tell an unset field from one that has its default.
 - A result leaves out an unset field whose default is `None`, since its reader may have no type. An irreversible function's result, and a record, keep all their fields.
 
-What remains is [made-default-arrives-set](made-default-arrives-set.md).
+What remains is [made-default-arrives-set](made-default-arrives-set.md). The first form of this fix caused [default-changes-in-flight](default-changes-in-flight.md), [old-worker-misreads-step](old-worker-misreads-step.md), [old-worker-refuses-undo](old-worker-refuses-undo.md) and [unset-result-parks-undo](unset-result-parks-undo.md).
 
 ## Tests
 
-The first four tests of sdk/python/tests/test_value_meaning.py.
+The first six tests of sdk/python/tests/test_value_meaning.py.
 
 ## Cost
 
-A submitted input with unset fields has other JSON than before, so submitting its id again across this change of SDK is `ID_REUSED`. A caller in another language finds no member where it found null. A union of models that only their defaults told apart now needs a `Literal` field. A Python worker of an older release refuses a call that has `$unset`. At level 2 the fixed defaults of a model's fields are not logged.
+A submitted input with unset fields has other JSON than before, so submitting its id again across this change of SDK is `ID_REUSED`. A caller in another language finds no member where it found null. At level 2 the fixed defaults of a model's fields are not logged.

@@ -188,6 +188,20 @@ func TestUnfinishedAgent(t *testing.T) {
 	)
 }
 
+func TestEmptyDefaultChanges(t *testing.T) {
+	if knownbug.Open(t, "empty-default-changes") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py empty_default_changes")
+}
+
+func TestStepPicksFromAfar(t *testing.T) {
+	if knownbug.Open(t, "step-picks-from-afar") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py step_picks_from_afar")
+}
+
 func TestMadeDefaultArrivesSet(t *testing.T) {
 	if knownbug.Open(t, "made-default-arrives-set") {
 		return

@@ -16,7 +16,8 @@ from test_functions import new_app
 from test_values import unique, write_and_read
 
 import sluice
-from sluice._json import encode
+from sluice._assignment import Assignment, _key
+from sluice._json import decode, encode
 from sluice._signature import Codec, Signature
 
 # ruff: noqa: F811
@@ -47,7 +48,7 @@ class Address(pydantic.BaseModel):
 class Patch(pydantic.BaseModel):
     email: str | None = None
     phone: str | None = None
-    active: bool = True
+    tags: list[str] = []
     address: Address = pydantic.Field(default_factory=Address)
 
 
@@ -55,7 +56,7 @@ def given(patch):
     return patch.model_dump(exclude_unset=True)
 
 
-@pytest.mark.parametrize("members", [{"phone": "2"}, {"email": None, "active": True, "address": {}}])
+@pytest.mark.parametrize("members", [{"phone": "2"}, {"email": None, "tags": [], "address": {}}])
 def test_an_argument_has_only_the_fields_that_were_set(members):
     app, seen, name = new_app(), [], unique()
 
@@ -81,15 +82,46 @@ class Parcel(pydantic.BaseModel):
 
 class Pallet(pydantic.BaseModel):
     kind: Literal["pallet", "half"] = "pallet"
-    site: str = "Oslo"
-    note: str = ""
+    site: str | None = None
+    note: str | None = None
 
 
 def test_the_tag_of_a_union_and_the_name_of_a_resource_are_sent_though_unset():
     def send(load: Parcel | Pallet) -> None:
         pass
 
-    assert Signature(send, ["site"]).dump([Pallet()], {}) == ({"load": {"kind": "pallet", "site": "Oslo"}}, None)
+    assert Signature(send, ["site"]).dump([Pallet()], {}) == ({"load": {"kind": "pallet", "site": None}}, None)
+
+
+def test_a_default_that_says_something_is_the_senders():
+    def signature(default):
+        kind = pydantic.create_model("Payout", cents=(int, ...), currency=(str, default))
+
+        def pay(payout: kind) -> None:
+            pass
+
+        return kind, Signature(pay)
+
+    (payout, sender), (_, worker) = signature("USD"), signature("EUR")
+    assert worker.load(encode(sender.dump([payout(cents=500)], {})[0])).args[0].currency == "USD"
+
+
+class Booked(pydantic.BaseModel):
+    seat: str | None = None
+
+
+class Waitlisted(pydantic.BaseModel):
+    place: int | None = None
+
+
+def test_unset_fields_are_sent_if_only_they_tell_a_union_apart():
+    def book(wish: Booked | Waitlisted) -> Booked | Waitlisted:
+        return wish
+
+    signature = Signature(book)
+    assert signature.dump([Waitlisted()], {}) == ({"wish": {"place": None}}, None)
+    assert signature.result.round_trip(Waitlisted())[1] == Waitlisted()
+    assert signature.result.dump_for_an_undo(Waitlisted()) == '{"place":null}'
 
 
 def propose() -> Patch:
@@ -196,6 +228,73 @@ def test_a_recorded_step_keeps_its_order_and_what_it_shares():
     assert picks == ["ann"]
 
 
+def extend(messages):
+    return [*messages, {"role": "assistant"}]
+
+
+def test_the_record_of_a_step_is_its_bare_result_as_an_older_worker_expects(monkeypatch):
+    app, recorded, prepare = new_app(), {}, Assignment.prepare
+
+    def watched(self, step, *rest):
+        records = prepare(self, step, *rest)
+        recorded.update((step[0], decode(each.result_json)) for each in records if each.key == _key(step))
+        return records
+
+    monkeypatch.setattr(Assignment, "prepare", watched)
+
+    @app.workflow(name=unique())
+    def workflow() -> list[Any]:
+        messages = [{"role": "user"}]
+        patch, longer = sluice.step(sluice.pure(propose)), sluice.step(sluice.pure(extend), messages)
+        sluice.pause("go on?")
+        return [given(patch), longer[0] is messages[0]]
+
+    assert resumed(app, workflow) == [{"phone": "2"}, True]
+    assert recorded[f"{__name__}.propose"] == Patch(phone="2").model_dump()
+    assert recorded[f"{__name__}.extend"] == [{"role": "user"}, {"role": "assistant"}]
+
+
+def price(ids: list[uuid.UUID]) -> dict[uuid.UUID, int]:
+    picks.append("price")
+    return dict.fromkeys(ids, 5)
+
+
+def test_a_step_whose_result_is_keyed_by_its_arguments_is_recorded():
+    app = new_app()
+    picks.clear()
+
+    @app.workflow(name=unique())
+    def workflow() -> int:
+        prices = sluice.step(price, [uuid.UUID(int=1)])
+        sluice.pause("go on?")
+        return sum(prices.values())
+
+    assert resumed(app, workflow) == 5
+    assert picks == ["price"]
+
+
+def test_a_reused_step_gives_the_object_that_it_picked_from_its_closure():
+    app = new_app()
+    drivers = app.records(unique(), Driver)
+    picks.clear()
+
+    @app.workflow(name=unique())
+    def workflow() -> list[Any]:
+        tx, team, notes = sluice._current.current_tx(), [{"name": "ann"}], []
+
+        def note():
+            picks.append(drivers.name)  # a collection in a closure must not be read
+            notes.append("noted")
+            return notes
+
+        picked, noted = tx.step("pick", None, lambda: team[0]), tx.step("note", None, note)
+        sluice.pause("go on?")
+        return [picked is team[0], noted]
+
+    assert resumed(app, workflow) == [True, ["noted"]]
+    assert len(picks) == 1
+
+
 class Item(pydantic.BaseModel):
     count: int
 
@@ -285,7 +384,8 @@ def test_a_search_is_spelled_as_the_record_is_or_is_refused(app):
         invoices["k"] = Invoice()
         return list(invoices.find(**where))
 
-    for where in [{"number": 7}, {"size": 10**30}, {"total": "5"}]:
+    decimals = [{"number": Decimal("7.00")}, {"size": Decimal(10**30)}]
+    for where in [{"number": 7}, {"size": 10**30}, {"total": "5"}, *decimals]:
         assert in_function(app, lambda where=where: find(**where)) == ["k"]
     for where in [{"total": Decimal(5)}, {"total": 5}, {"due": Invoice().due}]:
         with pytest.raises(TypeError, match="may be stored with another spelling"):

@@ -7,11 +7,18 @@ import { describeIssues, placeOf, type Schema, type Validated, valueOf } from ".
 /** Work that yields each validation, so that it needs a promise only if its schema is asynchronous. */
 export type Asking<T> = Generator<Validated<unknown> | Promise<Validated<unknown>>, T, Validated<unknown>>;
 
-/** Does such work. A call with an ordinary schema thus keeps its place among the run's calls. */
+/** Does such work. */
 export function finish<T>(work: Asking<T>, step = work.next()): T | Promise<T> {
   if (step.done) return step.value;
   if (!(step.value instanceof Promise)) return finish(work, work.next(step.value));
   return step.value.then((result) => finish(work, work.next(result)), (error) => finish(work, work.throw(error)));
+}
+
+/** Does such work only if its schema is synchronous, so that a call keeps its place among the run's calls. */
+export function finishNow<T>(work: Asking<T>, step = work.next()): { value: T } | undefined {
+  if (step.done) return step;
+  if (step.value instanceof Promise) return void step.value.catch(() => {});
+  return finishNow(work, work.next(step.value));
 }
 
 /** Says why some JSON does not fit a schema. A part that holds a placeholder is exempt, since its value is not known yet. */

@@ -1,13 +1,13 @@
 // Tools that are functions of the worker's own: a workflow's call of one, and a gateway's invocation.
 import { isDeepStrictEqual } from "node:util";
 import type { App } from "./app.js";
-import { type Asking, finish, holesOf, misfitOf, respellings } from "./arguments.js";
+import { type Asking, finish, finishNow, holesOf, misfitOf, respellings } from "./arguments.js";
 import { currentTx } from "./current.js";
 import { defaultedMember, withAllDefaults, withItsDefaults } from "./defaults.js";
 import { CallError, describe, Refused, SluiceError } from "./errors.js";
 import type * as pb from "./gen/sluice_pb.js";
 import { currentInvocation, ResultLost } from "./host.js";
-import { decode, decodeReturned, encode, snapshot } from "./json.js";
+import { decode, decodeReturned, encode } from "./json.js";
 import { jsonSchemaOf, parse, type Schema } from "./schema.js";
 import type { Run } from "./tx.js";
 import { currentUnit } from "./unit.js";
@@ -114,7 +114,8 @@ export function addFunction(app: App, tier: Tier, name: string, schema: Schema<a
   const isHeld = tier === "irreversible" && !options.decides; // so it runs after the commit, when a refusal is too late
 
   const givenOf = (invocation: pb.Invocation): unknown => {
-    const { $unset: _, ...args } = decode(invocation.argumentsJson); // which a worker in Python may have added
+    const args = decode(invocation.argumentsJson);
+    if (Array.isArray(args.$unset?.[0]?.[0])) delete args.$unset; // a worker in Python has added it. One of another shape is the function's own
     return isObject ? args : args.input;
   };
 
@@ -193,9 +194,12 @@ export function addFunction(app: App, tier: Tier, name: string, schema: Schema<a
       };
       try {
         const comparing = checkInput(schema, input, path);
-        const taken = snapshot(input); // an asynchronous schema delays the call
-        const ready = comparing ? comparing.then(() => finish(checked(taken))) : finish(checked(taken));
-        return ready instanceof Promise ? (tx as Run).track(`a call of ${tool}`, ready.then(send), () => tier !== "read") : send(ready);
+        comparing?.catch(() => {}); // it is awaited below, unless the call cannot be sent
+        // No call waits for an asynchronous schema, or later calls would overtake it. A worker then makes these checks.
+        const sending = send((finishNow(checked(input)) ?? { value: input }).value);
+        if (!comparing) return sending;
+        const both = Promise.allSettled([comparing.catch((error) => (tx as Run).abort(error)), sending]);
+        return (tx as Run).track(`a call of ${tool}`, both.then(() => ((tx as Run).checkAlive(), sending)), () => tier !== "read");
       } catch (error) {
         return (tx as Run).track(`a call of ${tool}`, Promise.reject(error));
       }

@@ -1,7 +1,7 @@
 // A value is taken when it is given, and is stored, searched and named as its schema reads it. TestTypeScriptValues in sdk/scenarios runs this.
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
-import { EventEmitter, once } from "node:events";
+import { EventEmitter, on, once } from "node:events";
 import { after, test } from "node:test";
 import { z } from "zod";
 import { App, CallError } from "../src/index.js";
@@ -23,6 +23,13 @@ const credit = app.read("credit", Who, ({ email }) => email, { resources });
 const creditLater = app.read("creditLater", Who.refine(async () => true), ({ email }) => email, { resources });
 app.irreversible("close", Who, () => {}, { ...held, resources });
 app.read("booked", z.object({ day: z.iso.date().pipe(z.coerce.date()) }), () => true, { resources: ["day/{day}"] });
+const Move = z.object({ id: z.string(), at: z.any() });
+const moves = new EventEmitter();
+const onOrder = { ...held, resources: ["order/{id}"] };
+const pack = app.irreversible("pack", Move.extend({ at: z.coerce.string() }).refine(async ({ id }) => id !== "none"), () => void moves.emit("move", "pack"), onOrder);
+const packOn = app.irreversible("packOn", Move.extend({ at: z.preprocess((at: any) => new Date(at), z.any()) }).refine(async () => true), () => void moves.emit("move", "pack"), onOrder);
+const ship = app.irreversible("ship", Move, () => void moves.emit("move", "ship"), onOrder);
+const erase = app.read("erase", z.object({ $unset: z.array(z.string()).optional() }), ({ $unset }) => $unset ?? null);
 const Count = z.object({ n: z.number() });
 const child = app.workflow("child", Count, ({ n }) => n);
 
@@ -46,8 +53,23 @@ test("a held call that its function could not parse fails before the commit", as
 
 test("an argument that names a resource has one spelling", async () => {
   for (const tool of ["credit", "creditLater", "close"]) await assert.rejects(call(tool, { email: "Ada" }), /must be spelled "ada"/);
-  for (const read of [credit, creditLater]) assert.equal((await app.run(() => read({ email: "Ada" }))).value, "ada");
+  assert.equal((await app.run(() => credit({ email: "Ada" }))).value, "ada");
+  await app.run(() => assert.rejects(creditLater({ email: "Ada" }), /must be spelled "ada"/));
   assert.ok(await call("booked", { day: "2030-01-02" }));
+});
+
+test("a call with an asynchronous schema keeps its place, and is still checked before the commit", async () => {
+  for (const first of [() => pack({ id: "1", at: "noon" }), () => packOn({ id: "1", at: new Date(0) })]) {
+    const delivered = on(moves, "move");
+    await app.run(async () => void (await Promise.all([first(), ship({ id: "1", at: null })])));
+    assert.deepEqual([(await delivered.next()).value, (await delivered.next()).value], [["pack"], ["ship"]]);
+  }
+  await app.run(() => assert.rejects(pack({ id: "none", at: "noon" }), CallError));
+  await assert.rejects(app.run(() => pack({ id: "1", at: new Date(0) }).catch(() => null)), /pass plain data/);
+});
+
+test("a function's own argument may be named $unset", async () => {
+  assert.deepEqual((await app.run(() => erase({ $unset: ["email"] }))).value, ["email"]);
 });
 
 test("an input is taken at the call", async () => {

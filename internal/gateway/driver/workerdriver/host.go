@@ -2,8 +2,12 @@ package workerdriver
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"strings"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"sluice/api"
 	"sluice/internal/catalog"
@@ -14,6 +18,8 @@ const (
 	maxSlots     = 1 << 14
 	// avoidFor is how long reads avoid a worker in which one has hung, unless that worker answers one meanwhile.
 	avoidFor = time.Minute
+	// unsetMember is what a worker may add to a call's arguments when it fills in their defaults.
+	unsetMember = "$unset"
 )
 
 // These mean that no worker was given the call.
@@ -156,6 +162,27 @@ func (h *Host) skipsCompletion(r *request) bool {
 	return !h.completes
 }
 
+// understood returns an invocation as the worker can take it. One that cannot fill in defaults is older than the
+// list of unset fields which comes with them, and would refuse that member: the undo of a newer worker's call would be parked.
+func (h *Host) understood(invocation *api.Invocation) *api.Invocation {
+	h.workers.mu.Lock()
+	completes := h.completes
+	h.workers.mu.Unlock()
+	if completes || !strings.Contains(invocation.ArgumentsJson, unsetMember) {
+		return invocation
+	}
+	var members map[string]json.RawMessage
+	var unset [][][]any // a member of another shape is the function's own
+	if json.Unmarshal([]byte(invocation.ArgumentsJson), &members) != nil || json.Unmarshal(members[unsetMember], &unset) != nil || len(unset) == 0 {
+		return invocation
+	}
+	delete(members, unsetMember)
+	arguments, _ := json.Marshal(members) // they have just been parsed
+	older := proto.Clone(invocation).(*api.Invocation)
+	older.ArgumentsJson = string(arguments)
+	return older
+}
+
 func (h *Host) isOutdated(tools *catalog.Catalog) bool {
 	for f := range h.slots {
 		if service := tools.Services[f.service]; service == nil || service.Contract != f.contract {
@@ -237,7 +264,7 @@ func (w *Workers) run(ctx context.Context, r *request) (*api.Return, error) {
 	if r.invocation.Complete && host.skipsCompletion(r) {
 		return &api.Return{Invocation: r.invocation.Id, Kind: api.Return_DONE, ValueJson: "null"}, nil
 	}
-	if !host.stream.Invoke(r.invocation) {
+	if !host.stream.Invoke(host.understood(r.invocation)) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		host.release(r.invocation.Id)

@@ -240,3 +240,20 @@ func TestAWorkerThatCannotFillInDefaultsIsNotAsked(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOlderWorkerIsNotGivenTheListOfUnsetFields(t *testing.T) {
+	const filled, own = `{"$unset":[[["seat"],["meal"]]],"seat":{"row":12345678901234567890}}`, `{"$unset":{"meal":1}}`
+	for _, c := range []struct {
+		completes    bool
+		logged, want string
+	}{{false, filled, `{"seat":{"row":12345678901234567890}}`}, {true, filled, filled}, {false, own, own}} {
+		play(t, func(t *testing.T, r *rig) {
+			r.host.Completes(c.completes)
+			undo := &api.Invocation{Name: "post", Undo: true, ArgumentsJson: c.logged}
+			go r.run(t.Context(), &request{function: function{r.tool.Service.Name, r.tool.Service.Contract}, invocation: undo})
+			if given := <-r.invoked; given.ArgumentsJson != c.want || given.Id != undo.Id || undo.ArgumentsJson != c.logged {
+				t.Errorf("%+v: the worker is given %v, and the next would be given %v", c, given, undo)
+			}
+		})
+	}
+}

@@ -1,7 +1,9 @@
 """A submitted workflow on this worker: its grant, and the steps that outlive the worker."""
 
+import contextlib
 import hashlib
 import json
+import re
 import secrets
 from collections.abc import Callable
 from functools import partial
@@ -53,6 +55,25 @@ def _key(step: StepKey) -> bytes:
     return digest("step", *map(str, step))
 
 
+# A result's JSON may be wrapped in what it shares (`with_links`), and in its unset fields (`_codec_for`). A worker of
+# an older release finds a pure step's record, and would take the wrapping for the result. So that has a key of its own.
+_WRAPPING = re.compile(r'(\{"\$shared":\[.*?\],"\$result":)?(\{"\$unset":\[.*?\],"result":)?')
+
+
+def _unwrap(text: str) -> tuple[str, str, str]:
+    """Returns what comes before a result's own JSON, that JSON, and what comes after it."""
+    match = _WRAPPING.match(text)
+    if match and (depth := sum(map(bool, match.groups()))):
+        with contextlib.suppress(ValueError):  # a plain result may happen to begin so
+            json.loads(result := text[match.end() : -depth])
+            return match[0], result, text[-depth:]
+    return "", text, ""
+
+
+def _wrapping_key(step: StepKey, result: str) -> bytes:
+    return digest("wrapping", *map(str, step), result)
+
+
 class Assignment:
     """The link's lock guards `unsaved` and `question`."""
 
@@ -67,11 +88,15 @@ class Assignment:
     def recall(self, step: StepKey, codec: StepCodec) -> tuple[Any, str] | None:
         """Returns the result that an earlier worker recorded, and its JSON, if it still fits the step's type."""
         try:
-            return (codec.load(text := self.recorded[_key(step)]), text) if self.recorded else None
+            if not self.recorded:
+                return None
+            result = self.recorded[_key(step)]
+            before, after = decode(self.recorded.get(_wrapping_key(step, result), '["",""]'))
+            return codec.load(text := before + result + after), text
         except (KeyError, TypeError, ValueError):
             return None
 
-    def prepare(self, step: StepKey, text: str | Exception) -> pb.RecordedStep | None:
+    def prepare(self, step: StepKey, text: str | Exception, pure: bool) -> list[pb.RecordedStep]:
         """Returns what to record of a step, given its result's JSON, or the reason why it has none."""
         try:
             if isinstance(text, Exception):
@@ -84,8 +109,12 @@ class Assignment:
                 log.warning(
                     "the result of step %s is not recorded, so another worker would repeat it: %s", step[0], error
                 )
-            return None
-        return pb.RecordedStep(key=_key(step), result_json=text)
+            return []
+        before, result, after = _unwrap(text) if pure else ("", text, "")
+        records = [pb.RecordedStep(key=_key(step), result_json=result)]
+        if before or _wrapping_key(step, result) in self.recorded:  # it goes first, so that no result is without it
+            records.insert(0, pb.RecordedStep(key=_wrapping_key(step, result), result_json=encode([before, after])))
+        return records
 
     def save_on(self, stream: Stream) -> None:
         """Queues the steps that a stream has not carried, ahead of the attempt's next request."""

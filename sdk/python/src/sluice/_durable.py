@@ -22,7 +22,6 @@ from ._submissions import Delay, Moment, Status, Submissions
 from ._tasks import note_change
 from ._tx import BaseTx
 from ._types import Options, Result
-from ._values import is_none
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -221,7 +220,7 @@ class Workflow(Generic[P, T]):
     def _dump_result(self, value: Any) -> Any:
         with contextlib.suppress(DoesNotFit):  # which `Handle.result` reports. It is not taken for another value
             self._signature.result.round_trip(value)
-        return plain(value, by_name=True, omit=is_none)
+        return self._signature.result.shortened(value)
 
     def _offer(self, options: Options) -> Offer:
         def call(input_json: str) -> Any:

@@ -18,13 +18,21 @@ def as_stored(kind: Any, field: str, value: Any) -> Any:
     spellings = {encode(_dumped(model, field, value)) for model in models} or {encode(plain(value))}
     spelled = decode(min(spellings))
     has_offset = isinstance(value, datetime | time) and value.tzinfo is not None
-    is_decimal = any(Decimal in _choices(model.model_fields[field].annotation) for model in models)
+    is_decimal = any(_may_hold_decimal(model.model_fields[field].annotation, value) for model in models)
     if len(spellings) > 1 or (isinstance(spelled, str) and (has_offset or (is_decimal and not isinstance(value, str)))):
         raise TypeError(
             f"{field} cannot be searched for {value!r}, since an equal value may be stored with another spelling: "
             "index an integer, such as a timestamp or cents, or search for the stored string"
         )
     return spelled
+
+
+def _may_hold_decimal(kind: Any, value: Any) -> bool:
+    return Decimal in _choices(kind) or (isinstance(value, Decimal) and not _holds_numbers(kind))
+
+
+def _holds_numbers(kind: Any) -> bool:
+    return any(choice in (int, float) for choice in _choices(kind))
 
 
 def _choices(kind: Any) -> Iterator[Any]:
@@ -39,8 +47,13 @@ def _is_model(kind: Any) -> bool:
 
 def _dumped(kind: type[pydantic.BaseModel], field: str, value: Any) -> Any:
     """Asks the field's serializers, through a model that has no other field. No validator or default is run."""
-    if type(value) in (int, float) and Decimal in _choices(kind.model_fields[field].annotation):
+    hint = kind.model_fields[field].annotation
+    if type(value) in (int, float) and Decimal in _choices(hint):
         value = Decimal(str(value))
+    elif isinstance(value, Decimal) and not _may_hold_decimal(hint, value):  # Pydantic would write it as a string
+        if not value.is_finite() or value != int(value):
+            raise TypeError(f"{field} can be searched only for a string, an integer or a boolean, not for {value!r}")
+        value = int(value)
     model = kind.__new__(kind)
     model.__setstate__({"__dict__": {field: value}, "__pydantic_fields_set__": {field}, "__pydantic_extra__": {}})
     try:

@@ -18,7 +18,7 @@ import typing_extensions  # Pydantic needs its TypedDict before Python 3.12
 from ._assignment import is_plain
 from ._json import Omit, decode, dump_by_name, encode
 from ._parts import mark_unset, parts, unset_fields
-from ._values import as_declared, difference, has_fixed_default, is_none, rounded_number, with_defaults
+from ._values import as_declared, difference, has_empty_default, is_none, rounded_number, with_defaults
 
 _PLACEHOLDER = "{{sluice:"  # a parameter that holds one cannot be checked, since its value is not known yet
 UNSET = "$unset"  # the member of a reversible call's logged arguments that lists the fields which were filled in
@@ -49,8 +49,26 @@ class Codec:
 
     def dump(self, value: Any, *, whole: bool = False) -> str:
         """Raises a `TypeError` or a `ValueError` if JSON would lose a part of the value. `whole` omits no field."""
-        text = encode(plain(value, by_name=True, omit=None if whole else self._omit), ordered=self._ordered)
+        text = encode(plain(value, by_name=True) if whole else self.shortened(value), ordered=self._ordered)
         return text.encode().decode()  # bad Unicode must fail here, and not on the stream
+
+    def shortened(self, value: Any) -> Any:
+        """Returns a value's JSON without the fields that may be omitted, unless only those tell it from another value.
+
+        In `Booked | Waitlisted`, a `Waitlisted()` with no member would be loaded as a `Booked`.
+        """
+        short = plain(value, by_name=True, omit=self._omit)
+        if not self._omit or not unset_fields(value) or self._restores(short, value):
+            return short
+        whole = plain(value, by_name=True)
+        return whole if self._restores(whole, value) else short
+
+    def _restores(self, document: Any, value: Any) -> bool:
+        try:
+            back = self.load(encode(document, ordered=self._ordered))
+            return not difference(as_declared(value, self.kind), back, "", plain)
+        except Exception:  # which whoever loads it will report
+            return False
 
     def load(self, text: str) -> Any:
         """Raises a `ValueError` if the JSON does not fit the type."""
@@ -136,7 +154,7 @@ class Signature:
 
     def __init__(self, function: Callable[..., Any], needed: Collection[str] = ()):
         kept = set(needed)
-        self._omit: Omit = lambda model, field: field not in kept and has_fixed_default(model, field)
+        self._omit: Omit = lambda model, field: field not in kept and has_empty_default(model, field)
         self._signature, name = inspect.signature(function), function.__name__
         hints = typing.get_type_hints(function, include_extras=True)
         fields: dict[str, Any] = {}
@@ -165,7 +183,7 @@ class Signature:
             except DoesNotFit as error:
                 if _PLACEHOLDER not in self.parameters[name].dump(value):
                     misfit = f"{name}: {error}"
-        return plain(arguments, by_name=True, omit=self._omit), misfit
+        return {name: self.parameters[name].shortened(value) for name, value in arguments.items()}, misfit
 
     def misfit(self, text: str) -> str | None:
         """Says why the function could not be given some arguments, whatever their placeholders stand for."""

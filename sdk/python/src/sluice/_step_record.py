@@ -17,7 +17,7 @@ from ._history import NotedStep, shown
 from ._json import encode
 from ._link import log
 from ._run import Run
-from ._shared import Kept, copy_of, links_of, with_links
+from ._shared import Kept, captured_by, copy_of, links_of, with_links
 from ._style import Style
 
 # How long a recorded step waits for the rest of its group. Any that come later are paid for again.
@@ -28,7 +28,7 @@ record_activity: ContextVar[Callable[[], object]] = ContextVar("sluice.record_ac
 # There, this returns the records that the function has, by resource.
 records_in_use: ContextVar[Callable[[], dict[str, Any]]] = ContextVar("sluice.records_in_use", default=dict)
 _enclosing: ContextVar["StepRecord | None"] = ContextVar("sluice.enclosing_step", default=None)
-_warned: set[str] = set()  # the names of steps whose events could not be recorded
+_warned: set[str] = set()  # the names of steps that could not be recorded
 
 
 def note_shown(run: Run, send: object, event: Any, in_run: bool) -> None:
@@ -43,6 +43,12 @@ def note_shown(run: Run, send: object, event: Any, in_run: bool) -> None:
     elif not in_run:  # as from a pool's thread or a socket's callback, which may or may not be working for a step
         for running in list(run.step_records):
             running._unrepeatable = True
+
+
+def _warn(step: str, message: str) -> None:
+    if step not in _warned:
+        _warned.add(step)
+        log.warning("%s", message)
 
 
 def _name_of(send: object) -> str:
@@ -100,9 +106,11 @@ class StepRecord:
         pure: bool,
         visible: Any,
         arguments: Any = None,
+        function: Any = None,
     ):
         self._state, self._run, self._codec, self.pure = state, run, with_links(codec), pure
         self._objects = [arguments, records_in_use.get()()]  # which its result may share
+        self._captured = captured_by(function)
         self._identity = name, (input if pure else f"{input} {tool_call_id.get()}")
         self._has_inner_step = self._unrepeatable = False
         self._streams = _named_streams(run)
@@ -174,7 +182,7 @@ class StepRecord:
     def _find_originals(self) -> dict[int, Any]:
         """Returns this run's objects that the recorded result shares. If the run lacks one, the step must run."""
         result = self.found or (self.follower and self.follower[1])
-        originals = result[0].originals(self._objects) if result else {}
+        originals = result[0].originals(self._objects, self._captured) if result else {}
         if originals is None:
             self.found = self.follower = None
         return originals or {}
@@ -214,9 +222,7 @@ class StepRecord:
             )
             if submitted:
                 raise SluiceError(message, Code.INVALID)
-            if name not in _warned:
-                _warned.add(name)
-                log.warning("%s", message)
+            _warn(name, message)
             return False
         if not self._events:
             return True
@@ -253,10 +259,12 @@ class StepRecord:
         self._state.steps[key], assignment = (value, token), self._state.assignment
         if assignment is None:
             return True
-        if saved := assignment.prepare(key, text):
+        records = assignment.prepare(key, text, self.pure)
+        for saved in records:
             assignment.unsaved[saved.key] = saved, None
+        if records:
             self._state.advance()
-        return saved is not None
+        return bool(records)
 
     def reuse(self) -> Any:
         assert self.found
@@ -270,8 +278,11 @@ class StepRecord:
 
     def store(self, value: Any, keep: bool = True, retried: bool = False) -> None:
         """Takes a new result. With `retried`, one that follows failed tries is found at the first try next time."""
-        seconds, links = time.monotonic() - self._start, links_of(value, self._objects)
+        seconds, links = time.monotonic() - self._start, links_of(value, self._objects, self._captured)
         copied, hides_shared_object = copy_of(value, self._objects) if keep else (None, False)
+        if hides_shared_object:
+            name = self._identity[0]
+            _warn(name, f"step {name} is run every time, since a plain class in its result holds one of its arguments")
         keep, kept = keep and not hides_shared_object, Kept(copied, links)
         self._note(value, seconds)
         text: str | Exception

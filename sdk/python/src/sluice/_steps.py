@@ -93,7 +93,7 @@ def _call_as_step(function: Callable[..., Any], args: tuple[Any, ...], kwargs: d
     async def blocking() -> Any:
         return function(*args, **kwargs)
 
-    return finish(tx._step(name, spell_input, blocking, codec, is_pure, (args, kwargs))(Blocking()))
+    return finish(tx._step(name, spell_input, blocking, codec, is_pure, (args, kwargs), function)(Blocking()))
 
 
 def pause(question: Any) -> Any:

@@ -233,15 +233,17 @@ class BaseTx:
         codec: StepCodec,
         pure: bool,
         arguments: Any,
+        function: Any = None,
     ) -> Callable[[Style], Job[T]]:
         """Fixes a step's key, and returns what runs it. `spell_input` is asked again, to see if `body` changed it.
 
-        `arguments` holds the very objects that the step is given, of which it may return some.
+        `arguments` holds the very objects that the step is given, of which it may return some. So may the
+        closure of the user's `function`, which is `body` unless that wraps it.
         """
         run, input = self._run, spell_input()
         input_json = encode(input, class_names=True)
         self.check()
-        record = StepRecord(self._state, run, name, input_json, codec, pure, input, arguments)
+        record = StepRecord(self._state, run, name, input_json, codec, pure, input, arguments, function or body)
 
         async def finish_step(style: Style) -> T:
             with self._state.link.lock:
@@ -306,7 +308,7 @@ class Tx(BaseTx):
         async def blocking() -> T:
             return body()
 
-        return finish(self._step(name, lambda: input, blocking, PLAIN, pure, input)(Blocking()))
+        return finish(self._step(name, lambda: input, blocking, PLAIN, pure, input, body)(Blocking()))
 
 
 class AsyncTx(BaseTx):

@@ -86,12 +86,18 @@ def is_none(model: pydantic.BaseModel, name: str) -> bool:
     return getattr(model, name) is None and type(model).model_fields[name].default is None
 
 
-def has_fixed_default(model: pydantic.BaseModel, name: str) -> bool:
-    """Is what an argument omits, since the function's own type fills it in."""
+def has_empty_default(model: pydantic.BaseModel, name: str) -> bool:
+    """Is what an argument omits. A default that says something, such as "USD", may be another in the worker."""
     field, value = type(model).model_fields[name], getattr(model, name)
-    if _may_vary(field.default_factory, value):
+    if not _is_empty(value) or _may_vary(field.default_factory, value):
         return False
     return bool(value == field.get_default(call_default_factory=True, validated_data=dict(iter(model))))
+
+
+def _is_empty(value: Any) -> bool:
+    if isinstance(value, pydantic.BaseModel):
+        return all(_is_empty(member) for _, member in value)
+    return value is None or (isinstance(value, list | tuple | dict | set | frozenset) and not value)
 
 
 def as_declared(value: Any, hint: Any) -> Any:

@@ -1,0 +1,21 @@
+# default-changes-in-flight: a worker's default replaced the value that the sender had seen
+
+## How it showed
+
+A Python model was submitted as 500 USD, and was paid as 500 EUR by a worker whose default currency was another. A tester of the SDKs' values found it.
+
+## Cause
+
+Since the fix of [unset-fields-become-set](unset-fields-become-set.md), an argument or an input left out each unset field that had its default. A default is no part of a contract, so it may differ in the process that loads the value.
+
+## Fix
+
+Only a default that holds nothing is left out: `None`, an empty collection, or a model made of those. Any other value is sent, as it was before. What remains is [empty-default-changes](empty-default-changes.md).
+
+## Tests
+
+`test_a_default_that_says_something_is_the_senders` in sdk/python/tests/test_value_meaning.py.
+
+## Cost
+
+This undoes a part of that fix. An unset field with a default such as `True` or `"USD"` arrives as set again, which is listed in [made-default-arrives-set](made-default-arrives-set.md). `test_an_argument_has_only_the_fields_that_were_set` therefore has an empty list where it had `True`.
