@@ -86,10 +86,14 @@ func parseRecord(stored json.RawMessage) (made manifest, result json.RawMessage)
 	return record.Calls, record.Result
 }
 
-// tooLate answers a commit whose manifest is not the one that its workflow has committed with.
+// tooLate answers a commit whose manifest is not the one that its workflow has committed with, or
+// whose attempt is not the one that committed. A manifest has no arguments, so it cannot show that two attempts did the same.
 func tooLate(done reply, named manifest) reply {
 	message := fmt.Sprintf("This commit did nothing: the workflow had already committed, with the calls %s. "+
 		"Those are final, so do not repeat them.", encode(done.made))
+	if done.byAnother {
+		message += " They were made by another attempt, perhaps with other arguments than yours. Check what it did before you report it."
+	}
 	if missing := named.without(done.made); len(missing) > 0 {
 		message += fmt.Sprintf(" You also named %s, which has NOT happened. "+
 			"If you still want it, begin another workflow.", encode(missing))

@@ -49,7 +49,7 @@ func commitAfterAnotherAttemptsCommit(s *stage) {
 	s.call("book", s.text("a"), statusHeld)
 	s.call("commit", nil, statusCommitted)
 	other.call("commit", nil, statusTooLate, `["book"], which has NOT happened`)
-	other.call("commit", object{"calls": []string{"book"}}, statusCommitted, "another attempt")
+	other.call("commit", object{"calls": []string{"book"}}, statusTooLate, "another attempt", "other arguments")
 	s.expect(10, "book(a)")
 }
 

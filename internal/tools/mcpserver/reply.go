@@ -41,8 +41,9 @@ type reply struct {
 	Changed  *listed         `json:"changed,omitempty"`
 	Dropped  []listed        `json:"dropped,omitempty"`
 
-	wanted bool     // the request did what it was sent to do
-	made   manifest // that the workflow has committed with, in whichever attempt
+	wanted    bool     // the request did what it was sent to do
+	made      manifest // that the workflow has committed with, in whichever attempt
+	byAnother bool     // that attempt is not the one that the request's handle names
 }
 
 type listed struct {
@@ -161,7 +162,7 @@ func outdated(news reply) reply {
 
 func committed(id string, epoch uint64, stored json.RawMessage, byAnother bool) reply {
 	made, result := parseRecord(stored)
-	r := reply{Status: statusCommitted, Epoch: epoch, Value: result, wanted: true, made: made}
+	r := reply{Status: statusCommitted, Epoch: epoch, Value: result, wanted: true, made: made, byAnother: byAnother}
 	r.Message = fmt.Sprintf("Workflow %q has committed. Its effects are final, and the held ones are being delivered. Do not repeat them.", id)
 	if byAnother {
 		r.Message = fmt.Sprintf("Workflow %q was already committed by another attempt, so the work is done, and this attempt adds nothing. Do not repeat it.", id)

@@ -188,7 +188,7 @@ func (s *server) ask(text string, r *request) reply {
 		answer = s.recall(r.ctx, h)
 	}
 	answer = s.confirmAbort(r.ctx, h.attemptKey, answer)
-	if r.do == doCommit && answer.made != nil && !r.named.equals(answer.made) {
+	if r.do == doCommit && answer.made != nil && (answer.byAnother || !r.named.equals(answer.made)) {
 		return tooLate(answer, r.named)
 	}
 	return answer.to(r.do)
