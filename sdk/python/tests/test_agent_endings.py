@@ -180,6 +180,28 @@ def test_a_graph_commits_only_if_its_model_was_told_of_a_call_that_did_nothing(r
         assert order.settled() == UNDONE
 
 
+@pytest.mark.parametrize("trouble", ["malformed", "malformed, with the charge's id", "dropped"])
+def test_the_result_of_another_call_does_not_answer_a_graphs_call_with_its_id(run, middleware, order, trouble):
+    reads = [{"name": "get", "args": order.key(), "id": id} for id in "01"]
+    charge = {"name": "charge", "args": order.text(), "id": "0"}
+    reserve = {"name": "reserve", "args": order.key(qty=1), "id": "0" if "id" in trouble else "1"}
+    if trouble == "dropped":
+        turn = AIMessage("", tool_calls=[charge, reserve])
+    else:
+        turn = AIMessage("", tool_calls=[charge], invalid_tool_calls=[{**reserve, "args": "{", "error": "not JSON"}])
+    model = chat_model([AIMessage("", tool_calls=reads), turn, "Done."])
+
+    def ask(state):
+        response = model.invoke(state["messages"])
+        kept = [call for call in response.tool_calls if call["name"] != "reserve"]
+        return {"messages": [response.model_copy(update={"tool_calls": kept})]}
+
+    steps = [(str(n), ToolNode(middleware.tools) if n % 2 else ask) for n in range(5)]
+    with pytest.raises(sluice.AbortedError, match="failed or was never made"):
+        run(StateGraph(MessagesState).add_sequence(steps).add_edge(START, "0").compile())
+    assert order.settled() == UNDONE
+
+
 def history(agent):
     return [message.text for message in agent.get_state(THREAD).values["messages"]]
 

@@ -3,15 +3,19 @@
 import asyncio
 import dataclasses
 import json
+import uuid
+from typing import Annotated
 
 import pytest
-from pydantic import BaseModel
-from pydantic_ai import Agent, DeferredToolRequests, ModelRetry, RunContext, Tool, UsageLimits
+from conftest import MAX_WAIT_SECONDS
+from pydantic import BaseModel, Field
+from pydantic_ai import Agent, DeferredToolRequests, ModelRetry, RunContext, TextOutput, Tool, UsageLimits
 from pydantic_ai.capabilities import AbstractCapability
 from pydantic_ai.messages import ModelResponse, TextPart, ToolCallPart
 from pydantic_ai.models.function import DeltaToolCall, FunctionModel
 from test_agent_hazards import UNDONE, outage
 from test_agents import meanwhile, pydantic_model
+from test_durable import make_app
 
 import sluice
 from sluice._current import current_tx
@@ -410,3 +414,95 @@ def test_a_hook_may_add_to_a_refusal_or_discard_a_whole_response(run, make, orde
     turn = [*charge, ("reserve", order.key(qty=11))]
     run(make(turn, turn, "Charged.", hooks=[RejectFirstResponse(), RewordRefusal("Mind this: {}")]))
     assert order.settled() == (10, ["charge()"])
+
+
+def numbered(*calls):
+    """Returns a response of a model that numbers each turn's calls from 0."""
+    return ModelResponse([ToolCallPart(*call, str(id)) for id, call in enumerate(calls)])
+
+
+class DropCallBesideCharge(AbstractCapability):
+    async def after_model_request(self, ctx, *, request_context, response):
+        has_charge = any(call.tool_name == "charge" for call in response.tool_calls)
+        return dataclasses.replace(response, parts=response.parts[:1]) if has_charge else response
+
+
+@pytest.mark.parametrize("reads_again", [False, True])
+def test_the_result_of_another_turn_does_not_answer_a_call_with_its_id(run, make, order, charge, reads_again):
+    reads = [("get", order.key())] * 2
+    turns = [reads, [*charge, ("reserve", order.key(qty=1))], *[reads] * reads_again]
+    with pytest.raises(sluice.AbortedError, match="reserve failed or was never made"):
+        run(make(*(numbered(*turn) for turn in turns), "Done.", hooks=[DropCallBesideCharge()]))
+    assert order.settled() == UNDONE
+
+
+class KeepLastTurn(AbstractCapability):
+    async def before_model_request(self, ctx, request_context):
+        messages = request_context.messages
+        return dataclasses.replace(request_context, messages=[messages[0], *messages[1:][-2:]])
+
+
+@pytest.mark.parametrize("hooks", [[], [KeepLastTurn()]])
+def test_a_failed_call_with_a_reused_id_is_answered_by_its_own_result(run, make, order, charge, hooks):
+    turns = [numbered(*charge), numbered(("pay_again", {})), numbered(("get", order.key()))]
+    run(make(*turns, "Done.", tools=[pay_again], hooks=hooks))
+    assert order.settled() == (10, ["charge()"])
+
+
+@pytest.mark.parametrize("with_its_messages", [False, True])
+def test_a_text_answer_changes_something_again_only_in_its_own_conversation(run, make, order, with_its_messages):
+    async def pay(text: str) -> str:
+        return await pay_again(order.id, text)
+
+    agent = make("a", "b", output_type=TextOutput(pay))
+
+    async def function():
+        first = await agent.run("Pay.")
+        await agent.run("Pay.", message_history=first.all_messages() if with_its_messages else None)
+
+    if with_its_messages:
+        run(function)
+        assert order.settled() == (10, ["charge(a)", "charge(b)"])
+    else:
+        with pytest.raises(sluice.AbortedError, match="separate_tasks"):
+            run(function)
+        assert sum(1 if effect.startswith("charge") else -1 for effect in order.settled()[1]) == 0
+
+
+@pytest.mark.parametrize(
+    ("hook", "cents", "questions"),
+    [
+        ("on_tool_validate_error", 5, [5]),
+        ("on_tool_validate_error", "five", [500]),
+        ("before_tool_validate", 5, [500]),
+        ("after_tool_validate", 5, [5, 500]),
+        ("before_tool_execute", 5, [5, 500]),
+    ],
+)
+def test_a_person_is_asked_about_the_arguments_that_the_tool_will_be_given(order, hook, cents, questions):
+    app, paid = make_app(), set()
+
+    async def mend(self, ctx, **details):
+        return {"cents": 500} if hook == "before_tool_validate" else {"cents": 500, "receipt": "r"}
+
+    def pay(cents: int, receipt: Annotated[str, Field(default_factory=lambda: uuid.uuid4().hex)]) -> str:
+        paid.add(cents)
+        return "Paid."
+
+    def respond(messages, info):
+        return numbered(("pay", {"cents": cents})) if len(messages) == 1 else ModelResponse([TextPart("Done.")])
+
+    @app.workflow(name="w" + order.id)
+    async def workflow() -> str:
+        hooks = [Recorded(), type("Mend", (AbstractCapability,), {hook: mend})()]
+        tools, answers = [Tool(pay, requires_approval=True)], [str, DeferredToolRequests]
+        agent = Agent(FunctionModel(respond), tools=tools, output_type=answers, capabilities=hooks)
+        return (await agent.run("Pay.")).output
+
+    with app:
+        handle = workflow.start()
+        for asked in questions:
+            status = handle.status(MAX_WAIT_SECONDS)
+            assert status.question["arguments"]["cents"] == asked
+            app.answer(status, True)
+        assert (handle.result(MAX_WAIT_SECONDS), paid) == ("Done.", {questions[-1]})

@@ -60,6 +60,8 @@ export class Agents {
   turnsBegun = 0;
   /** Stands for the settings with which an agent has been started, and has not come to a turn. Another start that does clears one. */
   readonly starting = new Set<object>();
+  /** The arguments that repairToolCall gave, by a call's id and its own. They are null if it gave several. */
+  readonly repairs = new Map<string, string | null>();
   readonly #turns: Turn[] = [];
   #unusableAnswer?: string;
   readonly #uses = new Map<string, ToolUse>(); // by id, the latest, since some models reuse ids

@@ -7,7 +7,7 @@
  */
 import { AsyncLocalStorage } from "node:async_hooks";
 import { isDeepStrictEqual } from "node:util";
-import { asSchema, jsonSchema, type LanguageModel, type Tool, type ToolExecutionOptions, type ToolSet } from "ai";
+import { asSchema, jsonSchema, type LanguageModel, parsePartialJson, type Tool, type ToolExecutionOptions, type ToolSet } from "ai";
 import { Agents, type ToolUse } from "./agents.js";
 import { abortTool, recordModel } from "./ai_model.js";
 import type { Client } from "./client.js";
@@ -82,6 +82,7 @@ interface Settings {
   experimental_prepareStep?: (options: any) => any;
   output?: Output;
   experimental_output?: Output;
+  experimental_repairToolCall?: (options: any) => any;
 }
 
 /** How an agent may end. */
@@ -119,7 +120,17 @@ export function recorded<const S extends Settings>(settings: S, { finalTools = [
   const output = settings.output ?? settings.experimental_output;
   // The SDK checks a model's version before all else. If it then rejects the prompt or a setting, it calls nothing of the adapter's.
   const model = Object.defineProperty(record(settings.model), "specificationVersion", { enumerable: false, get: () => (agents.starting.add(start), "v3") });
-  return { onError, ...settings, model, tools, prepareStep, ...(output && { output: watchOutput(agents, output) }) };
+  const repair = settings.experimental_repairToolCall && { experimental_repairToolCall: watchRepair(agents, settings.experimental_repairToolCall) };
+  return { onError, ...settings, model, tools, prepareStep, ...repair, ...(output && { output: watchOutput(agents, output) }) };
+}
+
+function watchRepair(agents: Agents, repair: (options: any) => any) {
+  return async (options: any) => {
+    const key = JSON.stringify([options.toolCall.toolCallId, options.toolCall.input]);
+    const call = await repair(options);
+    if (call) agents.repairs.set(key, agents.repairs.has(key) && agents.repairs.get(key) !== call.input ? null : call.input);
+    return call;
+  };
 }
 
 /** An answer that does not fit the output's schema ends the agent with an error, after its last response has been heard. */
@@ -159,7 +170,7 @@ function watch(agents: Agents, name: string, tool: Marked, final: boolean, inWor
   if (!tool.execute && (tool.type === "provider" || !(final || agents.run.submitted))) return tool;
 
   const run = async (use: ToolUse, input: unknown, options: ToolExecutionOptions) => {
-    const given = () => argumentsOf(use, name, tool, input);
+    const given = () => argumentsOf(agents, use, name, tool, input);
     const asks = typeof tool.needsApproval === "function" ? await tool.needsApproval(input, options) : tool.needsApproval;
     const denial = asks ? askApproval(agents, name, await given()) : undefined;
     if (denial) return new Refusal(denial);
@@ -192,7 +203,7 @@ function watch(agents: Agents, name: string, tool: Marked, final: boolean, inWor
 async function runOwn(agents: Agents, use: ToolUse, name: string, tool: Marked, input: unknown, options: ToolExecutionOptions): Promise<unknown> {
   const call = async () => lastOf(await unwatched(tool.execute!).call(tool, input, options));
   if (!tool[kind]) return call();
-  return agents.run.step(`tool ${name}`, [use.id, await argumentsOf(use, name, tool, input)], call, { pure: tool[kind] === "pure" });
+  return agents.run.step(`tool ${name}`, [use.id, await argumentsOf(agents, use, name, tool, input)], call, { pure: tool[kind] === "pure" });
 }
 
 /** A tool may yield preliminary results. Only its last is kept. */
@@ -225,16 +236,18 @@ function exactly(text: string, parsed: unknown): unknown {
 
 /**
  * Returns the arguments from which a tool's input was made, for a person or for a step's key. They are the model's if
- * those fit the tool. Otherwise repairToolCall has replaced them, and only the input says with what.
+ * those fit the tool. Otherwise repairToolCall has replaced them. The input is the last resort, since a default in it may differ in each run.
  */
-async function argumentsOf(use: ToolUse, name: string, tool: Tool, input: unknown): Promise<unknown> {
-  return use.tool === name && (await fits(tool, use.argumentsJson)) ? decode(use.argumentsJson) : asJson(input);
+async function argumentsOf(agents: Agents, use: ToolUse, name: string, tool: Tool, input: unknown): Promise<unknown> {
+  if (use.tool === name && (await fits(tool, use.argumentsJson))) return decode(use.argumentsJson);
+  const repaired = agents.repairs.get(JSON.stringify([use.id, use.argumentsJson]));
+  return repaired && (await fits(tool, repaired)) ? decode(repaired) : asJson(input);
 }
 
 async function fits(tool: Tool, text: string): Promise<boolean> {
   try {
-    const [{ validate }, value] = [asSchema(tool.inputSchema), JSON.parse(text)];
-    return !validate || (await validate(value)).success;
+    const [{ validate }, { state, value }] = [asSchema(tool.inputSchema), await parsePartialJson(text)]; // the SDK's parser rejects more than JSON.parse
+    return state === "successful-parse" && (!validate || (await validate(value)).success);
   } catch {
     return false;
   }

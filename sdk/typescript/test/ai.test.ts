@@ -343,3 +343,18 @@ test("a person is asked about the arguments that the tool will be given", async 
   }
   assert.deepEqual([await handle.result(), new Set(paid)], ["Paid.", new Set([500])]);
 });
+
+test("a person is asked once about a repaired call, even if only the SDK's parser rejects it or its schema has a random default", async (t) => {
+  const app = new App({ gateways: process.env.GATEWAYS!.split(","), signal: AbortSignal.timeout(120_000) });
+  t.after(() => app.stop());
+  const inputSchema = z.object({ cents: z.int(), receipt: z.string().default(() => randomUUID()) });
+  const model = scripted([["pay", '{"cents":5,"__proto__":{}}']], "Paid.");
+  const tools = { pay: own(undefined, { inputSchema, needsApproval: true, execute: () => "paid" }) };
+  const experimental_repairToolCall = async ({ toolCall }: any) => ({ ...toolCall, input: '{"cents":500}' });
+  const pay = app.workflow(`w${randomUUID().replaceAll("-", "")}`, z.void(), () => generate(recorded(settings(model, { tools, experimental_repairToolCall }))));
+  const handle = await pay.start();
+  const status = await handle.status(120_000);
+  assert.deepEqual(status.question, { approve: "pay", arguments: { cents: 500 } }, status.reason);
+  await app.answer(status, true);
+  assert.equal(await handle.result(), "Paid.");
+});

@@ -110,6 +110,8 @@ class OpenCall:
     id: str
     tool: str
     turn: Turn
+    older_results: int  # how many results had its id in the prompt of its own turn, since some models reuse ids
+    id_reused: bool = False  # by a later turn of its conversation, which any further result belongs to
     succeeded: bool = False
     refusal: str | None = None
 
@@ -307,8 +309,10 @@ class AgentRun:
                     )
             use.shown = True
 
-    def note_response(self, calls: Iterable[tuple[str, str]], shown: Iterable[str], place: Any = None) -> None:
-        """Takes the id and tool of each call in a model's response, and the ids of the calls in its prompt."""
+    def note_response(
+        self, calls: Iterable[tuple[str, str]], shown: Iterable[str], results: Sequence[str], place: Any = None
+    ) -> Turn:
+        """Takes the id and tool of each call in a response, and the ids of the calls and the results in its prompt."""
         with self.all.lock:
             self.unseen_refusal, request, slot = None, None, None
             seen = {self.all.turns[id] for id in shown if id in self.all.turns}
@@ -317,13 +321,16 @@ class AgentRun:
             for id, tool in calls:
                 self.all.turns[id] = turn
                 self._uses.pop(id, None)
-                self._open.append(OpenCall(id, tool, turn))
+                for call in self._open:
+                    call.id_reused |= call.id == id and call.turn in turn.earlier
+                self._open.append(OpenCall(id, tool, turn, results.count(id)))
                 asked[id] += 1
                 self._slots[id] = slot = Slot(slot, asked[id])
                 self.asked_to_abort |= tool == ABORT_TOOL.name
                 if tool in self.tx._tools:
                     request = ToolRequest(turn, request)
                     self._requests.setdefault((id, tool), []).append(request)
+            return turn
 
     def open_calls(self, id: str) -> list[OpenCall]:
         """Returns the calls that have an id in the latest turn that used it, unless their results have been shown."""
@@ -339,16 +346,20 @@ class AgentRun:
         for call in calls[:1] if len(calls) == 1 else [c for c in calls if not (c.succeeded or c.refusal)][:1]:
             call.succeeded, call.refusal = True, None
 
-    def note_shown(self, results: Sequence[tuple[str, Any]], others: Sequence[Any] = ()) -> None:
+    def note_shown(self, results: Sequence[tuple[str, Any]], others: Sequence[Any], latest: Sequence[str]) -> None:
         """Takes the id and content of each tool result in a prompt, and its other messages.
+
+        `latest` has the ids of the results that follow the model's last message. Those are new even if older ones
+        have been trimmed away. Any other is new only if there are more with its id than when the call was made.
 
         A refusal counts as shown only in its own words. Those may be quoted, as in a nested agent's answer.
         """
 
         def is_shown(call: OpenCall) -> bool:
-            own = [content for id, content in results if id == call.id]
+            same_id = [content for id, content in results if id == call.id and not call.id_reused]
+            own = same_id[min(call.older_results, len(same_id) - latest.count(call.id)) :]
             if call.refusal is None:
-                return bool(own)
+                return len(own) >= sum(other.id == call.id and other.turn is call.turn for other in self._open)
             return any(_quotes(text, call.refusal) for text in own or [*others, *(content for _, content in results)])
 
         with self.all.lock:
@@ -440,7 +451,7 @@ class AgentRun:
             self.note_success(id)
         self._limit_changes(slot, id, tool, slot.asked)  # a hook may have run it twice at once
         if not any(change.turn is self.all.turns.get(id) for change in self.all.changes[tool][made:]):
-            self.note_work(id, tool, spelled, use.entries)
+            self.note_work(self.all.turns.get(id), tool, spelled, use.entries)
         return use.result[0]
 
     def _limit_changes(self, slot: Slot, id: str, tool: str, limit: int) -> None:
@@ -455,9 +466,8 @@ class AgentRun:
             "Retry a tool only if it was refused, and otherwise pass its result on"
         )
 
-    def note_work(self, id: str, tool: str, arguments_json: str, entries: list[Entry]) -> None:
+    def note_work(self, turn: Turn | None, tool: str, arguments_json: str, entries: list[Entry]) -> None:
         """Takes the calls that a tool's code has made for a model, and aborts if they repeat another agent's."""
-        turn = self.all.turns.get(id)
         if turn and self.all.changed(entries):
             with self.all.lock:
                 if not _separate.get():

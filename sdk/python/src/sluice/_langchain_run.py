@@ -60,7 +60,7 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         self._model_failure: BaseException | None = None  # of the latest request
         self._parents: dict[UUID, UUID | None] = {}
         self._nodes: set[UUID] = set()  # tasks that a graph started
-        self._prompted: dict[UUID, list[str]] = {}  # for each model's task, the ids of the calls in its prompt
+        self._prompted: dict[UUID, list[BaseMessage]] = {}  # for each model's task
         self._requesters: dict[str | None, UUID] = {}  # for each call id, the model's task
         self._decided: list[tuple[UUID | None, Entry]] = []  # each call, with the task that decided to make it
         self._tool_tasks: dict[str, UUID] = {}  # for each call id, the latest task that ran it
@@ -99,7 +99,7 @@ class GraphRun(AgentRun, BaseCallbackHandler):
 
     def on_chat_model_start(self, serialized: Any, messages: Any, *, run_id: UUID, **details: Any) -> None:
         self._parents[run_id] = details.get("parent_run_id")
-        self._prompted[run_id] = [id for prompt in messages for id in _call_ids(prompt)]
+        self._prompted[run_id] = [message for prompt in messages for message in prompt]
         for prompt in messages:
             self._note_shown(prompt)
         self.check()
@@ -123,7 +123,8 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             if isinstance(message, ToolMessage) and message.text == self._returned.get(message.tool_call_id):
                 self._shown.add(message.tool_call_id)
         results = [(message.tool_call_id, message.text) for message in prompt if isinstance(message, ToolMessage)]
-        self.note_shown(results, [message.text for message in prompt])
+        latest = [result.tool_call_id for result in _latest_results(prompt)]
+        self.note_shown(results, [message.text for message in prompt], latest)
 
     def _changed(self, call_id: str) -> bool:
         return call_id in self._changes or self._is_decider(self._tool_tasks.get(call_id))
@@ -158,7 +159,9 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             calls = [(call["id"] or "", call["name"]) for call in message.tool_calls]
             malformed = [(call["id"] or "", call["name"] or "a tool") for call in message.invalid_tool_calls]
             self._malformed = self._malformed.difference(id for id, _ in calls).union(id for id, _ in malformed)
-            self.note_response(calls + malformed, self._prompted.pop(run_id, []), run_id)
+            prompt = self._prompted.pop(run_id, [])
+            results = [shown.tool_call_id for shown in prompt if isinstance(shown, ToolMessage)]
+            self.note_response(calls + malformed, _call_ids(prompt), results, run_id)
 
     def started_separately(self, first: Turn, second: Turn) -> bool:
         """Finds where the paths to two model requests part. At two nodes, a graph chose both, and not code."""
@@ -234,7 +237,11 @@ class GraphRun(AgentRun, BaseCallbackHandler):
 
         Or a malformed call, which `ToolNode` passes over without a word while it runs the rest of the turn.
         """
-        answered = {message.tool_call_id for message in messages if isinstance(message, ToolMessage)}
+        answered: set[str] = set()  # since each id's latest use
+        for message in messages:
+            answered.difference_update(_call_ids([self._responses.get(message.id, message)]))
+            if isinstance(message, ToolMessage):
+                answered.add(message.tool_call_id)
         for message in messages:
             for call in message.tool_calls if isinstance(message, AIMessage) else []:
                 if call["id"] not in answered and not self.was_made(call["id"] or "", call["name"]):
@@ -245,7 +252,8 @@ class GraphRun(AgentRun, BaseCallbackHandler):
 
         def was_handled(call: OpenCall) -> bool:
             """A graph may run a tool without the middleware, or answer a call with its own code."""
-            return call.id not in self._malformed and (call.id in answered or call.id in self._tool_tasks)
+            handled = call.id in answered or call.id in self._tool_tasks
+            return handled and not call.id_reused and call.id not in self._malformed
 
         return self.why_left_open(was_handled)
 

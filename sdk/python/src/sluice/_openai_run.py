@@ -3,6 +3,7 @@
 import dataclasses
 import functools
 import inspect
+import itertools
 import json
 import re
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
@@ -66,7 +67,10 @@ class RunnerRun(AgentRun):
                 _watch(tool)
         self._require_true_results(_items(request))
         self._handoffs.update(to.tool_name for to in request["handoffs"])
-        self.note_shown(list(_results(_items(request))), [item.get("content") for item in _items(request)])
+        items = _items(request)
+        since = itertools.takewhile(lambda item: item.get("type") != "function_call", reversed(items))
+        latest_ids = [item["call_id"] for item in since if "call_id" in item and "output" in item]
+        self.note_shown(list(_results(items)), [item.get("content") for item in items], latest_ids)
         name = getattr(model, "model", type(model).__name__)
         latest = request["input"] if isinstance(request["input"], str) else request["input"][-1:]
         return Step(self.tx, f"model {name}{' (streamed)' * (codec is _STREAMED)}", _key(model, request), codec, latest)
@@ -97,7 +101,8 @@ class RunnerRun(AgentRun):
         calls = _calls(response)
         if calls:
             self._open_turns.append(set(calls))
-        self.note_response(calls.items(), [item["call_id"] for item in items if "call_id" in item])
+        shown = [item["call_id"] for item in items if "call_id" in item]
+        self.note_response(calls.items(), shown, [id for id, _ in _results(items)])
         for id in calls:
             self.note_begun(id)  # no hook can discard a response
 

@@ -4,6 +4,8 @@ agent = Agent("openai:gpt-5-mini", tools=[get_stock, set_stock], capabilities=[R
 """
 
 import dataclasses
+import itertools
+import json
 import re
 import sys
 from collections.abc import AsyncIterator, Iterator, Sequence
@@ -29,12 +31,12 @@ from pydantic_ai.tools import ToolDefinition
 from pydantic_ai.toolsets import AbstractToolset, FunctionToolset, ToolsetTool, WrapperToolset
 
 from . import _types
-from ._agent import ABORT_TOOL, AgentRun, NothingChanged, ToolUse, choose_tools, current, is_own_ending, running
+from ._agent import ABORT_TOOL, AgentRun, NothingChanged, ToolUse, Turn, choose_tools, current, is_own_ending, running
 from ._agent_steps import Step, describe
 from ._assignment import StepCodec
 from ._client import BaseClient
 from ._current import PYDANTIC_AI
-from ._json import decode
+from ._json import decode, same_value
 from ._provisional import require_tx
 from ._run import Entry
 from ._style import Awaiting
@@ -101,6 +103,26 @@ class Recorded(AbstractCapability[Any]):
             run.require_single_output()
         return result
 
+    async def before_tool_validate(self, ctx: RunContext[Any], *, call: ToolCallPart, tool_def: Any, args: Any) -> Any:
+        """Notes what the other capabilities' hooks have made of the model's arguments."""
+        run = current(_Run)
+        if run.tx.submitted:
+            given = dataclasses.replace(call, args=args).args_as_dict()
+            run.arguments[call.tool_call_id] = _Arguments(describe(given))
+        return args
+
+    async def on_tool_validate_error(
+        self, ctx: RunContext[Any], *, call: ToolCallPart, tool_def: Any, args: Any, error: Exception
+    ) -> Any:
+        if arguments := current(_Run).arguments.get(call.tool_call_id):
+            arguments.validated = ""  # so whatever a hook puts in their place counts as a change
+        raise error
+
+    async def after_tool_validate(self, ctx: RunContext[Any], *, call: ToolCallPart, tool_def: Any, args: Any) -> Any:
+        if arguments := current(_Run).arguments.get(call.tool_call_id):
+            arguments.follow(args)
+        return args
+
     async def wrap_output_process(self, ctx: RunContext[Any], *, output_context: Any, output: Any, handler: Any) -> Any:
         run, id = current(_Run), ctx.tool_call_id or ""
         name = output_context.function_name or "the output function"
@@ -122,10 +144,11 @@ class Recorded(AbstractCapability[Any]):
             return None
         results = DeferredToolResults()
         for call in requests.approvals:
-            denial = run.ask_approval(call.tool_name, call.args_as_dict())
+            shown = run.approved[call.tool_call_id] = run.shown_arguments(call)
+            denial = run.ask_approval(call.tool_name, json.loads(shown))
             results.approvals[call.tool_call_id] = True if denial is None else ToolDenied(denial)
         for call in requests.calls:
-            question = {"result_of": call.tool_name, "arguments": call.args_as_dict()}
+            question = {"result_of": call.tool_name, "arguments": json.loads(run.shown_arguments(call))}
             results.calls[call.tool_call_id] = run.tx.pause(question)
         return results
 
@@ -139,14 +162,32 @@ class _Output:
     use: ToolUse
 
 
+@dataclasses.dataclass
+class _Arguments:
+    """A call's arguments on their way through the hooks, as JSON."""
+
+    shown: str  # to a person. If it can, it leaves out the defaults, which may differ in each run
+    validated: str | None = None  # what validation has made of those
+
+    def follow(self, given: dict[str, Any]) -> None:
+        """Takes the validated arguments. If a hook has changed them, they are shown whole."""
+        spelled = describe(given)
+        if self.validated not in (None, spelled):
+            self.shown = spelled
+        self.validated = spelled
+
+
 class _Run(AgentRun):
     response: ModelResponse | None = None  # to the latest request, unless that failed
+    turn: Turn | None = None  # of the latest response
     output_tools: frozenset[str] = frozenset()
     id: str | None = None
 
     def __init__(self, tx: BaseTx):
         super().__init__(tx)
         self.outputs: list[_Output] = []
+        self.arguments: dict[str, _Arguments] = {}  # by call id, in the latest turn of a submitted workflow
+        self.approved: dict[str, str] = {}  # likewise, those that a person was asked about
         self._mid_stream: list[Entry] = []  # the calls that output processing has made before a response was whole
 
     def note_call(self, entry: Entry) -> None:
@@ -159,8 +200,22 @@ class _Run(AgentRun):
         if self.all.changed(set(self._mid_stream) - watched):
             self.refuse(_PARTIAL_CHANGE)
         for output in self.outputs:
-            if output.id:
-                self.note_work(output.id, output.use.tool, output.arguments_json, output.use.entries)
+            turn = self.all.turns.get(output.id) if output.id else self.turn
+            self.note_work(turn, output.use.tool, output.arguments_json, output.use.entries)
+
+    def shown_arguments(self, call: ToolCallPart) -> str:
+        arguments = self.arguments.get(call.tool_call_id)
+        return arguments.shown if arguments else describe(call.args_as_dict())
+
+    def ask_again_if_changed(self, id: str, tool: str, given: dict[str, Any]) -> str | None:
+        """Hooks run again after an approval, and others run only then. Returns a denial, as `ask_approval` does."""
+        arguments = self.arguments.get(id)
+        if arguments is None:
+            return None
+        arguments.follow(given)
+        if id not in self.approved or same_value(self.approved[id], arguments.shown):
+            return None
+        return self.ask_approval(tool, json.loads(arguments.shown))
 
     def makes(self, framework: str, call: Any) -> bool:
         return framework == PYDANTIC_AI and call.run_id == self.id
@@ -175,8 +230,9 @@ class _Run(AgentRun):
             )
         self.response, self.output_tools = None, frozenset(tool.name for tool in asked.output_tools)
         self.note_prompt({part.tool_call_id: part.content for part in _parts(messages, ToolReturnPart)})
-        results = [(part.tool_call_id, part.content) for part in _parts(messages, ToolReturnPart | RetryPromptPart)]
-        self.note_shown(results, [part.content for part in _parts(messages, UserPromptPart)])
+        since = list(itertools.takewhile(lambda message: not isinstance(message, ModelResponse), reversed(messages)))
+        prompts = [part.content for part in _parts(messages, UserPromptPart)]
+        self.note_shown(_results(messages), prompts, [id for id, _ in _results(since)])
         shown = [
             {**_without_bookkeeping(message), "parts": list(map(_without_bookkeeping, message["parts"]))}
             for message in ModelMessagesTypeAdapter.dump_python(messages, mode="json")
@@ -187,7 +243,12 @@ class _Run(AgentRun):
     def hear(self, response: ModelResponse, messages: list[ModelMessage]) -> None:
         self.response = dataclasses.replace(response, parts=list(response.parts))
         calls = [(call.tool_call_id, call.tool_name) for call in response.tool_calls]
-        self.note_response(calls, [call.tool_call_id for call in _parts(messages, ToolCallPart)])
+        shown = [call.tool_call_id for call in _parts(messages, ToolCallPart)]
+        shown += [_answer_id(message) for message in messages if isinstance(message, ModelResponse)]
+        self.turn = self.note_response(calls, shown, [id for id, _ in _results(messages)])
+        if response.text and not calls:
+            self.all.turns[_answer_id(response)] = self.turn
+        self.arguments, self.approved = {}, {}
 
     def why_unfinished(self, result: AgentRunResult[Any]) -> str | None:
         """A hook can make up an answer, and a streamed run ends at the first text, so only the model is believed."""
@@ -213,6 +274,15 @@ class _Run(AgentRun):
 
 def _parts(messages: list[ModelMessage], kind: Any) -> Iterator[Any]:
     return (part for message in messages for part in message.parts if isinstance(part, kind))
+
+
+def _results(messages: list[ModelMessage]) -> list[tuple[str, Any]]:
+    return [(part.tool_call_id, part.content) for part in _parts(messages, ToolReturnPart | RetryPromptPart)]
+
+
+def _answer_id(response: ModelResponse) -> str:
+    """A text answer has no call, so a later prompt is known to include it by its words."""
+    return f"answer {response.text}"
 
 
 def _without_bookkeeping(fields: dict[str, Any]) -> dict[str, Any]:
@@ -262,6 +332,9 @@ class _Toolset(WrapperToolset[Any]):
         self, name: str, tool_args: dict[str, Any], ctx: RunContext[Any], tool: ToolsetTool[Any]
     ) -> Any:
         run, id = current(_Run), ctx.tool_call_id or ""
+
+        if denial := run.ask_again_if_changed(id, name, tool_args):
+            return denial
 
         async def body() -> Any:
             _refuse_repeated_names(run, id)
