@@ -174,3 +174,30 @@ def test_a_repair_shows_what_a_steps_thread_has_streamed(with_a_repair, bound, r
         return await tx.step("speak", None, speak)
 
     assert (len(set(with_a_repair(body))), screen) == (runs, ["ship it"])
+
+
+def test_a_repair_shows_what_a_step_has_streamed_through_the_task_of_an_earlier_one(with_a_repair):
+    screen = Screen()
+
+    async def body(tx):
+        show, words, readers = sluice.provisional(screen.send), asyncio.Queue(), []
+
+        async def read():
+            while True:
+                show(await words.get())
+                words.task_done()
+
+        async def speak(word):
+            readers[:] = readers or [asyncio.create_task(read())]
+            words.put_nowait(word)
+            await words.join()
+
+        try:
+            await tx.step("first", None, lambda: speak("ship"))
+            await tx.step("second", None, lambda: speak("it"))
+        finally:
+            for reader in readers:
+                reader.cancel()
+
+    with_a_repair(body)
+    assert screen == ["ship", "it"]

@@ -1,6 +1,7 @@
 """A value comes back as it was written, or is refused. So do the parts of a record that another worker wrote."""
 
 import asyncio
+import collections
 import concurrent.futures
 import contextlib
 import dataclasses
@@ -323,12 +324,23 @@ def test_an_undo_that_returns_its_work_undone_is_not_done(undo):
         lambda: {"to": [asyncio.sleep(0)]},
         lambda: concurrent.futures.Future(),
         lambda: itertools.starmap(print, ["a"]),
+        lambda: dataclasses.make_dataclass("Sent", ["mails"])([asyncio.sleep(0)]),
+        lambda: pydantic.RootModel[Any]([asyncio.sleep(0)]),
+        lambda: collections.deque([asyncio.sleep(0)]),
+        lambda: {"ada": asyncio.sleep(0)}.values(),
+        lambda: zip("a", map(print, "a"), strict=True),
+        lambda: enumerate([asyncio.sleep(0)]),
     ],
 )
 def test_a_function_that_returns_its_work_undone_is_not_done(work):
     tool = HostedTool(new_app(), work, "irreversible", None, {})
     with pytest.raises(TypeError, match="or its undo returned"):
         tool.serve(pb.Invocation(arguments_json="{}"))
+
+
+def test_an_undo_that_returns_a_zip_of_finished_work_is_done():
+    tool = HostedTool(new_app(), lambda: None, "reversible", lambda _: zip("a", enumerate([True]), strict=True), {})
+    assert tool.serve(pb.Invocation(undo=True, arguments_json="{}", result_json="null")) == "null"
 
 
 def test_an_object_can_be_an_async_undo():

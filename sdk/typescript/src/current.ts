@@ -28,14 +28,18 @@ export function bind<F extends (...args: any[]) => unknown>(fn: F): F {
   return AsyncResource.bind(fn as (...args: any[]) => unknown) as F;
 }
 
-const atLoad = AsyncLocalStorage.snapshot();
+// A server may load this module during a request. Node has no call that leaves every context, so the properties in which it keeps them are deleted.
+const emptyContext = new AsyncResource("sluice");
+for (const key of Object.getOwnPropertySymbols(emptyContext)) {
+  if (key.description === "kResourceStore" || key.description === "context_frame") Reflect.deleteProperty(emptyContext, key);
+}
 
 /**
  * Calls fn outside any workflow, and with none of the caller's AsyncLocalStorage. A socket's events would otherwise belong to the run,
  * and to the user's request, that happened to open it. Each call gets a context of its own, since enterWith changes the one it is in.
  */
 export function detached<T>(fn: () => T): T {
-  return atLoad(() => AsyncLocalStorage.snapshot())(() => current.run(undefined, fn));
+  return emptyContext.runInAsyncScope(() => AsyncLocalStorage.snapshot())(() => current.run(undefined, fn));
 }
 
 /** If it is set, each call that this code starts is added to it. */

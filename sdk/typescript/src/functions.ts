@@ -238,15 +238,20 @@ function check(tier: Tier, name: string, options: Options): void {
   if (tier === "reversible" && typeof options.undo !== "function") throw new TypeError(`${name} is reversible, so it needs an undo`);
 }
 
-/** Waits for the promises in a result's arrays, sets and plain objects, as from seats.map(release). Any of them may yet fail. */
-async function awaitParts(result: unknown, what: string): Promise<void> {
-  const [parts, promises] = [new Set([result]), [] as Promise<unknown>[]];
+/**
+ * Waits for the promises in a result's arrays, sets and plain objects, as from seats.map(release), and for those in their values.
+ * Any of them may yet fail. A query builder's object has only a then, and does nothing until that is called.
+ */
+async function awaitParts(result: unknown, what: string, seen = new Set<unknown>()): Promise<void> {
+  const [parts, pending] = [[result], [] as unknown[]];
   for (const part of parts) {
-    if (typeof part !== "object" || part === null) continue;
-    if (part instanceof Promise) promises.push(part);
-    else if (Array.isArray(part) || part instanceof Set || part instanceof Map) part.forEach((inner: unknown) => parts.add(inner));
-    else if (Object.getPrototypeOf(part) === Object.prototype) Object.values(part).forEach((inner) => parts.add(inner));
+    if (typeof part !== "object" || part === null || seen.has(part)) continue;
+    seen.add(part);
+    if ("then" in part && typeof part.then === "function") pending.push(part);
+    else if (Array.isArray(part) || part instanceof Set || part instanceof Map) part.forEach((inner: unknown) => parts.push(inner));
+    else if (Object.getPrototypeOf(part) === Object.prototype) Object.values(part).forEach((inner) => parts.push(inner));
     else finished(part, what);
   }
-  for (const ended of await Promise.allSettled(promises)) if (ended.status === "rejected") throw ended.reason;
+  const ends = await Promise.allSettled(pending.map(async (part) => awaitParts(await part, what, seen)));
+  for (const ended of ends) if (ended.status === "rejected") throw ended.reason;
 }

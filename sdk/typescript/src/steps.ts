@@ -101,9 +101,9 @@ interface Running {
 /** Keeps an event with the step that streams it. A retraction withdraws it, so a run that reuses the step must send it again. */
 export function noteShown(run: Run, send: Function, event: unknown): void {
   const step = enclosing.getStore();
-  if (step?.run !== run) {
-    // A socket's callback has no context of this run, and may or may not be working for a step.
-    if (currentTx() !== run) for (const other of running.get(run) ?? []) other.unrepeatable = true;
+  if (!step || !running.get(run)?.has(step)) {
+    // A socket's callback has no context of this run, or that of the step which opened it. It may or may not be working for another.
+    if (currentTx() !== run || step?.run === run) for (const other of running.get(run) ?? []) other.unrepeatable = true;
     return;
   }
   try {

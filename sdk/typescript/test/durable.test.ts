@@ -350,3 +350,31 @@ test("a function is not done while a promise that it returns has failed", async 
   await app.run(() => mail(["ada"]).then(() => {}));
   for (const deadline = Date.now() + maxWaitMs; tries < 2; await nextTurn()) assert.ok(Date.now() < deadline);
 });
+
+test("the queries that a function returns are run once, at any depth", async (t) => {
+  const [app, ran] = [makeApp(), [] as string[]];
+  t.after(() => app.stop());
+  const query = (to: string) => ({ then: (done: (value: number) => void) => done(ran.push(to)) });
+  const book = app.reversible(unique(), z.string(), () => 1, { dedupe: "key", resources: [], undo: (_, to) => [query(to), Promise.resolve([query("bob")])] });
+  await assert.rejects(app.run(() => book("ada").then(() => Promise.reject(new Error("sold out")))), /sold out/);
+  for (const deadline = Date.now() + maxWaitMs; ran.length < 2; await nextTurn()) assert.ok(Date.now() < deadline);
+  assert.deepEqual(ran, ["ada", "bob"]);
+});
+
+test("a step fails if it streams through a callback that an earlier step has left", async (t) => {
+  const app = makeApp();
+  t.after(() => app.stop());
+  const toScreen = (_: unknown) => {};
+  const chat = app.workflow(unique(), z.void(), async () => {
+    const show = provisional(toScreen);
+    let onData: typeof show | undefined;
+    for (const word of ["Dear", "Ada"]) await step("draft", word, () => void (onData ??= bind(show))(word));
+  });
+  await assert.rejects((await chat.start()).result(), /wrap a callback in bind/);
+});
+
+test("a request during which the SDK is loaded leaves it no context", async () => {
+  const user = new AsyncLocalStorage<string>();
+  const { detached } = await user.run("ada", () => import(`../src/current.js?${unique()}`));
+  assert.equal(user.run("bob", detached, () => user.getStore()), undefined);
+});

@@ -3,11 +3,17 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import dataclasses
 import functools
+import gc
 import inspect
-from collections.abc import Callable, Sequence
+from collections import deque
+from collections.abc import Callable, Iterator, MappingView, Sequence
 from datetime import timedelta
+from types import SimpleNamespace
 from typing import Any, Literal, TypedDict, TypeVar, Unpack, cast, overload
+
+import pydantic
 
 from . import sluice_pb2 as pb
 from ._base_app import BaseApp
@@ -309,13 +315,22 @@ class HostedTool:
 
 
 def _parts_of(value: Any) -> list[Any]:
-    """Returns a value, and all that its lists, tuples, sets and dicts hold."""
+    """Returns a value, and all that its collections, dataclasses and models hold."""
     parts, opened = [value], set()
     for part in parts:
-        if isinstance(part, list | tuple | set | frozenset | dict) and id(part) not in opened:
+        if not isinstance(part, str | int | float | None) and id(part) not in opened:
             opened.add(id(part))
-            parts.extend(part.values() if isinstance(part, dict) else part)
+            parts.extend(_held_by(part))
     return [part for part in parts if not isinstance(part, str | int | float | None)]
+
+
+def _held_by(value: Any) -> list[Any]:
+    """Uses up no iterator, and loads no attribute of an ORM's object. A `zip` is as lazy as the iterators it holds."""
+    if isinstance(value, list | tuple | set | frozenset | deque | dict):
+        return list(value.values() if isinstance(value, dict) else value)
+    is_record = isinstance(value, pydantic.BaseModel | SimpleNamespace) or dataclasses.is_dataclass(type(value))
+    is_plain_iterator = isinstance(value, Iterator) and type(value).__module__ == "builtins" and not _is_lazy(value)
+    return gc.get_referents(value) if is_record or is_plain_iterator or isinstance(value, MappingView) else []
 
 
 def _is_pending(value: Any) -> bool:
@@ -332,7 +347,7 @@ def _is_lazy(value: Any) -> bool:
 
 
 def _is_lazy_iterator(value: Any) -> bool:
-    return isinstance(value, map | filter | zip | enumerate) or type(value).__module__ == "itertools"
+    return isinstance(value, map | filter) or type(value).__module__ == "itertools"
 
 
 def _check(options: Any, allowed: type) -> None:

@@ -34,13 +34,14 @@ _warned: set[str] = set()  # the names of steps that could not be recorded
 def note_shown(run: Run, send: object, event: Any, in_run: bool) -> None:
     """Keeps an event with the step that streams it. A retraction withdraws it, so reusing the step sends it again."""
     step = _enclosing.get()
-    if step and step._run is run:
+    if step and step in run.step_records:
         step._unrepeatable |= step._streams.get(_name_of(send)) != send
         try:
             step._events.append([_name_of(send), copy.deepcopy(event)])
         except Exception:
             step._unrepeatable = True
-    elif not in_run:  # as from a pool's thread or a socket's callback, which may or may not be working for a step
+    elif not in_run or (step and step._run is run):
+        # A pool's thread, a socket's callback or a task that an ended step has left may be working for any step.
         for running in list(run.step_records):
             running._unrepeatable = True
 
