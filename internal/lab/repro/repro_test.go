@@ -170,6 +170,20 @@ func TestStreamOpenedInAStep(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs step_opens_its_stream_before_an_approval")
 }
 
+func TestStreamInTheWorkflowsContext(t *testing.T) {
+	if knownbug.Open(t, "stream-in-a-stale-context") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs step_streams_through_the_workflows_callback")
+}
+
+func TestUntoldModelAborts(t *testing.T) {
+	if knownbug.Open(t, "untold-model-aborts") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_agents.py refusal_is_redacted malformed_call_has_no_id")
+}
+
 func TestUnawaitedWork(t *testing.T) {
 	if knownbug.Open(t, "unawaited-work") {
 		return
