@@ -202,7 +202,10 @@ func (r *runner) pause() {
 	Await(r.t, "the host to stop", func() bool {
 		var status syscall.WaitStatus
 		pid, _ := syscall.Wait4(r.process.Pid, &status, syscall.WUNTRACED|syscall.WNOHANG, nil)
-		return pid == r.process.Pid && status.Stopped()
+		if pid == r.process.Pid && !status.Stopped() {
+			r.t.Fatalf("the host had ended before it was paused, with exit status %d and %v", status.ExitStatus(), status.Signal())
+		}
+		return pid == r.process.Pid
 	})
 }
 
