@@ -58,7 +58,6 @@ type opaqueRead struct {
 	result            *wire.Result
 	confirmed, signed bool
 	run               uint32 // the last that has used it, or 0 if none has yet
-	exchange          exchange
 }
 
 // evaluate derives a call's answer from the facts, and from what the earlier calls were told.

@@ -33,14 +33,14 @@ type Call struct {
 	failure *api.Error // if its answer could not be had
 	// metOutage says that its latest read failed for a reason that may pass, which includes a submitted workflow's read that raised.
 	metOutage bool
-	// exchange is the start and the end of Answer. It is zero if the client answered.
-	exchange   exchange
-	answeredUs int64 // by the log's clock
+	// askedAt and answeredAt are Attempt.answers at the start and at the end of Answer. They are 0 if the client
+	// answered.
+	askedAt, answeredAt int
+	answeredUs          int64 // by the log's clock
 	// refusedByService says that an entry's answer is the service's own refusal, and does not follow from the balance.
 	refusedByService bool
-	// Only in a run that declines: when its answer was first given, and whether that answer has yet to come again.
-	givenAt int
-	due     bool
+	// toldByRecheck says that told is now a refusal which the workflow has not seen, and need not: see answeredAlike.
+	toldByRecheck bool
 	// Only in an attempt with details: the answer that the workflow was told, and the last that it was reviewed with.
 	shown, latest *api.Answer
 }
@@ -247,13 +247,14 @@ func (c *Call) nonIdempotent() bool {
 func (t *Attempt) Answer(ctx context.Context, c *Call) (*api.CallResponse, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	c.exchange.askedAt = t.now()
+	c.askedAt = t.answers
 	var answer *api.Answer
 	c, err := t.bindToLatest(ctx, c)
 	if err == nil {
 		answer, err = t.make(ctx, c)
 	}
-	c.exchange.answeredAt, c.answeredUs = t.now(), t.gateway.clockUs.Load()
+	t.answers++
+	c.answeredAt, c.answeredUs = t.answers, t.gateway.clockUs.Load()
 	var failure *api.Error
 	switch {
 	case errors.As(err, &failure):

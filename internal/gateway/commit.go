@@ -290,6 +290,7 @@ func (t *Attempt) answerAgain(ctx context.Context, told []tag) (*api.Repair, err
 			t.noteChange(c, answer)
 			if t.answeredAlike(c, told[i], answer, alike > 0) {
 				alike++
+				c.toldByRecheck = answer.Kind == api.Answer_REFUSED && t.gateway.atLevel(3)
 			}
 		}
 		if answer == nil {

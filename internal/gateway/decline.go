@@ -116,7 +116,7 @@ func (t *Attempt) addRehearsal(seal *wire.Seal) []*Call {
 }
 
 // submitWithBalances submits a seal. It also tells the log what the services now say about a declining run's accounts,
-// if the run has read something else that other programs write, or anything at all since. Otherwise: the run finds too little money, another
+// if the run has read something else that other programs write. Otherwise: the run finds too little money, another
 // program pays in and then marks the invoice as paid, and the run reports a paid invoice with no money.
 //
 // The attempt's own values stay as they are. So it is the log that finds them stale, and gives the repair its claims.
@@ -156,22 +156,10 @@ func (t *Attempt) balancesToConfirm(seal *wire.Seal) (accounts []*Call) {
 			accounts = append(accounts, c)
 		}
 	}
-	if seal.Decider == nil && len(accounts)+len(seal.OpaqueReads)+len(seal.Refusals) < 2 && !slices.ContainsFunc(accounts, t.othersCameAfter) {
+	if seal.Decider == nil && len(accounts)+len(seal.OpaqueReads)+len(seal.Refusals) < 2 {
 		return nil
 	}
 	return accounts
-}
-
-// othersCameAfter reports whether an answer about something else may be newer than the balance that an account's first call had.
-// Only in an attempt's very first run is that balance sure to be no older than the call.
-func (t *Attempt) othersCameAfter(first *Call) bool {
-	askedAt := first.exchange.askedAt
-	if t.run > 1 || t.id.Incarnation > 0 || t.adopted || t.foundCalls {
-		askedAt = 0
-	}
-	return slices.ContainsFunc(t.calls, func(c *Call) bool {
-		return c.informs() && c.givenAt > askedAt && (c.Op == nil || c.Resources[0] != first.Resources[0])
-	})
 }
 
 func (t *Attempt) firstUse(resource string) *Call {

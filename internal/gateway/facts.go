@@ -164,14 +164,13 @@ func (t *Attempt) opaqueRead(ctx context.Context, c *Call) (err error) {
 			return err
 		}
 	}
-	l.exchange.askedAt = t.now()
+	t.noteAsked(c)
 	if err := t.callService(ctx, c, func() (waits []*api.ServiceWait, err *api.Error) {
 		l.result, waits, err = t.gateway.Relay.Read(t.asCaller(ctx, c.Call), c.Call)
 		return waits, err
 	}); err != nil {
 		return err
 	}
-	l.exchange.answeredAt = t.now()
 	t.keepOpaqueRead(t.name(c), l)
 	return nil
 }
@@ -243,7 +242,6 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 		p.Origin = t.origin
 	}
 	logCall := &wire.Command{Body: &wire.Command_LogCall{LogCall: &wire.LogCall{PendingCall: p, Informed: t.informed(p)}}}
-	askedAt := t.now()
 	reply, err := t.log(t.gateway.life, logCall)
 	if err != nil {
 		return err
@@ -264,6 +262,7 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 			}
 			defer t.gateway.endNonIdempotent()
 		}
+		t.noteAsked(c)
 		if made.Result, err = t.deliver(c, reply.Jobs[0]); err != nil {
 			return cmp.Or(t.giveUp(ctx, err), errDecided)
 		}
@@ -271,10 +270,6 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 	if t.mayHaveSeen(made, reply.PendingCalls[0].Origin) {
 		return cmp.Or(t.giveUp(ctx, wire.BegunTwice(t.id)), errDecided)
 	}
-	if origin := reply.PendingCalls[0].Origin; refused != nil && !exclusive || origin != 0 && origin != t.origin {
-		askedAt = t.rechecks.exchanges[made.Effect].askedAt // it was logged before, so its service may have repeated an old answer
-	}
-	t.noteExchange(made, askedAt)
 	t.pendingCalls.remove(func(old *wire.PendingCall) bool { return bytes.Equal(old.Name, p.Name) })
 	if p.Account && doubtful(c, made) && forWantOfFunds(c.Op, made.Result) {
 		t.pendingCalls.doubted = append(t.pendingCalls.doubted, made.Effect)

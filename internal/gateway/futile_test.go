@@ -103,7 +103,7 @@ func TestADeclineWithAFreshRequestIDIsRepairedIfItsRefusalIsLifted(t *testing.T)
 		a := r.begin("a")
 		for _, limit := range []int64{10, 100} {
 			r.want("the charge", a.callFresh("charge", "ann", 50), "REFUSED")
-			a.callFresh("profile", "ann", 0) // so that the refusal is never the last answer
+			a.call("profile", "ann", 0)
 			r.dailyLimit = limit
 			r.want("the decline", a.decline(), "REPAIR")
 		}
@@ -155,7 +155,7 @@ func TestADeclineEndsThoughItsReadLiesUnderACallWithAFreshRequestID(t *testing.T
 				end = a.decline()
 			}
 			r.want("the end", end, "ABORTED REQUESTED")
-			r.want("the runs", a.run, 1)
+			r.want("the runs", a.run, 2)
 		})
 	}
 }

@@ -1,11 +1,11 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
 	"sluice/api"
-	"sluice/internal/catalog"
 	"sluice/internal/transport/wire"
 )
 
@@ -15,44 +15,34 @@ import (
 //	another program raises the limit, and then marks the customer as trusted
 //	the run reads the customer, and declines with "even this trusted customer is over the limit"
 //
-// There is one rule: **each answer must come in reply to a question that was put after all the others had first been given.**
-// An answer that comes twice was true in between. So all were true at the moment when the last of them was first given.
+// So if a run has more than one answer that other programs can change, those calls are made again. Answers that
+// come a second time were true together between the two passes. The decider and the accounts are checked in any case.
 //
-// The seal puts that question for records, searches and what a decider checks, and submitWithBalances for accounts. Any other answer
-// that breaks the rule is **due**, and a **pass** asks for it again. The last answer meets the rule as it is, so it may differ each time.
+// The first time, a repair makes the reversible calls again. But a function may put a fresh request id in each, and
+// then no call of its new run has been made twice. So from the second time on the gateway makes them again itself.
+// After a wait it does so from the first, since a new run would put its questions again if they quote those calls' ids.
 //
-// A reversible call that stands is never due, so its answer may be older than that moment: see journal/bugs/decline-on-a-standing-call.md.
-//
-// A first pass leaves a refused call to a repair, unless the attempt has waited. Otherwise the gateway makes a pass's reversible calls itself.
-// A new run might put a fresh request id in each, so that none was ever made twice, or ask a person again about the new id that a call has got.
+// From level 3 a refusal must come twice in the same words, since a workflow may act on them. But one answer need not come
+// twice, if it came after all the others and before their second pass. They were all true at that moment.
 
 // maxRechecks ends an attempt whose answers differ on every pass although its claims keep other workflows out,
 // as when another program keeps writing, or a read shows the time.
 const maxRechecks = 4
 
-// exchange is when a question was put and when its answer had come, by Attempt.now. Both are 0 if that was before the attempt came here.
-type exchange struct{ askedAt, answeredAt int }
-
-// now returns a number that is greater than all that it has returned before.
-func (t *Attempt) now() int {
-	t.ticks++
-	return t.ticks
-}
-
-// givenAnswer identifies an answer from one run to the next.
-type givenAnswer struct {
-	name            callName // of an opaque read or a reversible call
+// outsideAnswer identifies an answer that another program can change.
+type outsideAnswer struct {
+	name            callName // of an opaque read or a refused reversible call
 	tool, arguments string
 	told            tag
 }
 
-// rechecks is what an attempt remembers in order to validate its declines.
+// rechecks is what an attempt remembers of the declines for which it has made calls again.
 type rechecks struct {
-	passes    int                 // not counting those that other workflows may have spoiled, apart from the latest
-	claimed   bool                // the log has given the attempt claims for its next pass
-	run       uint32              // the last that has declined
-	given     map[givenAnswer]int // when each answer of that run was first given
-	exchanges map[uint64]exchange // of the reversible calls, by effect
+	passes  int                    // not counting those that other workflows may have spoiled, apart from the latest
+	claimed bool                   // the log has given the attempt claims for its next pass
+	answers map[outsideAnswer]bool // that the run had when the last pass began
+	asked   map[callName]int       // the calls that have gone to their services since then, with Attempt.answers at that time
+	spared  *Call                  // the call whose answer need not come again in the last pass, or nil
 }
 
 // recheckStep is what a declining run must do next.
@@ -66,10 +56,26 @@ const (
 	askForClaims
 )
 
-// recheck starts a pass if any answer of a declining run is due, after which the run must be reviewed again.
+// recheck starts a second pass over a declining run's answers if it needs one, after which the run must be
+// reviewed again. The review fetches the reads that may have changed, and a repair repeats the refused calls.
 func (t *Attempt) recheck(ctx context.Context, reason string) (recheckStep, error) {
-	due := t.dueCalls()
-	if len(due) == 0 {
+	answers := map[outsideAnswer]bool{}
+	var outside, repeat []*Call
+	for _, c := range t.calls {
+		switch {
+		case !c.counts() || c.toldByRecheck:
+			continue
+		case c.repeatedForDecline():
+			repeat = append(repeat, c)
+		case !c.revalidatedByService() && !(c.readsRecords() && t.gateway.atLevel(3)):
+			continue
+		}
+		answers[t.outsideAnswer(c)], outside = true, append(outside, c)
+	}
+	repeat = slices.DeleteFunc(repeat, func(c *Call) bool { return t.answeredLast(c, outside) })
+	spared := t.askedLast(repeat, outside)
+	repeat = slices.DeleteFunc(repeat, func(c *Call) bool { return c == spared && c.reversible == nil }) // a refusal must remain one
+	if len(answers) < 2 || len(repeat) == 0 || t.rechecks.cover(answers) {
 		return sealDecline, nil
 	}
 	if t.rechecks.passes > 0 && !t.rechecks.claimed {
@@ -77,154 +83,135 @@ func (t *Attempt) recheck(ctx context.Context, reason string) (recheckStep, erro
 	}
 	if t.rechecks.passes == maxRechecks {
 		return 0, recurring{api.Errorf(api.Error_OVERLOADED, "workflow %q gave up for a reason that could not be validated, because its services' "+
-			"answers changed each of the %d times that they were asked again. Keep request ids and the time out of what reads and refusals say, "+
-			"and out of the arguments of the calls after those, or have the workflow return its reason as a result. The reason was: %.256s",
-			t.id.Workflow, maxRechecks, reason)}
+			"answers changed each of the %d times that they were asked again. Keep request ids and the time out of reads and refusals, "+
+			"or have the workflow return its reason as a result. The reason was: %.256s", t.id.Workflow, maxRechecks, reason)}
 	}
-	t.rechecks.passes, t.rechecks.claimed = t.rechecks.passes+1, false
-	return reviewAgain, t.startPass(ctx, due)
-}
-
-// dueCalls returns the calls whose answers break the rule. One that has met it needs nothing more, whatever it is told afterwards.
-func (t *Attempt) dueCalls() (due []*Call) {
-	if t.rechecks.run != t.run {
-		t.dateAnswers()
-	}
-	for _, c := range t.calls {
-		if !c.due {
+	t.remaking = t.rechecks.passes > 0 || t.remakesAtOnce()
+	t.rechecks = rechecks{passes: t.rechecks.passes + 1, answers: answers, asked: map[callName]int{}, spared: spared}
+	refusals := map[*wire.PendingCall]bool{}
+	for _, c := range repeat {
+		if c.reversible != nil {
+			refusals[t.pendingCall(c)] = true
 			continue
 		}
-		askedAt := t.lastExchange(c).askedAt
-		if c.due = slices.ContainsFunc(t.calls, func(other *Call) bool { return other != c && other.givenAt > askedAt }); c.due {
-			due = append(due, c)
+		stands, err := t.readStands(ctx, c)
+		if err != nil {
+			return 0, err
+		}
+		if !stands {
+			delete(t.opaqueReads, t.name(c))
 		}
 	}
-	return due
+	return reviewAgain, t.withdraw(ctx, nil, func(p *wire.PendingCall) bool { return refusals[p] })
 }
 
-// dateAnswers finds when each answer of a run that has just declined was first given.
-func (t *Attempt) dateAnswers() {
-	given := map[givenAnswer]int{}
-	for _, c := range t.calls {
-		if !c.informs() {
-			continue
-		}
-		answer := givenAnswer{tool: c.asked.tool, arguments: c.asked.arguments, told: c.told}
-		if c.opaqueRead() || c.reversible != nil {
-			answer.name = t.name(c)
-		}
-		var known bool
-		if c.givenAt, known = t.rechecks.given[answer]; !known {
-			c.givenAt = max(t.lastExchange(c).answeredAt, 1) // which is later than a question that was never put here
-		}
-		given[answer], c.due = max(given[answer], c.givenAt), c.repeatedForDecline()
-	}
-	t.rechecks.run, t.rechecks.given = t.run, given
-}
-
-// informs reports whether a call's answer tells its workflow something about a record or a service.
-// A read that names no resources, such as a model's reply, is never validated.
-func (c *Call) informs() bool {
-	switch {
-	case !c.counts():
-		return false
-	case c.reversible != nil || c.Search != nil || c.Tool.Rechecked:
-		return true
-	case c.Op != nil:
-		return c.Op.Kind == wire.Op_GET || c.Op.Min != nil || c.Op.Max != nil || !c.stands()
-	}
-	return c.Tool.Tier == catalog.Read && len(c.Resources) > 0
-}
-
-// repeatedForDecline reports whether only its repeat can validate a call that informs.
+// repeatedForDecline reports whether c is a refused reversible call or an opaque read, which only its repeat can validate.
 func (c *Call) repeatedForDecline() bool {
-	if c.reversible != nil {
-		return c.refusedByService || c.Op == nil && !c.stands()
-	}
-	return c.opaqueRead() && !c.Tool.Rechecked
+	refused := c.reversible != nil && !c.stands() && (c.Op == nil || c.refusedByService)
+	return refused || c.opaqueRead() && len(c.Resources) > 0 && !c.Tool.Rechecked
 }
 
-// lastExchange returns the exchange in which a call that informs got its present answer.
-func (t *Attempt) lastExchange(c *Call) exchange {
-	switch {
-	case c.reversible != nil && (c.Op == nil || c.refusedByService):
-		return t.rechecks.exchanges[t.pendingCall(c).GetEffect()]
-	case c.opaqueRead() && !c.Tool.Rechecked:
-		return t.opaqueReads[t.name(c)].exchange
-	case c.exchange.answeredAt == 0:
-		return exchange{answeredAt: t.now()} // the client answered it
+func (t *Attempt) outsideAnswer(c *Call) outsideAnswer {
+	answer := outsideAnswer{tool: c.asked.tool, arguments: c.asked.arguments, told: c.told}
+	if !c.repeatedForDecline() {
+		return answer
 	}
-	return c.exchange
+	if answer.name = t.name(c); c.reversible != nil && !t.gateway.atLevel(3) {
+		answer.told = refusedTag
+	}
+	return answer
 }
 
-// noteExchange takes a reversible call that has just been answered.
-func (t *Attempt) noteExchange(p *wire.PendingCall, askedAt int) {
-	if t.rechecks.exchanges == nil {
-		t.rechecks.exchanges = map[uint64]exchange{}
-	}
-	t.rechecks.exchanges[p.Effect] = exchange{askedAt, t.now()}
-}
+// remakesAtOnce reports whether even the first pass leaves the reversible calls to the gateway.
+func (t *Attempt) remakesAtOnce() bool { return t.adopted && t.gateway.atLevel(3) }
 
-// startPass repeats the due reads that need no undo, and leaves the other due calls for the review to make again.
-// If one of those reads has changed, a repair is coming, so nothing is undone yet. Otherwise:
-//
-//	a person says no to order 1, and the run declines     the pass cancels the order, and finds a new request id in a quote
-//	the repair opens order 2                              the person is asked again, and so on after each no
-func (t *Attempt) startPass(ctx context.Context, due []*Call) error {
-	var buried []callName
-	calls, changed := map[*wire.PendingCall]bool{}, false
-	for _, c := range due {
-		switch {
-		case c.reversible != nil:
-			calls[t.pendingCall(c)] = true
-		case t.buried(c): // a call that stands on it could hide a change
-			buried = append(buried, t.name(c))
-		default:
-			stands, err := t.readStands(ctx, c)
-			if err != nil {
-				return err
-			}
-			changed = changed || !stands
-		}
-	}
-	if changed {
-		return nil
-	}
-	for _, name := range buried {
-		delete(t.opaqueReads, name)
-	}
-	t.remaking = t.rechecks.passes > 1 || t.adopted || len(calls) == 0
-	return t.withdraw(ctx, nil, func(p *wire.PendingCall) bool { return calls[p] })
-}
-
-// readStands makes an opaque read again, and forgets it unless it gets the result that it had. It need not queue
-// for its resources as the first did, because the log still validates the first against other attempts' effects.
-func (t *Attempt) readStands(ctx context.Context, c *Call) (bool, error) {
-	first, askedAt := t.opaqueReads[t.name(c)], t.now()
-	second, err := t.readAgain(ctx, c)
-	if err != nil {
-		return false, err
-	}
-	if !sameResult(first.result, second) { // a workflow may act on a refusal's reason too
-		delete(t.opaqueReads, t.name(c))
-		return false, nil
-	}
-	first.exchange.askedAt = askedAt
-	return true, nil
-}
-
-// answeredAlike reports whether the gateway has made a reversible call of a declining run again, and its new answer needs no repair.
-// If the first answer is not due, the decline rests on that one. So the second need only be the same yes or no,
-// and the rest may differ, as when it holds an id that the service gives each request.
+// answeredAlike reports whether the gateway has made a reversible call of a declining run again, and got the same yes or no.
+// The rest of the answer may differ, as when it holds an id that the service gives each request. The first answer
+// was still true when the pass began, since the call then had its resources, and the decline rests on that moment.
+// But another program may have changed a refusal's words before that, so those may differ only if the pass has spared the call.
 //
 // Once an earlier call has got another id, a yes may even become a no. The gateway has
 // cancelled order 1 and opened order 2, but the call that it repeats adds its line to order 1.
 func (t *Attempt) answeredAlike(c *Call, told tag, answer *api.Answer, afterAnotherID bool) bool {
-	if remade := t.declining && t.remaking && t.rechecks.run == t.run && c.reversible != nil; !remade || answer == nil || c.due {
+	if remade := t.declining && t.remaking && c.reversible != nil; !remade || answer == nil {
+		return false
+	}
+	if t.rechecks.passes <= 1 && !(t.rechecks.passes == 1 && t.remakesAtOnce()) {
+		return false
+	}
+	if told.kind() == refusedTag && c != t.rechecks.spared && t.gateway.atLevel(3) {
 		return false
 	}
 	kind := tag(answer.Tag).kind()
 	return kind == told.kind() || afterAnotherID && kind == refusedTag && c.Op == nil
+}
+
+// readStands makes an opaque read again, and reports whether it gets the result that it had. It need not queue
+// for its resources as the first did, because the log still validates the first against other attempts' effects.
+func (t *Attempt) readStands(ctx context.Context, c *Call) (bool, error) {
+	first := t.opaqueReads[t.name(c)]
+	if first == nil || slices.Contains(t.shadowedReads(), c) {
+		return false, nil
+	}
+	if t.buried(c) && t.gateway.atLevel(3) {
+		return false, nil // an earlier run's call stands on it, and could hide a change
+	}
+	second, err := t.readAgain(ctx, c)
+	if err == nil && t.gateway.atLevel(3) {
+		return sameResult(first.result, second), nil // a workflow may act on a refusal's reason too
+	}
+	return err == nil && second.Kind == first.result.Kind && bytes.Equal(second.Value, first.result.Value), err
+}
+
+// answeredLast reports whether c went to its service after all the other calls had their answers. It then lies
+// between their two passes, and need not be repeated. A later run or incarnation may answer a call from an older fact,
+// and so may a run that finds calls made already:
+//
+//	a run reads "not paid", adds a fee, and pauses      another program has marked the invoice as paid, and then ships
+//	the next run reads "shipped", and last "not paid"   that read was kept from before, and the two were never true together
+func (t *Attempt) answeredLast(c *Call, calls []*Call) bool {
+	later := func(other *Call) bool { return other != c && (other.answeredAt == 0 || other.answeredAt > c.askedAt) }
+	return t.run == 1 && t.id.Incarnation == 0 && !t.foundCalls && c.answeredAt != 0 && !slices.ContainsFunc(calls, later)
+}
+
+// askedLast is answeredLast for a later pass. It returns a candidate with a new answer, for which its service was asked when
+// the attempt had all the other answers, or nil. So one answer may differ each time, as when it is a refusal with a request id.
+func (t *Attempt) askedLast(candidates, calls []*Call) *Call {
+	isNew := func(c *Call) bool { return !t.rechecks.answers[t.outsideAnswer(c)] }
+	for _, c := range candidates {
+		askedAt, asked := t.rechecks.asked[t.name(c)]
+		later := func(other *Call) bool {
+			return other != c && isNew(other) && (other.answeredAt == 0 || other.answeredAt > askedAt)
+		}
+		if asked && isNew(c) && !slices.ContainsFunc(calls, later) && t.gateway.atLevel(3) {
+			return c
+		}
+	}
+	return nil
+}
+
+// noteAsked must be called before a read or a reversible call goes to its service.
+func (t *Attempt) noteAsked(c *Call) {
+	if t.rechecks.asked != nil {
+		t.rechecks.asked[t.name(c)] = t.answers
+	}
+}
+
+// revalidatedByService reports whether a call's answer depends on a decider or an account that other programs write too.
+func (c *Call) revalidatedByService() bool {
+	if c.Op == nil {
+		return c.Tool.Rechecked
+	}
+	return c.readsRecords() && (c.Tool.Decider() != "" || c.Tool.Records.Account && !c.Tool.Records.SoleWriter)
+}
+
+// readsRecords reports whether a call's answer depends on a record's value. The log validates that as of the seal,
+// so from level 3 it has a part in the passes too, even if only workflows write the record. Otherwise:
+//
+//	the run reads "not paid" from a service     another program marks it as paid, and a workflow then ships the order
+//	the run reads "shipped" from a record       it declines with "shipped, and not paid"
+func (c *Call) readsRecords() bool {
+	return c.Search != nil || c.Op != nil && (c.Op.Kind == wire.Op_GET || c.Op.Min != nil || c.Op.Max != nil)
 }
 
 // gotClaims takes the log's reply to a seal that wanted claims.
@@ -233,4 +220,13 @@ func (r *rechecks) gotClaims(stale *wire.Stale) {
 	if !stale.HadClaims {
 		r.passes = 1
 	}
+}
+
+func (r rechecks) cover(answers map[outsideAnswer]bool) bool {
+	for answer := range answers {
+		if !r.answers[answer] {
+			return false
+		}
+	}
+	return true
 }

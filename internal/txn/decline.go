@@ -27,7 +27,7 @@ func (m *Machine) decline(t *attempts.Attempt, seal *wire.Seal) (*wire.Reply, *c
 		t.NextSeal = seal.Number + 1
 		return &wire.Reply{Stale: &wire.Stale{BalancesMoved: true}, ConfigurationVersion: m.configurationVersion()}, nil
 	}
-	if !m.sawOnlyItsSnapshot(t, seal) && !m.heldAtLastBalance(t, seal) {
+	if !sawOnlyItsSnapshot(t, seal) && !m.heldAtLastBalance(t, seal) {
 		if o := m.unsettled(t, seal); o != nil {
 			return nil, o
 		}
@@ -98,15 +98,9 @@ func (m *Machine) takeSnapshot(t *attempts.Attempt) {
 	m.log.Next() // so that no value that is read later has the snapshot's position
 }
 
-// sawOnlyItsSnapshot reports whether all of a run's answers follow from the values in its repair. Those were of one
-// moment only if the log's balances were up to date, which an entry from outside that has shown since puts in doubt:
-//
-//	another program pays 100 in, and a workflow then notes that in a record     the repair has that record, and the old balance
-func (m *Machine) sawOnlyItsSnapshot(t *attempts.Attempt, seal *wire.Seal) bool {
+func sawOnlyItsSnapshot(t *attempts.Attempt, seal *wire.Seal) bool {
 	opaque := func(effect uint64) bool { return !t.PendingCall(effect).Account }
-	otherMoment := func(a *wire.Access) bool {
-		return a.Base.Position != t.SnapshotAt || len(seal.Records) > 1 && m.log.Level() >= 3 && m.accounts.MovedSince(a.Base.Resource, t.SnapshotAt)
-	}
+	otherMoment := func(a *wire.Access) bool { return a.Base.Position != t.SnapshotAt }
 	return t.SnapshotAt != 0 && len(seal.OpaqueReads)+len(seal.Searches)+len(seal.Refusals) == 0 &&
 		!slices.ContainsFunc(seal.PendingCalls, opaque) && !slices.ContainsFunc(seal.Records, otherMoment)
 }

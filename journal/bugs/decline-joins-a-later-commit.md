@@ -12,7 +12,6 @@ The gateway asked again only if a run had two answers that other programs can ch
 ## Fix
 
 From protocol level 3, every answer from a record or a search has a part in the passes. So an opaque read or a refusal that came before such an answer is made again.
-The rule of [decline-on-one-outside-read](decline-on-one-outside-read.md) has since taken this one's place.
 
 ## Tests
 

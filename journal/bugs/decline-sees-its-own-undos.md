@@ -7,7 +7,7 @@ Nobody else was at work. After a few runs it ended with `OVERLOADED`, whose mess
 
 ## Cause
 
-Each opaque read of a decline must get the same answer twice, unless it was the run's last answer. To repeat a read, the gateway undoes the run's later calls on that resource.
+A decline with several answers that other programs can change must get the same answers twice. To repeat a read, the gateway undoes the run's later calls on that resource.
 If the read lists undone calls, or the undo keeps a fee, the second answer always differs.
 
 ## Fix

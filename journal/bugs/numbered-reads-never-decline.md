@@ -6,8 +6,6 @@ A tester of the gateway's fixes found it. A read was refused with "no such custo
 It ended with `OVERLOADED`, or was parked if it had been submitted. Nothing was wrong or lost.
 
 **Open** for a workflow that has two such answers, each from a read or from [a refused reversible call](decline-on-a-refusals-words.md).
-A tester of waits found that one is enough, if a later read or refused call has a fresh request id in its arguments. Since [decline-on-one-outside-read](decline-on-one-outside-read.md) was fixed,
-the same goes for a later call that succeeds, if it has such an id, or gets a new one because it lies on the first answer's resource and must be undone.
 
 ## Cause
 
@@ -16,16 +14,14 @@ Since [stale-refusal-reason](stale-refusal-reason.md) was fixed, a repeated read
 ## Fix
 
 One answer need not come twice. If all the others came before it and again after it, they were all true at its moment. So from level 3 a later pass spares a read that was made since the last pass began,
-if the run had all its other answers before that (`dueCalls` in `gateway/recheck.go`). No words are left out of any comparison.
+if the run had all its other answers before that (`askedLast` in `gateway/recheck.go`). No words are left out of any comparison.
 
-With two such answers, nothing shows that both answers were ever true together. Nor does anything if the later call is new in each run. The first answer never comes again, so it is known to be true
-only at its own moment, and the later call is only ever made after that. To leave out the words that look like ids was tried for refused calls, and [hid real changes](repeat-in-place-hides-changes.md).
-That workflow still ends with `OVERLOADED`. The error quotes its reason, and says to keep request ids and the time out of those answers and of later calls' arguments, or to return the reason as a result, which commits.
+With two such answers, nothing shows that both answers were ever true together. To leave out the words that look like ids was tried for refused calls, and [hid real changes](repeat-in-place-hides-changes.md).
+That workflow still ends with `OVERLOADED`. The error quotes its reason, and says to keep request ids and the time out of those answers, or to return the reason as a result, which commits.
 
 ## Tests
 
-`TestAWorkflowMayDeclineOnARefusedReadThatHasARequestID` in `internal/gateway`, and `TestAWorkflowMayDeclineOnTwoRefusedReadsThatHaveRequestIDs` and `TestAWorkflowMayDeclineOnTwoRefusedCallsThatHaveRequestIDs`
-and `TestAWorkflowMayDeclineOnARefusalThatHasARequestIDAndALaterAnswerThatIsAlwaysNew`, which are expected to fail.
+`TestAWorkflowMayDeclineOnARefusedReadThatHasARequestID` in `internal/gateway`, and `TestAWorkflowMayDeclineOnTwoRefusedReadsThatHaveRequestIDs` and `TestAWorkflowMayDeclineOnTwoRefusedCallsThatHaveRequestIDs`, which are expected to fail.
 `TestADeclineWhoseReadsNeverSettleSaysThatItWasNotValidated` had one read that kept changing, and such a decline is now validated. It has two, and its expectations are unchanged.
 
 ## Cost

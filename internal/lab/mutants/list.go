@@ -252,7 +252,7 @@ var mutants = []mutant{
 		{"return at != 0 && ac.tracker(r).GetReconciledAt() >= at", "return at != 0 && r.Known"},
 	}},
 	{name: "decline-not-validated", file: "internal/txn/decline.go", edits: []edit{
-		{"if !m.sawOnlyItsSnapshot(t, seal) && !m.heldAtLastBalance(t, seal) {", "if false {"},
+		{"if !sawOnlyItsSnapshot(t, seal) && !m.heldAtLastBalance(t, seal) {", "if false {"},
 	}},
 	{name: "shared-refusal-believed", file: "internal/txn/accounts/refusal.go", edits: []edit{
 		{"if o.Holder == nil && r.Owed == 0 {", "if true {"},
