@@ -29,17 +29,19 @@ func TestAResendLeavesWhatAnEarlierRestoreWithheld(t *testing.T) {
 
 func TestAResendSpeaksOnlyForTheLatestRecoveryOfAHome(t *testing.T) {
 	for _, c := range []struct {
-		second string
-		resent bool
+		meanwhile, second string
+		resent            bool
 	}{
-		{"restore-home 1 since=5s", false},
-		{"restore-home 2 since=5s", false},
-		{"restore-home 1 since=1s", true}, // both homes were lost before either was recovered
-		{"restore-home 2 since=1s", true},
+		{"tick 100ms", "restore-home 1 since=5s", false},
+		{"tick 100ms", "restore-home 2 since=5s", false},
+		{"tick 100ms", "restore-home 1 since=1s", false}, // it ran after the first recovery, though its own is dated before that
+		{"tick 100ms", "restore-home 2 since=1s", false},
+		{"cut-off-home 1", "restore-home 1 since=5s", false},
+		{"cut-off-home 1", "restore-home 1 since=1s", true}, // both homes were lost before either was recovered
 	} {
-		t.Run(c.second, func(t *testing.T) {
+		t.Run(c.meanwhile+", "+c.second, func(t *testing.T) {
 			w := newWorld(t)
-			w.playSeam("add-home", "add-home", "a: hold mail/a", "a: seal", "tick 2s", "restore-home 2 since=1s", "reconnect-home 2", "tick 100ms")
+			w.playSeam("add-home", "add-home", "a: hold mail/a", "a: seal", "tick 2s", c.meanwhile, "restore-home 2 since=1s", "reconnect-home 2", "tick 100ms")
 			if got := w.playSeam("parked"); !strings.Contains(got, "e1 of a is parked") {
 				t.Fatalf("home 2 does not have the mail:\n%s", got)
 			}

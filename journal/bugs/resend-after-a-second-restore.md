@@ -22,4 +22,4 @@ heard of the last, since a restore of all groups gives each home two `RESTORED` 
 ## Cost
 
 A change of rule and five new fields, behind level 3. What an earlier loss left parked must be resolved one effect at a time.
-Two losses of homes are told apart by their leaders' clocks, so clocks that differ by more than the time between the first recovery and the second backup can join them.
+At first only clocks told two losses apart: see [resend-after-a-quick-recovery](resend-after-a-quick-recovery.md).

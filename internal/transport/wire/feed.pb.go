@@ -123,7 +123,8 @@ type Item struct {
 	OwedSpans            []uint64               `protobuf:"varint,13,rep,packed,name=owed_spans,json=owedSpans,proto3" json:"owed_spans,omitempty"` // an outbox.Spans, for all homes
 	Services             []*api.ServiceStatus   `protobuf:"bytes,14,rep,name=services,proto3" json:"services,omitempty"`
 	Loss                 *Loss                  `protobuf:"bytes,15,opt,name=loss,proto3" json:"loss,omitempty"`
-	Loaded               *Result                `protobuf:"bytes,16,opt,name=loaded,proto3" json:"loaded,omitempty"` // with FINISHED, what a load found
+	Loaded               *Result                `protobuf:"bytes,16,opt,name=loaded,proto3" json:"loaded,omitempty"`                    // with FINISHED, what a load found
+	LastFed              uint64                 `protobuf:"varint,880,opt,name=last_fed,json=lastFed,proto3" json:"last_fed,omitempty"` // with RECOVERED, the number of the last chunk that the recovered state had applied
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -268,6 +269,13 @@ func (x *Item) GetLoaded() *Result {
 		return x.Loaded
 	}
 	return nil
+}
+
+func (x *Item) GetLastFed() uint64 {
+	if x != nil {
+		return x.LastFed
+	}
+	return 0
 }
 
 // Loss describes a restore or a recovery of one group.
@@ -588,6 +596,7 @@ type HomeRow struct {
 	MustAcknowledge uint64                 `protobuf:"varint,3,opt,name=must_acknowledge,json=mustAcknowledge,proto3" json:"must_acknowledge,omitempty"` // the first chunk after the orderer's last restore
 	Resent          []string               `protobuf:"bytes,4,rep,name=resent,proto3" json:"resent,omitempty"`                                           // from level 3, the services of the RESENDs that it has been fed since its last RESTORED
 	Superseded      bool                   `protobuf:"varint,870,opt,name=superseded,proto3" json:"superseded,omitempty"`                                // from level 3: there has been a later loss since its last RESTORED, so it is fed no RESEND
+	FedBeforeLoss   uint64                 `protobuf:"varint,880,opt,name=fed_before_loss,json=fedBeforeLoss,proto3" json:"fed_before_loss,omitempty"`   // from level 3, the number of its last chunk when the orderer heard of the loss that a RESEND speaks for
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -655,6 +664,13 @@ func (x *HomeRow) GetSuperseded() bool {
 		return x.Superseded
 	}
 	return false
+}
+
+func (x *HomeRow) GetFedBeforeLoss() uint64 {
+	if x != nil {
+		return x.FedBeforeLoss
+	}
+	return 0
 }
 
 // MapRow is a period in which outcomes and effects were spread over a certain number of homes.
@@ -1070,7 +1086,7 @@ var File_internal_transport_wire_feed_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/transport/wire/feed.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a#internal/transport/wire/state.proto\"\xa3\x06\n" +
+	"\"internal/transport/wire/feed.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a#internal/transport/wire/state.proto\"\xbf\x06\n" +
 	"\x04Item\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.sluice.wire.Item.KindR\x04kind\x12+\n" +
 	"\x06effect\x18\x02 \x01(\v2\x13.sluice.wire.EffectR\x06effect\x12\x1a\n" +
@@ -1089,7 +1105,8 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"owed_spans\x18\r \x03(\x04R\towedSpans\x124\n" +
 	"\bservices\x18\x0e \x03(\v2\x18.sluice.v1.ServiceStatusR\bservices\x12%\n" +
 	"\x04loss\x18\x0f \x01(\v2\x11.sluice.wire.LossR\x04loss\x12+\n" +
-	"\x06loaded\x18\x10 \x01(\v2\x13.sluice.wire.ResultR\x06loaded\"\xac\x01\n" +
+	"\x06loaded\x18\x10 \x01(\v2\x13.sluice.wire.ResultR\x06loaded\x12\x1a\n" +
+	"\blast_fed\x18\xf0\x06 \x01(\x04R\alastFed\"\xac\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03OWE\x10\x01\x12\v\n" +
@@ -1140,7 +1157,7 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"unlistFrom\x12\x16\n" +
 	"\x06sweeps\x18\x0f \x01(\x04R\x06sweeps\x12%\n" +
 	"\x0elisted_wall_ms\x18\xdc\x06 \x01(\x03R\flistedWallMs\x12\x11\n" +
-	"\x03era\x18\xdd\x06 \x01(\rR\x03era\"\xc2\x01\n" +
+	"\x03era\x18\xdd\x06 \x01(\rR\x03era\"\xeb\x01\n" +
 	"\aHomeRow\x12%\n" +
 	"\x04home\x18\x01 \x01(\v2\x11.sluice.wire.HomeR\x04home\x12,\n" +
 	"\x04load\x18\x02 \x03(\v2\x18.sluice.v1.ServiceStatusR\x04load\x12)\n" +
@@ -1148,7 +1165,8 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\x06resent\x18\x04 \x03(\tR\x06resent\x12\x1f\n" +
 	"\n" +
 	"superseded\x18\xe6\x06 \x01(\bR\n" +
-	"superseded\"X\n" +
+	"superseded\x12'\n" +
+	"\x0ffed_before_loss\x18\xf0\x06 \x01(\x04R\rfedBeforeLoss\"X\n" +
 	"\x06MapRow\x12\x14\n" +
 	"\x05homes\x18\x01 \x01(\rR\x05homes\x12\x19\n" +
 	"\bended_at\x18\x02 \x01(\x04R\aendedAt\x12\x1d\n" +

@@ -51,6 +51,13 @@ func (m *Item) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastFed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastFed))
+		i--
+		dAtA[i] = 0x37
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Loaded != nil {
 		size, err := m.Loaded.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -569,6 +576,13 @@ func (m *HomeRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FedBeforeLoss != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FedBeforeLoss))
+		i--
+		dAtA[i] = 0x37
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Superseded {
 		i--
@@ -1089,6 +1103,9 @@ func (m *Item) SizeVT() (n int) {
 		l = m.Loaded.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LastFed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastFed))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1248,6 +1265,9 @@ func (m *HomeRow) SizeVT() (n int) {
 	}
 	if m.Superseded {
 		n += 3
+	}
+	if m.FedBeforeLoss != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FedBeforeLoss))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2050,6 +2070,25 @@ func (m *Item) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 880:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastFed", wireType)
+			}
+			m.LastFed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastFed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3000,6 +3039,25 @@ func (m *HomeRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Superseded = bool(v != 0)
+		case 880:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FedBeforeLoss", wireType)
+			}
+			m.FedBeforeLoss = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FedBeforeLoss |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -158,7 +158,7 @@ func (d *Dispatcher) takeReturn(home uint32, item *wire.Item) {
 	case wire.Item_LOAD:
 		d.row.Homes[home-1].Load = item.Services
 	case wire.Item_RECOVERED:
-		d.takeRecovery(home, item.Loss)
+		d.takeRecovery(home, item.Loss, item.LastFed)
 	default:
 		panic(fmt.Sprintf("dispatch: home %d returned an item of kind %v", home, item.Kind))
 	}

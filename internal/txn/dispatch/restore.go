@@ -57,9 +57,13 @@ func (d *Dispatcher) Restored(loss *wire.Loss) {
 }
 
 // takeRecovery answers a home's RECOVERED. If the home's backup is older than the last loss, the two are one event, as
-// when all groups are restored from one backup, and one RESEND speaks for both.
-func (d *Dispatcher) takeRecovery(home uint32, loss *wire.Loss) {
-	if loss.SinceWallMs > d.row.LostWallMs {
+// when all groups are restored from one backup, and one RESEND speaks for both. A home that had applied a chunk from
+// after that loss was lost later, whatever the clocks say. Otherwise:
+//
+//	all groups are restored, and a mail is withheld     a home is lost 10 s later, and its recovery is dated a minute back
+//	an operator vouches for that recovery alone         the mail is sent, though the first lost history had retried it
+func (d *Dispatcher) takeRecovery(home uint32, loss *wire.Loss, lastFed uint64) {
+	if lastFed > d.row.Homes[home-1].FedBeforeLoss || loss.SinceWallMs > d.row.LostWallMs {
 		d.supersede(loss)
 	}
 	d.feedLoss(home, loss)
@@ -71,8 +75,8 @@ func (d *Dispatcher) supersede(loss *wire.Loss) {
 		return
 	}
 	d.row.LostWallMs, d.row.Superseded = max(d.owner.WallMs(), loss.SinceWallMs), true
-	for _, home := range d.row.Homes {
-		home.Superseded = true
+	for i, home := range d.row.Homes {
+		home.Superseded, home.FedBeforeLoss = true, d.feeds[i].Sent()
 	}
 }
 

@@ -23,7 +23,7 @@ func (m *Machine) Recover(sinceMs, nowMs int64) {
 	m.state.Recovering, m.state.Rewound = uint64(nowMs), false
 	m.endRelayLeases()
 	loss := &wire.Loss{History: m.state.Recovering, SinceWallMs: sinceMs, Certain: math.MaxUint64}
-	m.orderer.Send(&wire.Item{Kind: wire.Item_RECOVERED, Loss: loss})
+	m.orderer.Send(&wire.Item{Kind: wire.Item_RECOVERED, Loss: loss, LastFed: m.orderer.Received().Number})
 	m.orderer.Flush(loss.History, 0)
 }
 
