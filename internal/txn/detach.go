@@ -42,13 +42,13 @@ func (m *Machine) fenced(t *attempts.Attempt, command *wire.Command) *wire.Reply
 	return suspended(id)
 }
 
-// operatorStops reports whether a command is an operator's abort of a detached attempt. A worker that hears of such
-// an abort fails its submission. This attempt has no worker, so from protocol level 3 the log must do that. Otherwise:
+// operatorStops reports whether a command is an operator's abort of a submission's attempt, since a worker's own has a grant.
+// The attempt may have no worker, or one that never hears, so from protocol level 3 the log fails the submission. Otherwise:
 //
 //	a submitted workflow charges, asks, and leaves its worker     an operator aborts it, and it is refunded
 //	it starts again, charges, and asks                            a colleague says yes
 func (m *Machine) operatorStops(t *attempts.Attempt, command *wire.Command) bool {
-	return command.GetAbort() != nil && command.Attempt.Grant == 0 && detached(t) && m.log.Level() >= 3
+	return command.GetAbort() != nil && command.Attempt.Grant == 0 && t.Id.Grant != 0 && m.log.Level() >= 3
 }
 
 func (m *Machine) failSubmissionOf(t *attempts.Attempt, reason *api.Error) {

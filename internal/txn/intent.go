@@ -108,7 +108,8 @@ func (m *Machine) conclude(t *attempts.Attempt, v *wire.Verdict, result []byte) 
 	switch {
 	case t.Decided:
 	case slices.ContainsFunc(intent.Deferred, func(w *wire.Wait) bool { return m.operatorStops(t, w.Command) }):
-		m.refuse(t, intent.Revoked)
+		m.abort(t, intent.Revoked)
+		m.failSubmissionOf(t, intent.Revoked)
 	case intent.Revoked != nil: // whatever the verdict, or a BUSY one would let a stalled worker seal again
 		m.abort(t, intent.Revoked)
 	case holds:

@@ -11,6 +11,7 @@ Only a worker turned an operator's abort into the failure of its submission. An 
 ## Fix
 
 From protocol level 3, an abort that has no grant and ends a detached attempt fails the submission. If the attempt awaits a verdict, that happens when the verdict comes and is no commit.
+The rule now covers every attempt of a submission: see [abort-unheard-starts-again](abort-unheard-starts-again.md).
 
 ## Tests
 
