@@ -23,11 +23,11 @@ import (
 
 // readNamesSQL lists the custom settings that are read by the database's code, or by the statements in $1.
 // It takes a stored expression's argument from the bytes of its tree, since pg_get_expr would wait for the table's lock.
-// 2077 and 3294 are current_setting with one argument and with two.
+// 2077 and 3294 are current_setting with one argument and with two. A text constant of 4 bytes is only a header, and so is empty.
 const readNamesSQL = `SELECT coalesce(string_agg(DISTINCT name, ' '), '') FROM (
-		SELECT m[2] FROM (SELECT $1::text UNION ALL SELECT prosrc FROM pg_proc WHERE oid >= 16384 AND prosrc ILIKE '%current_setting%') texts (code),
-			regexp_matches(code, $p$(nullif\s*\(\s*)?current_setting"?\s*\(\s*'+([^']+)'+(\s*,\s*true\s*\)\s*,\s*'')?$p$, 'gi') m
-		WHERE m[1] IS NULL OR m[3] IS NULL
+		SELECT coalesce(m[2], m[3]) FROM (SELECT $1::text UNION ALL SELECT prosrc FROM pg_proc WHERE oid >= 16384 AND prosrc ILIKE '%current_setting%') texts (code),
+			regexp_matches(code, $p$(nullif\s*\(\s*)?current_setting"?\s*\([^'$,)]*(?:'+([^']+)'+|\$\w*\$([^$]+)\$\w*\$)(\s*,\s*true\s*\)\s*,\s*(?:'')+\s*[):])?$p$, 'gi') m
+		WHERE m[1] IS NULL OR m[4] IS NULL
 		UNION ALL SELECT (SELECT string_agg(chr(nullif(byte::int % 128, 0)), '' ORDER BY i) FROM unnest(string_to_array(m[3], ' ')) WITH ORDINALITY b (byte, i))
 		FROM (SELECT adbin::text FROM pg_attrdef WHERE oid >= 16384
 				UNION ALL SELECT conbin::text FROM pg_constraint WHERE oid >= 16384 AND contype = 'c'
@@ -36,8 +36,9 @@ const readNamesSQL = `SELECT coalesce(string_agg(DISTINCT name, ' '), '') FROM (
 				UNION ALL SELECT tgqual::text FROM pg_trigger WHERE tgqual IS NOT NULL
 				UNION ALL SELECT typdefaultbin::text FROM pg_type WHERE oid >= 16384
 				UNION ALL SELECT concat(proargdefaults, prosqlbody) FROM pg_proc WHERE oid >= 16384) trees (tree),
-			regexp_matches(tree, $p$(\{NULLIFEXPR [^{]*)?\{FUNCEXPR :funcid (2077|3294) [^{]*\{CONST [^[}]*\[(?: -?\d+){4} ([\d ]+) \]$p$, 'g') m
-		WHERE (strpos(tree, ':funcid 2077 ') > 0 OR strpos(tree, ':funcid 3294 ') > 0) AND (m[1] IS NULL OR m[2] = '2077')
+			regexp_matches(tree, $p$(\{NULLIFEXPR [^{]*)?\{FUNCEXPR :funcid (2077|3294) [^{]*(?:\{RELABELTYPE :arg )*\{CONST [^[}]*\[(?: -?\d+){4} ([\d ]+) \]$p$ ||
+				$p$([^{]*\{CONST [^{]*\{CONST [^[}]*:constvalue 4 \[)?$p$, 'g') m
+		WHERE (strpos(tree, ':funcid 2077 ') > 0 OR strpos(tree, ':funcid 3294 ') > 0) AND (m[1] IS NULL OR m[2] = '2077' OR m[4] IS NULL)
 	) names (name) WHERE strpos(name, '.') > 0`
 
 // codeVersionSQL changes with anything that readNamesSQL reads, and costs far less.

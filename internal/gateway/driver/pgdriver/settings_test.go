@@ -51,6 +51,27 @@ func TestASettingIsUndefinedAgainForTheNextWorkflow(t *testing.T) {
 	})
 }
 
+func TestASettingIsUndefinedAgainHoweverItsReadIsSpelled(t *testing.T) {
+	inDefault := func(read string) string { return notesSchema("coalesce(" + read + ", 'system')") }
+	inFunction := func(read string) string {
+		return "CREATE FUNCTION author() RETURNS text LANGUAGE sql AS $f$ SELECT " + read + " $f$;" + inDefault("author()")
+	}
+	cases := map[string]func(*lab){}
+	for name, schema := range map[string]string{
+		"nullif with another value": inDefault("nullif(current_setting('app.author', true), 'anonymous')"),
+		"a cast":                    inDefault("current_setting('app.author'::varchar, true)"),
+		"dollar quotes":             inFunction("current_setting($$app.author$$, true)"),
+		"an escape string":          inFunction("current_setting(E'app.author', true)"),
+		"parentheses":               inFunction("current_setting(('app.author'), true)"),
+	} {
+		cases[name] = func(l *lab) {
+			l.start(schema, notesConfig)
+			authorsAreSystem(l)
+		}
+	}
+	runAll(t, cases)
+}
+
 func TestASettingThatReadsTheSameWhenEmptyCostsNoSession(t *testing.T) {
 	const author = "coalesce(nullif(current_setting('app.author', true), ''), 'system')"
 	runAll(t, map[string]func(*lab){"in a default and a trigger": func(l *lab) {
