@@ -101,6 +101,7 @@ shipped = { service = "company", tier = "read", resources = ["parcel/{key}"], re
 paid = { service = "company", tier = "read", resources = ["invoice/{key}"], request = { path = "/" } }
 customer = { service = "company", tier = "read", resources = ["customer/{key}"], request = { path = "/" } }
 refund = { service = "company", tier = "reversible", resources = ["invoice/{key}"], request = { path = "/" }, undo = { path = "/" } }
+insure = { service = "company", tier = "reversible", resources = ["parcel/{key}"], request = { path = "/" }, undo = { path = "/" } }
 add_fee = { service = "company", tier = "reversible", resources = ["invoice/{key}"], request = { path = "/" }, undo = { path = "/" } }
 `
 
@@ -124,7 +125,7 @@ func (v *invoice) Send(ctx context.Context, deadline time.Time, c *driver.Call) 
 	v.lock.Lock()
 	defer v.lock.Unlock()
 	switch v.requests++; c.Tool.Name {
-	case "shipped":
+	case "shipped", "insure":
 		answer.Value = fmt.Append(nil, v.shipped)
 	case "paid":
 		answer.Value = fmt.Append(nil, v.paid)
@@ -330,5 +331,101 @@ func TestADeclineDoesNotJoinAnOpaqueReadToARecordThatChangedAndChangedBack(t *te
 		r.profile = 2
 		r.committed("third", "put", "x", 1)
 		r.want("the decline", a.decline(), "REPAIR")
+	})
+}
+
+// The workflow learns of the shipment from a reversible call, which says whether the parcel has left.
+func TestADeclineDoesNotJoinAReadToALaterReversibleCall(t *testing.T) {
+	if knownbug.Open(t, "decline-on-one-outside-read") {
+		return
+	}
+	onRig(t, invoiceTools, func(r *rig) {
+		v, a := r.serveInvoice(), r.begin("a")
+		a.call("paid", "ann", 0)
+		v.paid, v.shipped = true, true
+		r.want("shipped", a.call("insure", "ann", 0), true)
+		r.want("the decline", a.decline(), "REPAIR")
+		r.want("paid", a.call("paid", "ann", 0), true)
+	})
+}
+
+// Here the other program ships first, so "paid, and not shipped" is never so.
+func TestADeclineDoesNotJoinAReversibleCallToALaterRead(t *testing.T) {
+	if knownbug.Open(t, "decline-on-a-standing-call") {
+		return
+	}
+	onRig(t, invoiceTools, func(r *rig) {
+		v, a := r.serveInvoice(), r.begin("a")
+		r.want("shipped", a.call("insure", "ann", 0), false)
+		v.shipped, v.paid = true, true
+		r.want("paid", a.call("paid", "ann", 0), true)
+		r.want("the decline", a.decline(), "REPAIR")
+	})
+}
+
+// A workflow notes a payment only after it has been made. The run reads that note after the balance, or is told of it by a repair.
+func TestADeclineDoesNotJoinABalanceToALaterCommit(t *testing.T) {
+	if knownbug.Open(t, "decline-on-one-outside-read") {
+		return
+	}
+	for _, byRepair := range []bool{false, true} {
+		onRig(t, "", func(r *rig) {
+			a, told := r.begin("a"), ""
+			for end := "REPAIR"; end == "REPAIR"; end = a.decline() {
+				if byRepair {
+					a.call("get", "note", 0)
+				}
+				if told = a.call("balance", "ann", 0); a.run == 1 {
+					r.move("ann", 100)
+					r.committed("webhook", "put", "note", 1)
+				}
+				if !byRepair {
+					a.call("get", "note", 0)
+				}
+			}
+			r.want("the balance that it declined on", told, 100)
+		})
+	}
+}
+
+// The customer's refusal has a new request id each time. The check must not undo the fee before a repair, whose new fee would have another id.
+func TestAPersonWhoseAnswerEndsAWorkflowIsNotAskedAgainThoughAReadHasARequestID(t *testing.T) {
+	if knownbug.Open(t, "no-is-asked-again") {
+		return
+	}
+	for _, first := range [][]string{{"customer"}, {"customer", "shipped"}} {
+		onRig(t, invoiceTools, func(r *rig) {
+			r.serveInvoice()
+			run := func(a *agent) string {
+				for _, tool := range append(first, "paid") {
+					a.call(tool, "ann", 0)
+				}
+				return a.call("add_fee", "ann", 0)
+			}
+			a := r.take()
+			fee := run(a)
+			r.must(a.ask(fee, func() {}))
+			end := "REPAIR"
+			for a = r.take(); end == "REPAIR"; end = a.decline() {
+				r.want("the fee", run(a), fee)
+			}
+			r.want("the end", end, "ABORTED REQUESTED")
+		})
+	}
+}
+
+// The read has a fresh id in its arguments, so its answer is new in each run.
+func TestAWorkflowMayDeclineOnARefusalThatHasARequestIDAndALaterAnswerThatIsAlwaysNew(t *testing.T) {
+	if knownbug.Open(t, "one-numbered-refusal-never-declines") {
+		return
+	}
+	onRig(t, invoiceTools, func(r *rig) {
+		r.serveInvoice().numbersRefusals = true
+		p, end := &replayer{agent: r.begin("a")}, "REPAIR"
+		for end == "REPAIR" {
+			p.play([]scriptedCall{{"refund", "ann", "constant"}, {"shipped", "ann", "fresh"}})
+			end = p.end(true)
+		}
+		r.want("the end", end, "ABORTED REQUESTED")
 	})
 }

@@ -6,6 +6,7 @@
 A charge that the ledger refused, followed by a smaller one and an order, did the same. So did a question that quoted a refusal with a request id.
 
 It now ends visibly, with all its calls undone, but it does not commit. The same goes for an effect that needs approval and quotes the booking.
+A tester of waits found that a run which needs approval also ends so if the booking has a fresh request id in its arguments, though nothing quotes it.
 
 ## Cause
 

@@ -20,3 +20,6 @@ From protocol level 3, every answer from a record or a search has a part in the 
 ## Cost
 
 A run that declines after an opaque read and then a read of a record makes the opaque read twice. If it was a refused call, or a repair has changed the record, that takes one more repair.
+
+If a call of the run lies on the read's resource, it is undone for that repeat. So two open bugs now also reach a function with one opaque read and a record:
+[decline-commits-on-its-own-undo](decline-commits-on-its-own-undo.md) and [no-is-asked-again-after-the-check](no-is-asked-again-after-the-check.md).

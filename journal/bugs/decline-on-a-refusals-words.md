@@ -19,5 +19,5 @@ From level 3 a refusal must come twice in the same words, as a read must (`gatew
 
 ## Cost
 
-A decline on one refusal with a request id may take another pass. One on two such refusals can no longer be validated, and [ends with `OVERLOADED`](numbered-reads-never-decline.md).
+A decline on one refusal with a request id may take another pass, and cannot be validated if [a later read or refusal is new in each run](one-numbered-refusal-never-declines.md). One on two such refusals can no longer be validated, and [ends with `OVERLOADED`](numbered-reads-never-decline.md).
 That error says to return the reason as a result, which `TestAWorkflowMayReturnItsReasonAfterTwoRefusalsThatHaveRequestIDs` does.

@@ -6,6 +6,7 @@ A tester of the gateway's fixes found it. A read was refused with "no such custo
 It ended with `OVERLOADED`, or was parked if it had been submitted. Nothing was wrong or lost.
 
 **Open** for a workflow that has two such answers, each from a read or from [a refused reversible call](decline-on-a-refusals-words.md).
+One is enough if [a later call has a fresh id in its arguments](one-numbered-refusal-never-declines.md).
 
 ## Cause
 

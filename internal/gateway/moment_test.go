@@ -1,0 +1,184 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"sluice/api"
+	"sluice/internal/gateway/driver"
+	"sluice/internal/lab/knownbug"
+	"sluice/internal/transport/wire"
+)
+
+const counterTools = `
+paid = { service = "company", tier = "read", resources = ["invoice/{key}"], request = { path = "/" } }
+shipped = { service = "company", tier = "read", resources = ["parcel/{key}"], request = { path = "/" } }
+refund = { service = "company", tier = "reversible", resources = ["invoice/{key}"], request = { path = "/" }, undo = { path = "/" } }
+insure = { service = "company", tier = "reversible", resources = ["parcel/{key}"], request = { path = "/" }, undo = { path = "/" } }
+add_fee = { service = "company", tier = "reversible", resources = ["invoice/{key}"], request = { path = "/" }, undo = { path = "/" } }
+`
+
+// counters is a service whose numbers only rise. A workflow sees them through two opaque reads, a refusal's words (refund),
+// a reversible call's result (insure), a record and a balance, each named for its tool. The tool add_fee returns only an id.
+type counters struct {
+	*company
+	rig *rig
+
+	mu      sync.Mutex
+	dice    *rand.Rand
+	names   []string // those that may rise
+	left    int      // how many more changes there will be
+	putting bool     // a workflow is changing the record
+	history []map[string]int
+	ids     int
+}
+
+func (w *counters) value(name string) int { return w.history[len(w.history)-1][name] }
+
+func (w *counters) raise(name string) {
+	next := maps.Clone(w.history[len(w.history)-1])
+	next[name]++
+	w.history = append(w.history, next)
+}
+
+// meddle may raise a few of the numbers, one after another.
+func (w *counters) meddle() {
+	for again := true; again; {
+		time.Sleep(time.Microsecond) // on the fake clock, so until a workflow that changes the record has ended or must wait
+		w.mu.Lock()
+		if again = w.left > 0 && w.dice.IntN(4) == 0; again {
+			w.left--
+			w.change(w.names[w.dice.IntN(len(w.names))])
+		}
+		w.mu.Unlock()
+	}
+}
+
+func (w *counters) change(name string) {
+	switch {
+	case name == "get" && !w.putting:
+		w.putting = true
+		go w.put(w.value(name) + 1)
+	case name == "balance":
+		w.lock.Lock()
+		defer w.lock.Unlock()
+		w.move("ann", 1)
+		w.raise(name)
+	case name != "get":
+		w.raise(name)
+	}
+}
+
+func (w *counters) put(n int) {
+	ctx := w.rig.Context()
+	t, _, err := w.rig.gateway.Begin(ctx, &api.BeginRequest{Workflow: fmt.Sprint("put", n), Attempt: 1}, nil)
+	if err != nil {
+		return
+	}
+	c, _ := t.Accept(&api.CallRequest{Tool: "put", ArgumentsJson: arguments("ann", n)})
+	_, _ = t.Answer(ctx, c)
+	response, _ := t.Commit(ctx, &api.CommitRequest{Calls: new(uint32(1))})
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.putting = false; response.GetOutcome().GetState() == api.Outcome_COMMITTED {
+		w.raise("get")
+	}
+}
+
+// meddledLog lets others act before and after each command of workflow a.
+type meddledLog struct {
+	LeaderClient
+	meddle func()
+}
+
+func (w meddledLog) Do(ctx context.Context, c *wire.Command) (*wire.Reply, error) {
+	if c.GetAttempt().GetWorkflow() == "a" {
+		w.meddle()
+		defer w.meddle()
+	}
+	return w.LeaderClient.Do(ctx, c)
+}
+
+func (w *counters) Send(_ context.Context, _ time.Time, c *driver.Call) driver.Answer {
+	w.meddle()
+	defer w.meddle()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch w.ids++; {
+	case c.Tool.Name == "add_fee" || c.Undo:
+		return driver.Answer{Kind: driver.Done, Value: fmt.Append(nil, w.ids)}
+	case c.Tool.Name == "refund":
+		return driver.Answer{Kind: driver.Refused, Value: fmt.Append(nil, w.value("refund"))}
+	}
+	return driver.Answer{Kind: driver.Done, Value: fmt.Append(nil, w.value(c.Tool.Name))}
+}
+
+// play makes a run, and returns the number that each of its calls showed.
+func (w *counters) play(a *agent, script []scriptedCall) (saw []int) {
+	for i, line := range script {
+		w.meddle()
+		request := map[string]uint32{"fresh": a.run}[line.id]
+		told := <-a.startCallWith(line.tool, fmt.Sprintf(`{"key":"ann","n":1,"line":%d,"request":%d}`, i, request)).done
+		if told == "REFUSED" {
+			told = string(a.attempt.result(a.attempt.calls[i]).Value)
+		}
+		n, _ := strconv.Atoi(told) // an absent record is 0
+		saw = append(saw, n)
+	}
+	w.meddle()
+	return saw
+}
+
+// hadMoment reports whether the world was ever as a run saw it. A reversible call's result may be older: see decline-on-a-standing-call.
+func (w *counters) hadMoment(script []scriptedCall, saw []int) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.ContainsFunc(w.history, func(then map[string]int) bool {
+		for i, line := range script {
+			if line.tool != "add_fee" && saw[i] != then[line.tool] && (line.tool != "insure" || saw[i] > then[line.tool]) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// Another program and another workflow make their changes between any two steps of the function, the gateway, the service and the log.
+func TestEveryAcceptedDeclineSawOneMoment(t *testing.T) {
+	if knownbug.Sometimes(t, "decline-on-one-outside-read") {
+		return
+	}
+	for seed := range uint64(1000) {
+		onRig(t, counterTools, func(r *rig) {
+			dice := rand.New(rand.NewPCG(seed, 0))
+			w := &counters{company: r.company, rig: r, dice: dice, history: []map[string]int{{}}}
+			var script []scriptedCall
+			for range 2 + dice.IntN(3) {
+				tool := []string{"paid", "shipped", "refund", "insure", "get", "balance", "add_fee"}[dice.IntN(7)]
+				script = append(script, scriptedCall{tool, "ann", []string{"constant", "constant", "fresh"}[dice.IntN(3)]})
+				w.names = append(w.names, tool)
+			}
+			w.left, r.gateway.LeaderClient = 2+dice.IntN(7), meddledLog{r.gateway.LeaderClient, w.meddle}
+			r.gateway.Relay.Reconfigure(r.gateway.Catalog(), map[string]driver.Driver{"company": w})
+			a, end, saw := r.begin("a"), "REPAIR", []int(nil)
+			for end == "REPAIR" {
+				saw = w.play(a, script)
+				end = <-a.startEnd(&api.CommitRequest{Decline: "no"}).done
+			}
+			time.Sleep(time.Second) // for the undos
+			switch {
+			case end == "ABORTED REQUESTED" && !w.hadMoment(script, saw):
+				r.Errorf("seed %d: %v declined on %v, and the world was %v", seed, script, saw, w.history)
+			case end != "ABORTED REQUESTED" && (end != "ABORTED OVERLOADED" || len(w.history) <= 2): // only several changes may spoil every pass
+				r.Errorf("seed %d: %v ended as %s in the world %v", seed, script, end, w.history)
+			}
+		})
+	}
+}

@@ -1,0 +1,140 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"sluice/internal/gateway/driver"
+	"sluice/internal/lab/knownbug"
+)
+
+// These tests hold that the check of a decline does no harm of its own.
+
+// audited is an invoice that remembers the fees which were undone.
+type audited struct {
+	*invoice
+	once    bool // it refuses a second fee, even if the first was undone
+	version int  // rises with each fee and each undo. Unless once is set, the tool paid shows it
+}
+
+func (r *rig) serveAudited(once bool) {
+	v := &audited{invoice: r.serveInvoice(), once: once}
+	r.gateway.Relay.Reconfigure(r.gateway.Catalog(), map[string]driver.Driver{"company": v})
+}
+
+func (v *audited) Send(ctx context.Context, deadline time.Time, c *driver.Call) driver.Answer {
+	answer := v.invoice.Send(ctx, deadline, c)
+	v.lock.Lock()
+	defer v.lock.Unlock()
+	switch {
+	case c.Tool.Name == "add_fee" && v.once && v.version > 0 && !c.Undo:
+		return driver.Answer{Kind: driver.Refused, Reason: "that fee exists already"}
+	case c.Tool.Name == "add_fee":
+		v.version++
+	case c.Tool.Name == "paid" && !v.once:
+		answer.Value = fmt.Append(nil, v.version)
+	}
+	return answer
+}
+
+// declineOnOneFee plays a function that makes its reads and adds a fee, at a service that takes each fee only once.
+func declineOnOneFee(t *testing.T, reads ...string) {
+	onRig(t, invoiceTools, func(r *rig) {
+		r.serveAudited(true)
+		a, end := r.begin("a"), "REPAIR"
+		for ; end == "REPAIR"; end = a.decline() {
+			for _, tool := range reads {
+				a.call(tool, "ann", 0)
+			}
+			r.want("the fee is refused", a.call("add_fee", "ann", 0) == "REFUSED", false)
+		}
+		r.want("the end", end, "ABORTED REQUESTED")
+	})
+}
+
+func TestAFunctionWithOneReadIsNotRefusedBecauseOfItsDeclinesCheck(t *testing.T) {
+	declineOnOneFee(t, "paid")
+}
+
+func TestAFunctionWithTwoReadsIsNotRefusedBecauseOfItsDeclinesCheck(t *testing.T) {
+	if knownbug.Open(t, "decline-commits-on-its-own-undo") {
+		return
+	}
+	declineOnOneFee(t, "paid", "shipped")
+}
+
+func TestAFunctionWithAReadAndARecordIsNotRefusedBecauseOfItsDeclinesCheck(t *testing.T) {
+	if knownbug.Open(t, "decline-commits-on-its-own-undo") {
+		return
+	}
+	declineOnOneFee(t, "paid", "get")
+}
+
+// Another program pays into the account during every run.
+func TestADeclineOnABusyBalanceEnds(t *testing.T) {
+	for _, next := range []string{"get", "balance"} {
+		onRig(t, "", func(r *rig) {
+			a, end := r.begin("a"), "REPAIR"
+			for ; end == "REPAIR" && a.run <= 50; end = a.decline() {
+				a.call("balance", "ann", 0)
+				a.call(next, "bob", 0)
+				r.move("ann", 1)
+			}
+			r.want("the end after "+next, end, "ABORTED REQUESTED")
+		})
+	}
+}
+
+// declineAfterANo plays a function that reads an invoice, adds a fee, does the rest, and asks about that fee's id.
+// A run that gets another id would ask again.
+func (r *rig) declineAfterANo(rest func(*agent)) {
+	run := func(a *agent) string {
+		a.call("paid", "ann", 0)
+		fee := a.call("add_fee", "ann", 0)
+		rest(a)
+		return fee
+	}
+	a := r.take()
+	fee := run(a)
+	r.must(a.ask(fee, func() {}))
+	end := "REPAIR"
+	for a = r.take(); end == "REPAIR"; end = a.decline() {
+		r.want("the fee", run(a), fee)
+	}
+	r.want("the end", end, "ABORTED REQUESTED")
+}
+
+func TestAPersonWhoSaysNoIsNotAskedAgainThoughTheOneReadHasAVersion(t *testing.T) {
+	onRig(t, invoiceTools, func(r *rig) {
+		r.serveAudited(false)
+		r.declineAfterANo(func(*agent) {})
+	})
+}
+
+func TestAPersonWhoSaysNoIsNotAskedAgainThoughOneOfTwoReadsHasAVersion(t *testing.T) {
+	if knownbug.Open(t, "no-is-asked-again-after-the-check") {
+		return
+	}
+	onRig(t, invoiceTools, func(r *rig) {
+		r.serveAudited(false)
+		r.declineAfterANo(func(a *agent) { a.call("shipped", "ann", 0) })
+	})
+}
+
+func TestAPersonWhoSaysNoIsNotAskedAgainThoughARecordIsBusy(t *testing.T) {
+	if knownbug.Open(t, "no-is-asked-again-after-the-check") {
+		return
+	}
+	onRig(t, invoiceTools, func(r *rig) {
+		r.serveInvoice()
+		changes := 0
+		r.declineAfterANo(func(a *agent) {
+			a.call("get", "x", 0)
+			if changes++; changes <= 2 { // once on each side of the wait
+				r.commitAside("put", "x", changes)
+			}
+		})
+	})
+}
