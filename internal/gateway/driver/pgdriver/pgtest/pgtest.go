@@ -6,8 +6,10 @@ import (
 	"crypto/rand"
 	_ "embed"
 	"fmt"
+	mathrand "math/rand/v2"
 	"net"
 	"os/exec"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -40,13 +42,26 @@ func Start(t testing.TB) *Database {
 	return connect(t, url)
 }
 
+// reservePort returns a port that stays free while the server is starting, as cluster.Group.FreeAddr does: it is below
+// the range that the kernel gives to outgoing connections, and other tests see that this one holds its UDP twin.
+func reservePort(t testing.TB) (port string, err error) {
+	const lowest, count, attempts = 10_000, 22_000, 1000
+	for range attempts {
+		port = strconv.Itoa(lowest + mathrand.IntN(count))
+		var twin net.PacketConn
+		if twin, err = net.ListenPacket("udp", "127.0.0.1:"+port); err == nil {
+			t.Cleanup(func() { twin.Close() })
+			return port, nil
+		}
+	}
+	return "", fmt.Errorf("no free port: %w", err)
+}
+
 func serve(t testing.TB) (url string, err error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	port, err := reservePort(t)
 	if err != nil {
 		return "", err
 	}
-	_, port, _ := net.SplitHostPort(listener.Addr().String())
-	listener.Close()
 
 	var complaint strings.Builder
 	server := exec.Command("sh", "-c", script, "postgres.sh", "serve", port)
