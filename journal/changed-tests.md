@@ -35,10 +35,10 @@ Commits 2940d225, de238028, 636fcb2f and 33f2c39c were read separately. No stric
 
 ## Newer tests that failed on a starved machine
 
-Seven copies of `pgdriver`'s tests ran at once on three cores, under the race detector, and two failed once each. The driver was right in both. These changes have had no second reader.
+Seven copies of `pgdriver`'s tests ran at once on three cores, under the race detector, and two failed once each. These changes have had no second reader.
 
 - `caughtSlowStep` slept in its trigger's first run. If the first attempt ran out of time before that, the long one slept. It now sleeps under a first attempt's time limit only.
-- `absentUnderOwnLock` got `BUSY`, since a cancellation was answered too late to show whose lock it had met. It and `readUnderOwnLock` now send such an intent again, as a gateway would, and want the same verdicts.
+- `absentUnderOwnLock` got `BUSY`, since a cancellation was answered too late to show whose lock it had met. It and `readUnderOwnLock` then sent such an intent again, which a second reader found too lax. [The driver is fixed](bugs/own-lock-unseen.md), and they no longer do.
 
 ## The simulator's check of a lapsed approval
 

@@ -13,6 +13,18 @@ That leaves each a quarter or less of what it has in CI. The failure that was a 
 | `TestARepairDoesNotUndoACallBeneathOneThatIsInFlight` | A sleep of 50 ms was all that ordered two calls. This was found by reading | It checks both calls' answers, and takes either serial order |
 | The scripts in `internal/lab/repro` | They asked the kernel for a port and gave it back, so another socket, or their own next request, could get it. This was found by reading | `ports.py` reserves a port as the Go tests do |
 
+## The PostgreSQL driver's tests
+
+The first three failed in a run of CI at a load of about 140. The others showed with eight copies of the package at once on three cores.
+
+| test | cause | change |
+| --- | --- | --- |
+| `TestEdgesOfTheLane`, an absent row under the intent's own lock | The driver was wrong: [own-lock-unseen](bugs/own-lock-unseen.md) | The driver is fixed, and the test sends only a rationed intent again |
+| `TestAHandlerDoesNotCatchTheLanesTimeOuts`, of a slow step | Its trigger slept in its first run. If the first attempt ran out of time before that, the long one slept | It sleeps under a first attempt's time limit only |
+| `TestLane`, a locked table | The driver was wrong. The canceller then ended a probe's wait, and a cancellation that was answered late counted as a free lock. This was found by reading | Since 2b4a5473 a probe ends by `lock_timeout` again. The test is unchanged |
+| `TestALockAbortsNobodyWithoutTheCanceller` | If the canceller takes over 250 ms to fail, a long attempt waits 15 s for the lock, and the next is due 45 s later. The test passed, but used three quarters of a wait's limit | Its long attempts are not rationed. It wants the same verdicts |
+| Any test that calls `pgtest.Start` | The server's port came from the range for outgoing connections, and was left free during `initdb`. With 250,000 sockets in `TIME_WAIT`, four ports in a row were taken | The port is reserved below that range, as the nodes' ports are |
+
 ## Tests that need their share of a machine
 
 These failed only with about one core for the whole package. They are fault tests, so their limits are unchanged.

@@ -56,6 +56,24 @@ func (t *transaction) mayCatchCancels(a *attempt) bool {
 // errCancelUnseen says that nothing of a request can be trusted, since the user's code may have caught its cancellation.
 var errCancelUnseen = errors.New("it was cancelled while it waited for another program's lock")
 
+// unseenCancel is errCancelUnseen with what the canceller has seen for itself, which no handler can hide.
+type unseenCancel struct {
+	blockers []string
+}
+
+func (unseenCancel) Error() string { return errCancelUnseen.Error() }
+
+func (unseenCancel) Unwrap() error { return errCancelUnseen }
+
+// blockersOf returns the sessions that were in the way of a request that was cancelled.
+func blockersOf(err error) []string {
+	if unseen, ok := errors.AsType[unseenCancel](err); ok {
+		return unseen.blockers
+	}
+	lock, _ := errors.AsType[lockError](err)
+	return lock.blockers
+}
+
 // lockError stands for the error that lock_timeout would have raised.
 type lockError struct {
 	blockers []string // the process ids of the sessions that were in the way
@@ -71,6 +89,7 @@ func (e lockError) Unwrap() error {
 type lockWait struct {
 	pid   string
 	ended chan struct{}
+	inWay []string // at the last look. The wait may end by itself during the look that cancels it, which then finds nobody
 
 	// mu is held during a look that may cancel. The request's end waits for it, so that no later request is cancelled in its place.
 	mu       sync.Mutex
@@ -97,7 +116,7 @@ func (d *Driver) limitLockWaits(ctx context.Context, conn *pgconn.PgConn, limit 
 	case w.cancels == 1 && ranOutOfTime(err) && time.Since(w.first) < d.limitFor(false): // too soon for a later statement's time-out
 		return lockError{w.blockers}
 	}
-	return errCancelUnseen
+	return unseenCancel{w.blockers}
 }
 
 // withoutLockTimeout is limitLockWaits for a borrowed connection, whose reset restores the time-out.
@@ -153,6 +172,7 @@ func (d *Driver) look(w *lockWait, last string) (lock string, err error) {
 	}
 	var blockers, cancelled string
 	look := query{sql: lockWaitSQL, params: texts(w.pid, last), onRow: scan(&lock, &blockers, &cancelled)}
+	defer func() { w.inWay = strings.Fields(blockers) }()
 	if last == "" {
 		_, err = exchange(ctx, conn, look)
 		return lock, err
@@ -172,7 +192,7 @@ func (d *Driver) look(w *lockWait, last string) (lock string, err error) {
 	w.inDoubt = w.inDoubt || err != nil && causeOf(err) == causeSession
 	if cancelled == "t" {
 		w.cancels++
-		w.blockers, lock = strings.Fields(blockers), ""
+		w.blockers, lock = slices.Concat(w.blockers, w.inWay, strings.Fields(blockers)), ""
 	}
 	return lock, err
 }

@@ -24,6 +24,7 @@ func TestEdgesOfTheLane(t *testing.T) {
 		"even in a first attempt":                                quickAbsentDelete,
 		"an absent row is confirmed under the intent's own lock": absentUnderOwnLock,
 		"a SQL read under that lock is refused":                  readUnderOwnLock,
+		"even if its cancellation goes unseen":                   hiddenWaitForOwnLock,
 		"a row that an earlier intent has deleted is absent":     absentAfterEarlierDelete,
 		"a trigger's notifications are not merged":               notifications(trigger("tell", "AFTER UPDATE ON stock", "NOTIFY labels")),
 		"nor are a rule's":                                       notifications("CREATE RULE tell AS ON UPDATE TO stock DO ALSO SELECT pg_notify('labels', '')"),
@@ -201,23 +202,10 @@ func absentAfterEarlierDelete(l *lab) {
 	l.wantRecord("stock/a", `{"n":1}`)
 }
 
-// decideUnderOwnLock is decide, but sends an intent again if it was rationed, or if its cancellation
-// was answered so late that the driver could not tell whose lock it had met.
+// decideUnderOwnLock is decide, but sends an intent again if it was rationed. No other BUSY will do, however slow the machine is.
 func (l *lab) decideUnderOwnLock(want string, intents ...steps) []*wire.Verdict {
 	l.Helper()
-	l.expectRationing()
-	verdicts := l.finish(l.batch(intents...))
-	for i := range verdicts {
-		l.await(func() bool {
-			v := verdicts[i]
-			again := isRationed(v) || v.Kind == wire.Verdict_BUSY && strings.Contains(v.Reason, "it was cancelled while it waited")
-			if again {
-				verdicts[i] = l.finish(l.batch(intents[i]))[0]
-			}
-			return !again
-		})
-	}
-	return l.wantVerdicts(verdicts, want)
+	return l.wantVerdicts(l.settle(l.finish(l.batch(intents...)), intents...), want)
 }
 
 func absentUnderOwnLock(l *lab) {
@@ -245,6 +233,15 @@ func readUnderOwnLock(l *lab) {
 		}
 	}
 	l.decideUnderOwnLock("accepted", steps{count, l.call("delete", "{}"), l.call("gently", "{}")})
+}
+
+// The handler hides the cancellation from the driver, as a machine does that is slow to answer it.
+const hidingSchema = `CREATE TABLE notes (); CREATE FUNCTION noted() RETURNS bool LANGUAGE plpgsql AS $$
+	BEGIN PERFORM FROM notes; RETURN true; EXCEPTION WHEN query_canceled THEN RETURN true; END $$;`
+
+func hiddenWaitForOwnLock(l *lab) {
+	l.start(hidingSchema, statement("look", "read", "SELECT noted()", ""), statement("truncate", "bufferable", "TRUNCATE notes", ""))
+	l.wantIn(l.decideUnderOwnLock("refused", steps{l.read("look"), l.call("truncate", "{}")})[0].Reason, "use DELETE")
 }
 
 const tellSQL = "pg_notify('labels', '')::text = ''"

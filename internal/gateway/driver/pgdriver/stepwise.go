@@ -164,14 +164,13 @@ func (s *stepper) readCommitted(ctx context.Context) error {
 
 // isOwnLock reports whether a second session has waited for the lane's own, which no number of tries would change.
 func (s *stepper) isOwnLock(err error) bool {
-	lock, ok := errors.AsType[lockError](err)
-	return ok && slices.Contains(lock.blockers, preparedOn(s.conn).pid)
+	return slices.Contains(blockersOf(err), preparedOn(s.conn).pid)
 }
 
 // apart is given the result of a request on one of the pool's connections. It keeps the loss
 // of that session, or a server that has no room for it, from being taken for the loss of the lane's.
 func (s *stepper) apart(ctx context.Context, err error) error {
-	if err == nil || errors.Is(err, errStale) || causeOf(err) != causeSession || ctx.Err() != nil {
+	if err == nil || errors.Is(err, errStale) || s.isOwnLock(err) || causeOf(err) != causeSession || ctx.Err() != nil {
 		return err
 	}
 	if control, ok := errors.AsType[controlError](err); ok {
