@@ -44,4 +44,4 @@ Seven copies of `pgdriver`'s tests ran at once on three cores, under the race de
 
 Seed 4261580002929 failed with "is told that it was not approved in time". The system was right: the request had ended at a deadline that its caller chose.
 A worker with an old grant then began another attempt, which never asked, and was told the workflow's last word. The check looked for that word's request only among later attempts.
-It now takes the workflow's last request, whichever attempt made it.
+It now takes the workflow's last request, whichever attempt made it, and as before does not judge a request whose caller chose its deadline. A second reader found it as strict.

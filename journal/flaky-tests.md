@@ -35,3 +35,11 @@ These failed only with about one core for the whole package. They are fault test
   it has about half of them after 45 s. The worker then changes its gateway every 3 s and asks again for all that it lacks, so most of the nodes' work is wasted.
   Results keep coming and the lease is kept, but this waste is a weakness of the system, and it has not been removed.
 - `TestTypeScriptVercelAI/kills` saw a request to the model that it did not expect. Its worker's lease is 3 s, and a lost lease would explain that. The cause was not established.
+
+## Failures whose cause is not known
+
+Each of these failed once, at a load average of 140 or more on 32 cores, where CI by itself stays well below that. No limit was changed.
+
+- `TestDetailsShowCallsStepsRepairsAndDeliveries` did not find a workflow's details in a cluster with homes. Details may be dropped when a link is silent for a second, which would explain it. Over a thousand further runs of that step did not repeat it.
+- `TestPythonAsyncioHost/short-lease/under-load` waited in vain for its host to stop. The test now says how the host ended.
+- Two tests of the PostgreSQL driver could not bind a port, while other work had 237,000 sockets waiting to close.

@@ -72,6 +72,8 @@ type Attempt struct {
 	submittedAs     string       // its name, if it has one
 	describedRuns   uint32       // DescribeRun has returned the runs below this
 
+	stoodAtDecline map[outsideAnswer]bool // see noteStandingCalls
+
 	latch         latch
 	inLog         int // how many of its commands await their replies
 	futileRepairs futileRepairs

@@ -126,6 +126,11 @@ func (t *Attempt) checkCount(r *api.CommitRequest) *api.Error {
 // decide seals the run until it is decided or needs repair. If fresh facts give
 // every call the answer it had, the workflow need not hear of them.
 func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) {
+	if r.Decline == "" && len(t.stoodAtDecline) > 0 {
+		if err := t.checkNoRefusalOfItsOwn(); err != nil {
+			return err
+		}
+	}
 	if err := t.resumeApprovalRequest(ctx, r); err != nil {
 		return err
 	}

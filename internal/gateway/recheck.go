@@ -88,6 +88,7 @@ func (t *Attempt) recheck(ctx context.Context, reason string) (recheckStep, erro
 	}
 	t.remaking = t.rechecks.passes > 0 || t.remakesAtOnce()
 	t.rechecks = rechecks{passes: t.rechecks.passes + 1, answers: answers, asked: map[callName]int{}, spared: spared}
+	t.noteStandingCalls()
 	refusals := map[*wire.PendingCall]bool{}
 	for _, c := range repeat {
 		if c.reversible != nil {
@@ -103,6 +104,41 @@ func (t *Attempt) recheck(ctx context.Context, reason string) (recheckStep, erro
 		}
 	}
 	return reviewAgain, t.withdraw(ctx, nil, func(p *wire.PendingCall) bool { return refusals[p] })
+}
+
+// noteStandingCalls remembers the opaque reversible calls that a pass may undo and make again.
+func (t *Attempt) noteStandingCalls() {
+	if t.stoodAtDecline == nil {
+		t.stoodAtDecline = map[outsideAnswer]bool{}
+	}
+	for _, c := range t.calls {
+		if c.reversible != nil && c.Op == nil && c.stands() {
+			t.stoodAtDecline[outsideAnswer{tool: c.asked.tool, arguments: c.asked.arguments}] = true
+		}
+	}
+}
+
+// checkNoRefusalOfItsOwn keeps a run from committing on a refusal that the check of an earlier decline may have caused.
+// The error is final, since another attempt would meet the same refusal and know nothing of its cause.
+//
+//	a run opens order 1, and declines            the check cancels the order, and opens it again
+//	the service refuses the number as used       the next run takes that for "ordered already", and commits
+func (t *Attempt) checkNoRefusalOfItsOwn() error {
+	asked := func(c *Call) outsideAnswer { return outsideAnswer{tool: c.asked.tool, arguments: c.asked.arguments} }
+	for _, c := range t.calls {
+		if !t.stoodAtDecline[asked(c)] || !c.counts() || c.stands() {
+			continue
+		}
+		if slices.ContainsFunc(t.calls, func(twin *Call) bool { return asked(twin) == asked(c) && twin.stands() }) {
+			continue // the run makes the call twice, and one of the two stands
+		}
+		reason := api.Errorf(api.Error_SERVICE_FAILED, "workflow %q gave up, and its call of %s was undone and made again in order to validate that. "+
+			"The service then refused the call, so the workflow cannot commit on that refusal. Give the call a number that is new in each run, "+
+			"or have the workflow return its reason as a result", t.id.Workflow, c.asked.tool)
+		reason.Retryable = false
+		return reason
+	}
+	return nil
 }
 
 // repeatedForDecline reports whether c is a refused reversible call or an opaque read, which only its repeat can validate.

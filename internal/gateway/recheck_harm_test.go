@@ -72,6 +72,25 @@ func TestAFunctionWithAReadAndARecordIsNotRefusedBecauseOfItsDeclinesCheck(t *te
 	declineOnOneFee(t, "paid", "get")
 }
 
+func TestNoRunCommitsOnARefusalThatItsDeclinesCheckHasCaused(t *testing.T) {
+	for _, second := range []string{"shipped", "get"} {
+		onRig(t, invoiceTools, func(r *rig) {
+			r.serveAudited(true)
+			a, end := r.begin("a"), "REPAIR"
+			for end == "REPAIR" {
+				a.call("paid", "ann", 0)
+				a.call(second, "ann", 0)
+				if a.call("add_fee", "ann", 0) == "REFUSED" {
+					end = a.commit()
+				} else {
+					end = a.decline()
+				}
+			}
+			r.want("the end with "+second, end, "ABORTED SERVICE_FAILED")
+		})
+	}
+}
+
 // Another program pays into the account during every run.
 func TestADeclineOnABusyBalanceEnds(t *testing.T) {
 	for _, next := range []string{"get", "balance"} {

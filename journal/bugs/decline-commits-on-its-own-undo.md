@@ -18,11 +18,17 @@ The function runs on that refusal, which only the check has caused.
 The tester's function has one read, which is repeated only under the rule of commit af53f2b0. That rule [was undone](decline-on-one-outside-read.md), and the function again ends with its own error, after one order.
 
 The read is still repeated if the function makes a second read after it, and then all of the above still happens. Since [decline-joins-a-later-commit](decline-joins-a-later-commit.md) was fixed,
-a read of a record is enough. No fix for those has been tried yet. The one to try is not to make an undone call again, unless a call that has to be repeated lies on top of it, since the decline is about to undo it anyway.
+a read of a record is enough.
+
+The gateway now remembers the calls that stood when a check began. A run in which such a call is refused cannot commit: it aborts for good, with an error that names the call and the ways out.
+That also stops a run whose refusal had another cause, which is its cost. The function still runs on the refusal, so its caller does not get its own error. And the gateway forgets those calls if the workflow pauses or moves to another gateway, so it can then still commit. No tester has tried to break this.
+
+The whole fix, which has not been tried, is not to make an undone call again, unless a call that has to be repeated lies on top of it, since the decline is about to undo it anyway.
 
 Meanwhile, give such a call a number that is new in each run, and do not take its refusal as proof that the order stands.
 
 ## Tests
 
 In `internal/gateway`, `TestAFunctionWithOneReadIsNotRefusedBecauseOfItsDeclinesCheck` fails under that rule and passes now.
+`TestNoRunCommitsOnARefusalThatItsDeclinesCheckHasCaused` shows the guard.
 `TestAFunctionWithTwoReadsIsNotRefusedBecauseOfItsDeclinesCheck` and `TestAFunctionWithAReadAndARecordIsNotRefusedBecauseOfItsDeclinesCheck` are expected to fail.
