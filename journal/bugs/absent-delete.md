@@ -21,3 +21,7 @@ Only the driver changes, so the fix applies at every level.
 ## Cost
 
 A workflow that deletes an absent row is applied stepwise, and needs one of the pool's connections for that check.
+
+## The attempt to break it
+
+The finder's script now holds. Under the load and faults described for caught-lock-timeout, 6,200 workflows deleted an absent session and disabled its user while another program logged that user in. No disabled user kept a session, whereas the code before the fix left 27 in 1,751 races. A delete of an absent row before or after a TRUNCATE of its table also committed rightly.

@@ -28,3 +28,7 @@ A workflow that finds a row absent and runs the user's code is applied stepwise,
 
 Deletes, deferred keys and an earlier intent's writes were read, and the tests were run. The original test only lost its mark. Nothing was found.
 A trigger's upsert and a deferred unique key were later run against another program's insert, and both intents were stale (`TestVariantsOfTablesAndKeys`).
+
+## Who found it
+
+A reviewer of delivery found it at 1ecd375.

@@ -20,3 +20,11 @@ It removes only the very attempt that has ended. No replica sees this, so it hol
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A tester's load had calls that outlasted their deadlines, and held. The race itself was not forced.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

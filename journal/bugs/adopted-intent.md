@@ -31,3 +31,7 @@ None.
 
 Run: a checkpoint whose intent has lost its seal, with a deciding call and with a lane. It could not even be recovered, which is fixed: `TestACheckpointThatHasLostAnIntentsSealCanBeRecovered`.
 The deferral was only read, and its mutant is caught. The four tests lost their marks, one gained `resources = []`, and all are as strict.
+
+## Who found it
+
+A reviewer of security found it at 1ecd375.

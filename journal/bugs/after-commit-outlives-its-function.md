@@ -20,3 +20,7 @@ The tests of a function that raised, in `test_durable.py` and `durable.test.ts`.
 ## Cost
 
 Such a workflow now ends with the function's error.
+
+## The attempt to break it
+
+In Python and TypeScript a transactional function that raised after after_commit ended its workflow and the action never ran, also when an outer function caught the error, and in Python when a bound thread had registered it. In Python a workflow that caught the error of another function, which had registered nothing, committed and ran the action once. Nothing broke.

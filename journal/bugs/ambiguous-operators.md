@@ -20,3 +20,7 @@ Only the driver changes, so the fix applies at every level.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The finder's script now holds. The three runs with an outside writer and faults all had intarray, nine implicit casts to text and a composite column, so they also used the new queries of the canceller and of composite types. No workflow met an ambiguous operator, whereas every call failed on the code before the fix.

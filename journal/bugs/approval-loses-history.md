@@ -24,3 +24,7 @@ Such a workflow needs a worker after the yes, and one more run. If its effects c
 ## The attempt to break it
 
 An async Python workflow, and a TypeScript one that registers its hook inside a step, were run through an approval. Each called its hook once. Text that a program's own step streamed was retracted and not sent again: see [stream-opened-in-a-step](stream-opened-in-a-step.md). Restarts and changes of leader were not tried.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

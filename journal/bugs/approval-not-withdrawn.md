@@ -27,3 +27,7 @@ A commit that is still waiting when its caller gives up, or when its attempt tim
 ## The attempt to break it
 
 A Python attempt timed out while its deciding function ran, so that an abort followed its commit. The caller was rightly told that it had committed. The five scripted tests were read: each gives the caller the same outcome as before, and only the request that settles it has changed, so they are as strict.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

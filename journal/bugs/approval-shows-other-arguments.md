@@ -19,3 +19,7 @@ If the model's arguments do not fit the tool, the hook has replaced them, and al
 ## Cost
 
 A tool's schema checks such a call's arguments once more. The tools that an unfinished workflow has recorded are run again, since their keys have changed.
+
+## The attempt to break it
+
+The finder's script passes. In the Vercel adapter the question had the right arguments after a repair of broken JSON, of the tool's name, with a Date, a BigInt or an undefined member, and a repair that differed in the next run was asked about again. A repaired call whose schema has a random default is asked about eight times and then parked. Pydantic AI's validation hooks, and a model's text with a __proto__ member in TypeScript, still get other arguments paid than were approved, which is reported as pydantic-approval-shows-other-arguments.

@@ -43,3 +43,7 @@ A workflow whose effects hold a request id is now asked about 20 times before it
 
 Run: the plan of the third seed with 40 other dice, and a build that keeps claims after a yes. What stays open has its own two entries and marked tests.
 The simulator's person is again as before 322f07e, which is stricter. `checkLapse` passes over only later attempts that never asked, and so cannot have expired. It still fails a request that expires early.
+
+## Who found it
+
+It was known before 1ecd375, and a reviewer of the known limits reproduced it there.

@@ -25,3 +25,7 @@ A person who may be late any number of times can outlast any limit. The remedy i
 ## Cost
 
 A fresh seed that draws such a plan may fail, but few do. Of 158,741 fresh seeds, the 4,054 with such a person were run, and all settled. Only one took over 90 s.
+
+## Who found it
+
+A developer found it with the simulator.

@@ -23,3 +23,11 @@ The gateway that adopts a submitted workflow does not know the earlier answers, 
 ## Cost
 
 The person is asked twice, or up to four times for a submitted workflow. From then on the run's own later call can hide a change by another program, as after a wasted answer.
+
+## The attempt to break it
+
+A tester tried a yield and then a decline, and found [stale-buried-refusal](stale-buried-refusal.md).
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

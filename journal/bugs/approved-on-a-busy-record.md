@@ -29,3 +29,7 @@ None.
 A second reader looked for a fourth way: to place the workflow in the serial order at the moment when it asked, before the rivals, since it only read their record. That is serializable if nothing else conflicts.
 But the rivals' irreversible effects would then have gone out while an earlier conflicting workflow was undecided, and replaying in epoch order would not give the value that it saw. Both are promised.
 To hold those effects back is again to make the rivals wait for the person. So the proof stands. This was only reasoned, and not run.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -32,3 +32,7 @@ The last showed that a workflow with two questions, and its refused call between
 ## Cost
 
 `Release` has a new field. A worker that does not set it is still asked for ever.
+
+## The attempt to break it
+
+A tester confirmed that both expected failures fail for the stated reason. The bug is wider than the README says. 263 of the 2,401 mixes are parked, and in some of them the refusal is on another resource than the quoted call. An approved workflow also aborts if the call after the refusal has a fresh request id, although it quotes no id.

@@ -19,3 +19,7 @@ Every answer after which the workflow gets no further counts, and eight in a row
 ## Cost
 
 A workflow whose question changes eight times in a row is parked, though a ninth answer might have counted. An operator can retry it.
+
+## The attempt to break it
+
+The finder's script passed. Sound workflows were not parked, with or without a home: 20 different questions, 20 equal ones, 14 with a reader of their reservations during each wait, and 12 with fewer calls in each run. A question that quotes the time was parked after eight answers.

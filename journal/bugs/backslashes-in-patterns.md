@@ -19,3 +19,11 @@ They say `[0-9]`.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The trials of settings, locks and hstores ran in a database with standard_conforming_strings off, and nothing failed for that reason. The ending of an earlier session of the lane was not tried there.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

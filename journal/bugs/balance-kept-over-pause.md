@@ -26,3 +26,7 @@ One more request to the ledger for each account that a resumed run reads.
 
 Run: charges that are accepted, refused by the balance and refused by the ledger, before and after pauses, on an account that does not change. The ledger's refusal showed [asked-again-after-a-refusal](asked-again-after-a-refusal.md).
 The two tests lost only their marks, and the mutant is caught.
+
+## Who found it
+
+A reviewer of the transactions found it at 1ecd375.

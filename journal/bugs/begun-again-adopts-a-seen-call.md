@@ -21,3 +21,11 @@ The error is retryable. A call that was merely sent to two gateways is still mad
 ## Cost
 
 Ten more bytes in each reversible call and its reply, from level 3.
+
+## The attempt to break it
+
+A tester forced the race with a paused gateway, and the attempt aborted. 1,357 workflows went through 12 kills of a gateway with no error or undo.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

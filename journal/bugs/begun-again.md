@@ -28,3 +28,7 @@ It is now sent only from level 3, which `TestNothingNewIsSentToTheLogBelowLevelT
 
 Cases were then run (`internal/gateway/begunagain_test.go`): a decline on a lost call, a lost call that is still at the service, and one that is logged after the second Begin and then made again.
 The last found [begun-again-adopts-a-seen-call](begun-again-adopts-a-seen-call.md).
+
+## Who found it
+
+A reviewer of the transactions found it at 1ecd375.

@@ -27,3 +27,7 @@ One short-lived connection and two rehearsals before such a refusal.
 ## The attempt to break it
 
 `TestPGEdgeCopyOfABusyRowIsNotTakenForTheClock` failed with the two rehearsals taken out. By reading, every failure of the comparison leads to another repair and never to the final refusal. Nothing was found.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

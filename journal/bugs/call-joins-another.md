@@ -25,3 +25,7 @@ None, beyond the call of `bind`.
 ## The attempt to break it
 
 The port was read. It adds `bind`, which is the change of the API, and also requires the first workflow's write. The original program is kept unchanged as the test of [unbound-job](unbound-job.md), so nothing is hidden.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

@@ -28,3 +28,7 @@ Only the driver changes, so the fix applies at every level.
 
 One more connection from each gateway, which is opened when it is first needed, and a query on it for every 10 ms that a request takes in the lane. The lane waits 20 to 30 ms for a lock, and longer while that connection is being opened.
 If the server has no room for it, a lock [holds the lane for longer](no-canceller-aborts.md). A load that may run the user's code takes one more round trip, as does a value that only the server can vet.
+
+## The attempt to break it
+
+The finder's script now holds. Three real nodes then ran transfers on a table whose trigger swallows every error, while two outside sessions locked the same rows and totals. In three runs 3,079 transfers committed through 98 faults: kills and pauses of nodes, and killed or paused database sessions, the canceller's included. One run went through PgBouncer, and in one the handler also named query_canceled. No trigger's write was lost, nothing was applied twice, and no outside transaction was aborted. The same checker found 17 of 20 totals wrong on the code before the fix. The fix brought a regression: if the second connection cannot be opened, or lacks a privilege, a row lock aborts the workflow and stalls the others (no-canceller-aborts).

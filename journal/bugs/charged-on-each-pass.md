@@ -31,3 +31,13 @@ and the script `submission_keeps_its_calls_over_an_outage`. The first one's case
 ## Cost
 
 A charge stands while the outage lasts, and is refunded and made again about once an hour. `Abort` has a new field.
+
+## The attempt to break it
+
+A tester ran 820 submissions with outages, cancellations and nine faults. Nothing was doubled or lost, but see [decline-on-a-buried-read](decline-on-a-buried-read.md).
+
+A tester confirmed that the expected failure fails for the stated reason, with 7 charges and 6 refunds.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

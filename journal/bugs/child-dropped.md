@@ -28,3 +28,7 @@ A commit that chooses its children's ids logs one query for each, and waits whil
 
 Run as the script `submission_by_an_approved_commit_is_not_dropped`, also across checkpoints and with a home: a child's id that is taken while its parent waits for a yes, and one that a refused intent gives back. Both held.
 By reading, nothing was found in the checks at the seal and at an intent, and how an intent's children are counted again after a checkpoint. No existing test was changed.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -19,3 +19,7 @@ From level 3 the second parent aborts with `ID_REUSED` if the orderer knows such
 ## Cost
 
 With homes, such a child runs up to `outcome_memory` late, and its id shows the first child's outcome until then.
+
+## The attempt to break it
+
+The script was ported to use a new id after ID_REUSED, and two commits had two children, with and without a home. Where only the home remembered the first child, the second ran once that outcome had expired, also after an operator's retry and after the home lost its majority for nine seconds.

@@ -24,3 +24,7 @@ None.
 
 A domain over `citext`, composite keys and the probes for locks were read, and all use the qualified operator. The test only lost its mark. Nothing was found.
 The three were later run together, and held (`TestVariantsOfTablesAndKeys`).
+
+## Who found it
+
+A reviewer of delivery found it at 1ecd375.

@@ -29,3 +29,7 @@ Sixteen more bytes in each Hello, and a few in each effect, reversible call and 
 Five of the scenarios were run on real processes with all replicas' clocks stepped, and with all nodes', forwards and backwards. No effect was repeated, no hold expired unseen and no submission was stuck. What remains is [most-clocks-step](most-clocks-step.md).
 
 The fix had caused one bug. If most clocks were two days behind for a moment, a delay was counted anew from that wrong time, and the submission started as soon as they were right again. A step forward now takes back what a step back has done to a submission. `TestASubmissionKeepsItsDelayAlthoughTheTimeOfDayIsBehindForAMoment` in `internal/txn` shows it.
+
+## Who found it
+
+It was known before 1ecd375, and a reviewer of the known limits reproduced it there.

@@ -28,3 +28,7 @@ To make no call at all during an outage, Sluice would have to know beforehand wh
 
 A second reader checked the changed test. Its new expectation is the promise, and its 34 starts pass the old limit of 30. It also passed once with 50, in 13 s.
 But the shared loop had been cut from 50 starts to 34 for every test, which loosened `TestASubmissionThatChangesNothingIsRetriedWithoutLimit`. All the others have 50 again.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

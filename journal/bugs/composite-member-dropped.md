@@ -20,3 +20,7 @@ The attributes are part of the table's fingerprint, so a change to a type is not
 ## Cost
 
 One more subquery in the check of each table before a `COMMIT`.
+
+## The attempt to break it
+
+The finder's script now holds. Unknown members were refused inside arrays, in two-dimensional arrays, in another letter case, and at the commit when the attribute was dropped after the call. Right values were accepted, and 1,808 single adds passed while an attribute was renamed every 0.3 s. The fix brought a regression: if an attribute is renamed or dropped after a workflow has checked a row, its add to another column of that row fails for good (renamed-attribute-fails-add).

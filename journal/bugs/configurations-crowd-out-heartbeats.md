@@ -20,3 +20,11 @@ A gateway refuses a change of configuration as `OVERLOADED` while eight others a
 ## Cost
 
 A ninth change at one moment must be sent again.
+
+## The attempt to break it
+
+A tester sent two floods of 900 kB configurations, which cost no lease.
+
+## Who found it
+
+A developer found it with the simulator.

@@ -19,3 +19,11 @@ An absence whose body is the start of a JSON value is no answer, and the load is
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A tester cut the bodies of 404s at random places under load, which held.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

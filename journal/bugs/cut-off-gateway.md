@@ -26,3 +26,7 @@ None.
 ## The attempt to break it
 
 It was read, and is gated on level 3. A detour only chooses among relays, so a doubt that was the service's own fault loses no job. Its script was seen to fail with the fix taken out.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

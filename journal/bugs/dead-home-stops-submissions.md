@@ -19,3 +19,7 @@ Those lookups end as `OVERLOADED` once the home is found to be down. The release
 ## Cost
 
 With homes, each Begin takes a lock twice more. A workflow that fails while its home is down is run again.
+
+## The attempt to break it
+
+Both of the finder's stories passed. Then 150 submitted workflows that fail, pause or commit ran while two of a home's replicas were paused for 16 seconds, at level 3 and half upgraded. Each ended as it should, with its charges and refunds in balance.

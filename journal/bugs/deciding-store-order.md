@@ -24,3 +24,7 @@ Such workflows take turns for the length of a verdict if they share an ordering 
 ## The attempt to break it
 
 Scripts were run in which the later workflow shares only an ordering key (kept as `intent_keeps_its_ordering_key`), has a narrower resource, a lane or a deciding call, or seals after the switch to level 3, and in which only one of the two effects is ordered. It waited for the intent each time. The test lost only its mark.
+
+## Who found it
+
+It was known before 1ecd375, and a reviewer of the known limits reproduced it there.

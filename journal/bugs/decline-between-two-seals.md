@@ -21,3 +21,7 @@ The gateway then asks the ledgers before the decider, as at level 2, for the res
 ## Cost
 
 On an account that other programs keep changing, a decline takes one more seal and one more load, and its repairs keep their claims while the ledger answers. There are four new fields in the protocol.
+
+## The attempt to break it
+
+With a real PostgreSQL as the decider and an HTTP ledger, another program paid in and marked an invoice, and a workflow spent the money while the ledger was being asked again. That was played 120 times with a balance, a check or a refused debit as the first read, and 18 times with two accounts, of which either was slow to load. No decline reported "paid, and too little money", so the fix held. No node was killed between the two seals.

@@ -23,3 +23,7 @@ A run that declines after an opaque read and then a read of a record makes the o
 
 If a call of the run lies on the read's resource, it is undone for that repeat. So two open bugs now also reach a function with one opaque read and a record:
 [decline-commits-on-its-own-undo](decline-commits-on-its-own-undo.md) and [no-is-asked-again-after-the-check](no-is-asked-again-after-the-check.md).
+
+## The attempt to break it
+
+About 2,600 random workflows mixed opaque reads and refusals with a record that another workflow kept raising, half of them while gateways and leaders were killed. No accepted decline joined answers that were never true together. A workflow that reads, opens an order, reads a busy record and raises on a person's no now has its question put again until it is parked (no-is-asked-again-after-the-check), which it did not at commit 636fcb2f.

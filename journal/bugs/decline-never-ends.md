@@ -25,3 +25,9 @@ Such a call is refused three times before its workflow fails.
 
 Declines were run whose reads lie under their own calls, with fresh request ids and with ids that the service gives. What they found is in [decline-under-own-call](decline-under-own-call.md).
 Gateways sent `Abort.may_recur` at level 2 as well, and now do not.
+
+A tester ran its port at 636fcb2f, and it passes. A variant has come back in a bounded form: with a request id in the refusal's words, and a fresh id in a later read or refused call, the workflow is parked (one-numbered-refusal-never-declines).
+
+## Who found it
+
+The outside checker found it at 1ecd375.

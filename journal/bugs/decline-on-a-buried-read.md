@@ -28,3 +28,9 @@ A buried read is still kept over a wait for a person, as section 7 of the condit
 
 A decline after a wait may undo and repeat calls that it did not before. If those undos [change what it reads](decline-sees-its-own-undos.md), and a question quotes that or a call's id, the person is asked again.
 [charged-on-each-pass](charged-on-each-pass.md) is open again for a workflow that reads beneath its charge. `Abort` has lost a field.
+
+## The attempt to break it
+
+The finder's script was run again after the rule for declines was rewritten, and passed in all six cases. The random workflows with reads beneath their own calls, with pauses and with outages gave no wrong decline.
+
+A tester checked 3,325 random declines in Python and TypeScript, with pauses, outages and 47 kills, and their reads and refusals had always been true together. But a decline is still wrong if the later answer is a record or a reversible call that succeeded (decline-on-one-outside-read). And a person who says no is asked eight times if one read has a request id (no-is-asked-again).

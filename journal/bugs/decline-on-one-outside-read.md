@@ -33,3 +33,7 @@ Meanwhile, learn the later fact from a read with `resources`.
 `TestADeclineDoesNotJoinAReadToALaterReversibleCall` and `TestADeclineDoesNotJoinABalanceToALaterCommit`, in `internal/gateway`, are expected to fail.
 So is `TestEveryAcceptedDeclineSawOneMoment`, which plays a thousand random functions while another program and another workflow change things between any two steps.
 It holds each accepted decline against all the states that there were.
+
+## The attempt to break it
+
+The finder's script passed in all 12 cases on three replicas and two gateways. About 2,600 random workflows then mixed reads, refusals, reversible calls, records, pauses and outages while another program and another workflow changed their answers, half of them under 20 kills of gateways and leaders. None of the 2,308 accepted declines was wrong, and no call was left standing. But a comparison with the commit before the fix showed that the fix has brought new bugs. A decline on a busy balance and a later answer is repaired without end while it holds its claims (busy-balance-never-declines). A service that refuses an order number which it has seen makes a declining workflow report that refusal, or commit on it (decline-commits-on-its-own-undo). A function that reads a customer, opens an order for that customer, charges a card and raises now charges and refunds the card twice.

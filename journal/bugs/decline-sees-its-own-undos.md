@@ -22,3 +22,7 @@ Meanwhile, make the checks that can end a workflow before its first reversible c
 ## Cost
 
 None.
+
+## The attempt to break it
+
+This bug is open, and has become easier to meet. A workflow that reads a customer with a version number, opens an order, charges a card and raises ended with its own error after one charge before commit af53f2b0. It now ends with OVERLOADED after 25 charges and 25 refunds, counting the Python SDK's retries.

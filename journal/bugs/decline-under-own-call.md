@@ -28,3 +28,9 @@ None.
 
 A workflow was run that reads, opens an order, adds a line under its id, and gives up after a refused charge. The order book refused the repeated line, so the decline ended as `OVERLOADED`. That is mended above.
 The same test changes the read between two passes, and the function is then run again on the new value.
+
+A workflow that reads a customer, opens an order on the same resource, charges and raises ends with its own error after one run, though each order has a new id. If the service refuses an order number that it has seen before, the gateway's repeat of the call is refused, and the workflow reports that refusal, commits on it, or ends with OVERLOADED after 25 orders (decline-commits-on-its-own-undo).
+
+## Who found it
+
+The outside checker found it.

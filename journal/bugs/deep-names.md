@@ -24,3 +24,7 @@ None is known.
 ## The attempt to break it
 
 Run: 20,000 cases of each property test, which compare the table with a plain list, also for names with empty segments. The [replay through both releases](staged-checkpoint-put-back.md#the-audit-of-level-2) found no other decision. The changed test is as strict.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -25,3 +25,11 @@ There are also `TestTheIndexOfDeepNamesForgetsOldChanges` and `TestAWorkerCannot
 ## Cost
 
 A protocol level. A replica that starts reads the names in its record cache once. In a cluster with over 1,024 watched first segments, every resource that is owed an effect has a row of its own.
+
+## The attempt to break it
+
+A tester committed 6,902 reads of prefixes with 7 to 11 segments, and all replayed correctly.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

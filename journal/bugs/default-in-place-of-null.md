@@ -19,3 +19,7 @@ The rows `nullish` and `nullable` and the tool `lateForNull` in sdk/typescript/t
 ## Cost
 
 A reversible call whose arguments contain `null` takes one more round trip to a worker. A null that becomes a value which is no valid argument is refused, even if that value is fixed.
+
+## The attempt to break it
+
+In Python, a null was replaced with the present day by validators of a parameter, an aliased field, a model, a dataclass, a TypedDict, a list, a set and a mapping, and the day changed before the undo. Each undo got its call's value. A field that is excluded from JSON had its call refused, and nulls that nothing replaces stayed null. TypeScript was not tried.

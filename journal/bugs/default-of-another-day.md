@@ -25,3 +25,11 @@ Two tests in each SDK expected such a caller to be refused. They now require tha
 ## Cost
 
 A reversible call takes one more round trip to a worker if it leaves out an optional argument, or if its schema has an optional member at any depth. The API has two new fields.
+
+## The attempt to break it
+
+Over plain HTTP, 11 Zod schemas and 10 Python types left out a default that changed before the undo, at the top, and inside objects, lists, maps, tuples, unions and aliased fields. In 20 of them the undo got the call's value, or the call was refused. One broke the fix: a Zod transform that puts today's date in place of null gave the undo another day (default-in-place-of-null).
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -26,3 +26,7 @@ A service that answers reads in plain text, or with a bare number, must send a `
 It was read. A write that is done by its status alone still counts as done with such a body, and only loses its result, so services that answer with no body go on working. The added test was seen to fail with the fix taken out.
 Six bodies in three framings were later cut after each of their bytes, for reads and for writes. None was taken for another kind of answer, or for another result (`TestAnAnswerThatIsCutAnywhereIsNotMisread`).
 The same with loads, in `TestAnAnswerThatIsCutAnywhereSaysNothingElse`, found [cut-absence](cut-absence.md).
+
+## Who found it
+
+A reviewer of the transport and the runtime's plumbing found it at 1ecd375.

@@ -23,3 +23,7 @@ None.
 ## The attempt to break it
 
 A result that Python cannot parse was run: a whole number of 5,000 digits. A handle, `app.result` and a repeated id each parsed it unguarded, so the caller of a commit got a `ValueError`. Such a number is now a `Decimal`, and `repro.TestAnUnreadableResultIsStillACommit` shows it. The observer and `after_commit` were only read.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

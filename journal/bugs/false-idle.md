@@ -25,3 +25,7 @@ An attempt that waits for a service now holds others up until that call fails or
 
 The changed tests were read, and are as strict. `absent_callers` differs only in its words, the stub's new `Send` drops what that test does not look at, and the dead caller's test has the same assertions and has lost its retry.
 Running an attempt that waits for a service up to its deadline showed [outage-parks-submission](outage-parks-submission.md).
+
+## Who found it
+
+It was known before 1ecd375, and a reviewer of the known limits reproduced it there.

@@ -30,3 +30,7 @@ That begins at `sluice upgrade finish`, also for a stored configuration. Entries
 
 It was read, and not run with new cases. The rule is gated on level 3, and an entry that an older gateway logged has no flag, so it takes turns, which is the safe side.
 The tests that gained `exact_bounds` have ledgers whose bounds are the declared ones.
+
+## Who found it
+
+It was known before 1ecd375, and a reviewer of the known limits reproduced it there.

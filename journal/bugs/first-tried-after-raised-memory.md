@@ -19,3 +19,7 @@ The script `first_tried_before_outcome_memory_was_raised`.
 ## Cost
 
 The configuration has a new field. An unknown id from before a raise is refused as early as it was before the raise.
+
+## The attempt to break it
+
+The finder's script passed with and without a home, and the id paid once. Eight raises of outcome_memory in a half-upgraded cluster under load stopped no replica. A retry of an id from before a raise at level 2 was not tried.

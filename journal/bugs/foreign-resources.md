@@ -25,3 +25,7 @@ A gateway of the previous release cannot read a tokens file that uses the option
 
 The fix was read, also for a first segment with a hole and for a token that is narrowed. Nothing was found. Its test was seen to fail without the check.
 Thirteen odd templates were run later, with dots, empty segments, escapes and holes, and with `../` in an argument. Each was refused, or stayed under an allowed first segment.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

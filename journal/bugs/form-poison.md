@@ -25,3 +25,7 @@ A call with such a form is refused. It can use shorter names, or several calls.
 
 The fix was read, and `TestAFormIsBoundedAtTheCall` was seen to fail without it. The same arguments were then run against a schema that refuses them, and multiplied the error instead, which is [many-faults](many-faults.md).
 Long lists, odd names and odd numbers were run later, and no form was larger than it had been reckoned (`TestAFormIsNoLargerThanItWasReckoned`). Values that are nested too deep are refused before their size is reckoned.
+
+## Who found it
+
+A reviewer of security found it at 1ecd375.

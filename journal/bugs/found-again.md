@@ -20,3 +20,7 @@ On loopback without certificates the flag stays, for throwaway clusters. An oper
 ## Cost
 
 A deployment that has the flag must drop it.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

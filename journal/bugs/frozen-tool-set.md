@@ -21,3 +21,11 @@ A call that such a tool leaves behind, and that begins after the tool has return
 ## Cost
 
 A workflow that calls Sluice from another branch while such a tool runs is aborted too. The error names `recorded`, with which it commits.
+
+## The attempt to break it
+
+An agent without the adapter ran through generateText with six kinds of tools: frozen, sealed, behind a proxy that ignores writes, behind a getter, an async generator, and one that waits before it calls Sluice. Each workflow aborted with the error that names the adapter, and wrote nothing. The fix held.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

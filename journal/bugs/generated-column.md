@@ -25,3 +25,7 @@ An insert that gives a generated member is applied stepwise.
 
 Both ways of applying an intent were read, for inserts, updates and adds to an absent row, and the tests were run. They only lost their marks. Nothing was found.
 Puts that change only that member, that give it `null`, or that follow a delete were later run, and each is refused (`TestVariantsOfTablesAndKeys`).
+
+## Who found it
+
+A reviewer of delivery found it at 1ecd375.

@@ -19,3 +19,7 @@
 ## Cost
 
 A first build may download a toolchain.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

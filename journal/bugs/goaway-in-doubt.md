@@ -19,3 +19,7 @@ A request counts as unsent if a GOAWAY names an earlier stream as the last, or i
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The finder's script passed against a real HTTP/2 server that retires its connections, and nothing was parked. The change was read, but no other attack was run, nor one with homes or old nodes.

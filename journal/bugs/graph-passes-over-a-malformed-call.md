@@ -19,3 +19,7 @@ A malformed call is [open](refusal-never-shown.md) like any other, until a model
 ## Cost
 
 A graph of your own that does not answer a malformed call aborts.
+
+## The attempt to break it
+
+The finder's script (graph-commits-without-a-malformed-call) passed seven times. One more run timed out with no output while eight clusters shared four cores, and that did not repeat. A graph that answers its malformed calls commits, and one that ignores them aborts, also when the malformed call is alone in its turn. If the malformed call has the id of an earlier or a neighbouring call, half of the turn still commits, which is reported as reused-id-hides-an-unrun-call.

@@ -25,3 +25,7 @@ In TypeScript each transactional function waits one turn of the event loop befor
 ## The attempt to break it
 
 The Python and TypeScript code was read for nested functions, reads, tasks and threads that outlast their function, and its tests were run. No other way to commit half was found, beyond code that waits for something other than Sluice until the workflow has returned.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

@@ -31,3 +31,7 @@ They now send up to 1 MiB of such values and 4,096 steps, and a run is withheld 
 A run that ends with no commit and no decline brings no steps, so it showed a secret that only a step had named. While `redact` is set, such a run on a stream is now withheld whole,
 unless its worker's abort says that it has begun no step (`AbortRequest.stepless`). So the history shows no values of a run whose worker died. A unary caller has no steps but those that it commits, and its runs are shown as before.
 `TestHostileASecretOfAStepIsHiddenThoughItsRunDoesNotCommit` shows it with the Go SDK.
+
+## Who found it
+
+It was known before 1ecd375, and a reviewer of the known limits reproduced it there.

@@ -40,3 +40,7 @@ Two limits have no fix, with only a hold and its undo to call:
 - **An old hold whose undo names no id is left to expire.** One service counts holds, so the undo would release one of two. Another replaces the hold, so the undo would release the only one. Both answer every request alike. To undo first would lose seats at both.
 
 The changed tests are sound. The two ported ones now also require the configuration to be accepted and the workflow to commit. `TestAPurchaseWhoseHoldHasExpiredWaitsForAnOperator` has the same checks, though its retry now gets a hold; the script `hold_is_waived_by_a_retry` covers a retry that gets none.
+
+## Who found it
+
+It was known before 1ecd375, and a reviewer of the known limits reproduced it there.

@@ -19,3 +19,11 @@ That error blames the request. The put is refused at its call, for good, and the
 ## Cost
 
 None.
+
+## The attempt to break it
+
+An object and a malformed string were given for an hstore on PostgreSQL 15. Each was refused at once with advice, and a good string was stored.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -19,3 +19,7 @@ A transactional function parses its input at the call. The others take a copy th
 ## Cost
 
 The input is copied or encoded again.
+
+## The attempt to break it
+
+The finder's script passes. A loop that reuses one object wrote each of its three values, and inputs with a Set, a Map, a Date, a bigint and a cycle were accepted. Two concurrent calls that share a z.any() object which one of them changes are now refused, as the changelog says.

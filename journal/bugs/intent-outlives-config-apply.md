@@ -20,3 +20,7 @@ Such a workflow still commits under its own version. A request that is unanswere
 ## Cost
 
 A change waits for the intents that are under way, and fails while one is stuck or parked, although it is in force. A query has a new field, which a leader of the last release ignores.
+
+## The attempt to break it
+
+The script was ported to apply the same file until it succeeds. The first two tries failed and named the workflow, success came once it had committed, and the next payment waited for approval. That held with a home and a leader killed during the wait, and half upgraded under a new leader. Under a leader of 1ecd375 the command still succeeds too early. See old-leader-says-nothing-may-be-owed.

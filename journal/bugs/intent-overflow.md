@@ -24,3 +24,7 @@ A very large add beside an intent waits for its verdict if the record is not loa
 ## The attempt to break it
 
 The fix was only read, and nothing was found in the bounds on small adds, and a record that is not loaded. No existing test was changed.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

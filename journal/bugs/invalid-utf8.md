@@ -25,3 +25,7 @@ Each response is walked once more after it is encoded.
 
 The other ways out were read: JSON over HTTP and the details of a gRPC status both replace such bytes. Nothing was found. `TestOnlyTextIsMended` was seen to fail without the fix.
 `TestOddRequests` now sends such bytes in every field of every method, and checks each response over HTTP, gRPC and streams. It found none that was not text.
+
+## Who found it
+
+A reviewer of the transport and the runtime's plumbing found it at 1ecd375.

@@ -19,3 +19,7 @@ The script `open_limit_spares_attempts_that_have_begun`, `TestTheBoundOnOpenAtte
 ## Cost
 
 The log can pass `max_cluster_open` by as many attempts as the gateways have open and have not yet logged. Their own `max_open` bounds those.
+
+## The attempt to break it
+
+The finder's script was run again, with its control. Attempts that had begun over HTTP and in the Python SDK committed at the bound.

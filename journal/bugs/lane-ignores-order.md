@@ -28,3 +28,7 @@ Such a workflow commits later, and if the earlier effect is parked it waits unti
 
 With the rule switched off, the script and `TestPGEdgeLaneKeepsAnOrderingKey` both failed, and the script does so with an added home too. The port is stricter than the original, which accepted a refused file.
 Deciding calls, two lanes, and intents from before the switch to level 3 were only read. Nothing was found.
+
+## Who found it
+
+A reviewer of delivery found it at 1ecd375.

@@ -23,3 +23,7 @@ A new kind of frame. A backup that has such a row needs this release to restore 
 ## The attempt to break it
 
 The sending and joining of parts in snapshots and recoveries were read, and nothing was found. The three tests have the checks that they had. They are left out under the race detector, and `make test` still runs them, through `test-stalls`.
+
+## Who found it
+
+A reviewer of storage, homes and restores found it at 1ecd375.

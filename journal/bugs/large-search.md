@@ -25,3 +25,7 @@ A map for each attempt with many claims.
 
 The index was read against each place that changes a list of claims, and no way to leave it stale was found. Claims on deep names were run, and are [deep-names](deep-names.md).
 The test was run, and is stricter than it was. It now runs only without the race detector, in `make test-stalls`, which `make test` includes; its workload and limits are unchanged.
+
+## Who found it
+
+A reviewer of the transactions found it at 1ecd375.

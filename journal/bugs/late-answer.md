@@ -28,3 +28,7 @@ An answer that was given at level 2 has no digest, so its repeat after the end i
 
 Run on a node, through the Go client: six different answers at once, each repeated after a commit or a failure, and an answer to an unknown id. Only the answer that the workflow saw was confirmed.
 Homes and a denial were only read. The changed tests lost their marks, and those of Python and TypeScript gained a check.
+
+## Who found it
+
+It was known before 1ecd375, and a reviewer of the known limits reproduced it there.

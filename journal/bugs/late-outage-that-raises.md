@@ -19,3 +19,7 @@ The case "its function raises" of `TestACallThatOutlastsItsAttemptExcusesItOnlyI
 ## Cost
 
 A workflow that is too slow, and whose last read always raises, is tried again without limit, as one that is quick enough already was.
+
+## The attempt to break it
+
+A tester ran the finder's five stories, and all commit. A workflow that catches a read's exception early, and is then always too slow, was not excused: it was parked after five attempts, at each of four timings.

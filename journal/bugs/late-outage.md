@@ -25,3 +25,11 @@ and `TestATimeOutThatIsExcusedIsNoLoss` and `TestAnExcuseTakesBackOneLossAndItsP
 ## Cost
 
 The log has a new command, and `SubmissionRow` two fields. A submission that has lost four attempts for other reasons shows as parked until the excuse comes. If the gateway dies before that, the loss stands.
+
+## The attempt to break it
+
+A tester tried services that hang, ask for a retry or fail, which held, and found [late-outage-that-raises](late-outage-that-raises.md).
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

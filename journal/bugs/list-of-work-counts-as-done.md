@@ -19,3 +19,7 @@ Both SDKs look through the lists, sets and dicts of every result. Python takes a
 ## Cost
 
 Each result is walked once more.
+
+## The attempt to break it
+
+The finder's script passes, and plain results and finished futures count as done. A list of lazy thenables, as query builders return, still counts as done for a call and for an undo, and so do nested promises and Python coroutines in a dataclass, a deque or dict.values(). That is reported as list-of-queries-counts-as-done. A Python function that has done its work and returns a zip is now called again and again.

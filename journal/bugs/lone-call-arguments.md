@@ -25,3 +25,7 @@ A transactional function's arguments are encoded before and after each call.
 ## The attempt to break it
 
 The port was read, and is stricter than the original: a refusal no longer passes unless the advised form then gives the right balances. A function whose change of its argument would do no harm twice is refused in a repair too. That stays, since the SDK cannot tell it from one that skips its work the second time.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

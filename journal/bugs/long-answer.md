@@ -23,3 +23,7 @@ None.
 ## The attempt to break it
 
 It was read against each kind of sign, and nothing was found. The added test was seen to fail with the fix taken out.
+
+## Who found it
+
+A reviewer of services that refuse or keep failing found it at 1ecd375.

@@ -20,3 +20,7 @@ A verdict may have 64 MiB, and the contract says so. A `found` that is longer th
 ## Cost
 
 A store can make a gateway hold up to 64 MiB for each decide request in flight.
+
+## The attempt to break it
+
+The finder's script was run again. The workflow whose record had grown to 300 kB aborted with a clear error, and a later workflow on that record committed.

@@ -23,3 +23,7 @@ None.
 ## The attempt to break it
 
 Scripts were run in which the resend comes after the deadline, and after the switch to level 3, and the call was sent and undone in both. A job does stay with a live gateway that never resends, but the code, which was only read, resends a LogCall for as long as its gateway lives. The test lost only its mark.
+
+## Who found it
+
+A reviewer of the transactions found it at 1ecd375.

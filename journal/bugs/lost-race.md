@@ -32,3 +32,7 @@ In TypeScript, awaiting a change takes up to two stack traces, of two frames eac
 The proof was read, and holds. Refusing a change while an earlier one of the same tool is unanswered misses one that is answered first, and refuses an agent's parallel calls.
 
 In Python, `asyncio.wait` with a time-out and `wait_for(shield(...))` were run, and both charges committed. Awaiting a task that has ended leaves no trace, so neither can be told from execution 2.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

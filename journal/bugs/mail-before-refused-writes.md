@@ -25,3 +25,7 @@ Such a mail waits for the writes' answers. Runs with no write that may be refuse
 
 It was read, and not run with new cases. No replica depends on the order of a seal's held calls except to chain them, so a seal of either release means the same to both.
 A mail still goes before a write that uses the result of a later irreversible call, because irreversible calls keep their order. That needs `may_refuse`.
+
+## Who found it
+
+A reviewer of the transactions found it at 1ecd375.

@@ -24,3 +24,7 @@ None.
 
 It was read, and not run with new cases. The wait had no limit if the replica was told to stop before its disk failed. It now ends after 20 s, with an error, which loses no more than a crash does
 (`TestAReplicaThatWasToldToStopDoesNotWaitForEverForItsDisk`).
+
+## Who found it
+
+A reviewer of storage, homes and restores found it at 1ecd375.

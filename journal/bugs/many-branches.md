@@ -25,3 +25,7 @@ A protocol level. A branch beyond 128 tries again after a pause, until another h
 A refused branch failed if 128 others stayed open for all its attempts. The SDKs no longer count that refusal against a workflow that has branches
 (`TestABranchThatWaitsForItsTurnUsesUpNoAttempt`, and its like in Python and TypeScript).
 `TestTheOpenAttemptsOfOneIDAreBounded` was seen to fail without the bound. The other test was run. It now runs only without the race detector, in `make test-stalls`, which `make test` includes; its workload and limits are unchanged.
+
+## Who found it
+
+A reviewer of submitted workflows found it at 1ecd375.

@@ -23,3 +23,7 @@ A caller with over 16 faults sees the others once it has mended those.
 ## The attempt to break it
 
 Read, and its test run under `-race`. Only the 16 faults that are named are spelled out. Nothing was found.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

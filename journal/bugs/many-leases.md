@@ -26,3 +26,7 @@ A list of over 100,000 leases shows only the oldest.
 ## The attempt to break it
 
 The fix was read, and its test was seen to fail without it. Nothing was found.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -25,3 +25,7 @@ A protocol level.
 The index was read against the scan, for every path that a placeholder can spell. They differed only beyond 64 segments, where the index found nothing, so an effect was parked after its commit.
 What lies that deep is now indexed whole, in one pass (`TestAnIndexedResultHasWhatAScanFindsAtAnyDepth`).
 The test was run. It now runs only without the race detector, in `make test-stalls`, which `make test` includes; its workload and limits are unchanged, and the statements that its function has gained are true.
+
+## Who found it
+
+A reviewer of submitted workflows found it at 1ecd375.

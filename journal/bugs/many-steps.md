@@ -24,3 +24,7 @@ None.
 
 The fix was read: both ways of recording keep the same steps. To ask for those steps again and again was still costly, which is [many-takes](many-takes.md).
 The test was run. It now runs only without the race detector, in `make test-stalls`, which `make test` includes; its workload and limits are unchanged.
+
+## Who found it
+
+A reviewer of submitted workflows found it at 1ecd375.

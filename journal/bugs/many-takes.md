@@ -23,3 +23,7 @@ A protocol level. Workers that have lost large grants together may need a few ro
 ## The attempt to break it
 
 Read: the count is cleared in every entry and decides nothing below level 3, so a replica that restarts agrees with the others. Its test was run under `-race`. Nothing was found.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -25,3 +25,7 @@ One query for each abort. If the cluster does not answer it in 10 s, the model i
 ## The attempt to break it
 
 It was read for the ways in which an attempt can end. The cluster reports an id as open while any of its attempts is, so a later abort cannot hide a commit that waits. Both added tests were seen to fail with the fix taken out.
+
+## Who found it
+
+A reviewer of the operator's tools and the MCP server found it at 1ecd375.

@@ -23,3 +23,7 @@ None.
 ## The attempt to break it
 
 `TestFunctionsWithOddSchemasAreListedAndCalled` lists and calls eleven functions with odd schemas, one with `true` and `false` under the name of the handle. Nothing was found. Only the top level of `properties` is rewritten, which is all that MCP restricts.
+
+## Who found it
+
+A reviewer of the operator's tools and the MCP server found it at 1ecd375.

@@ -23,3 +23,7 @@ None.
 ## The attempt to break it
 
 It was read, and not run with new cases. A cancellation can now reach only a request of its own session. The original case is unchanged.
+
+## Who found it
+
+A reviewer of the operator's tools and the MCP server found it at 1ecd375.

@@ -19,3 +19,7 @@ Every failure before the request has a connection counts as unsent.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The finder's script passed, with three outages of the TLS handshake, and nothing was parked. No other attack was run, nor one with homes or old nodes.

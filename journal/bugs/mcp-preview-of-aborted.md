@@ -24,3 +24,7 @@ One query for each preview.
 
 Once the id had been begun again, `preview` still called the aborted attempt open, since the cluster tells of one attempt only (`TestPreviewDoesNotCallAnAbortedWorkflowOpenAfterItsIDWasBegunAgain`).
 It now says `aborted` when no attempt of the id is open. While another is, or if the cluster does not answer, it cannot know, and says that this one may have aborted.
+
+## Who found it
+
+A reviewer of the operator's tools and the MCP server found it at 1ecd375.

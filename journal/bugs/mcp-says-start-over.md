@@ -25,3 +25,7 @@ None beyond that rule's.
 
 `begin` was run with the ids of cancelled submissions, which no attempt can ever commit (`TestAModelIsNotToldToStartOverWithAnIDThatHasFailedForGood`). The model is told to use another id.
 Reading found that a commit counted as waiting for a moment after its answer, so that a `begin` of its id could have been told `waiting`. It now stops counting first. No test forces that moment.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

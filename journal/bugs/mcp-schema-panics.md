@@ -23,3 +23,7 @@ None.
 ## The attempt to break it
 
 `TestFunctionsWithOddSchemasAreListedAndCalled` lists and calls eleven functions whose schemas have headers that clash or are malformed, numbers that are out of range, or a reference to themselves. Nothing was found. The original case would have passed if its function had been refused, and now fails then.
+
+## Who found it
+
+A reviewer of the operator's tools and the MCP server found it at 1ecd375.

@@ -25,3 +25,7 @@ None.
 It was read, and not run with new cases. Only an answer that is known to have had no effect drops the session in this way, so no call is repeated by it. The original case is unchanged.
 
 It has since been run with eight calls at once, both statuses and three kinds of body. No call was repeated, but that found [unsent-mcp-call-in-doubt](unsent-mcp-call-in-doubt.md).
+
+## Who found it
+
+A reviewer of delivery found it at 1ecd375.

@@ -21,3 +21,7 @@ Beyond that the promise is still broken. Attempts that have been admitted and ou
 ## Cost
 
 One token can take half of a gateway's memory, where it could take a quarter.
+
+## The attempt to break it
+
+The finder's 600 workflows all committed. The changed test still guards one token's bound, since it fails when shedding is turned off, but it passes when the sum over all tokens is ignored or never lowered. Three tokens took a real gateway with the Compose file's GOMEMLIMIT to about 2,200 MiB, above that file's 2,048 MiB, where it reached 1,871 MiB before the fix. See three-tokens-outgrow-a-gateway.

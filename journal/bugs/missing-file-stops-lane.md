@@ -21,3 +21,7 @@ It now expects that statement to wait while others pass, and the lane to wait, a
 ## Cost
 
 Later workflows may commit before one that meets a full tablespace, as they do before one that meets a lock.
+
+## The attempt to break it
+
+The finder's script now holds. A statement that wrote to /dev/full waited outside the lane at one try a second, another workflow committed meanwhile, and an abort ended it. While it waited, "sluice why" said only that it waits for no resource. A really full data disk was not tried. The changed test fullDisk is as strict as before about a step that meets a full disk: it fails if the driver is changed to refuse that step. Its new half, about the COMMIT, does not prove that nobody is refused, because no refusal could be stored while every COMMIT fails, and a driver that was changed to refuse there still passed. To send one sound batch ten times, drop the trigger, and then expect that batch to be accepted catches that change, and passes on the real code.

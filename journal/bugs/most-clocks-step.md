@@ -33,3 +33,11 @@ A step that comes with a change of leader looks like a cluster that was down, an
 ## Cost
 
 After a suspension of the machines, a submission starts up to ten minutes late. A cursor has a third number, and a search by time makes up to two more seeks for each era.
+
+## The attempt to break it
+
+A tester stepped no clock, but paused every node for 65 s. Delayed workflows started that much late, and never early.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

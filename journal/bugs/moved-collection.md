@@ -23,3 +23,7 @@ None.
 ## The attempt to break it
 
 This was only read. The new rule is gated on level 3, and the test only lost its mark. Nothing was found.
+
+## Who found it
+
+A reviewer of the transactions found it at 1ecd375.

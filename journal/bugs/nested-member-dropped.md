@@ -23,3 +23,7 @@ A write loads the stored record once more. During a rolling change, an older wor
 ## The attempt to break it
 
 The three versions were read, for deleted keys, unions and Go's `omitempty`, and their tests were run. No member is lost. Beside an unknown member, Go took a nested `omitempty` member that is stored as zero for unknown too, and refused a change of that object. It now asks the type, as `TestAMemberThatIsOmittedAsZeroIsNotTakenForUnknown` shows.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

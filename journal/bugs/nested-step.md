@@ -24,3 +24,7 @@ The outer step's own code runs in every run. Its inner steps are still reused.
 ## The attempt to break it
 
 A pure step on a new goroutine, with the workflow's context, gave its id to a later step when it was run. An outer step that is not pure is now never recorded then, and a pure one is found through the goroutine that started the inner one. `TestAStepInsideAnotherIsSeenOnAGoroutineOfItsOwn` shows both.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

@@ -25,3 +25,7 @@ A starved round starts up to nine requests, where it started eight. A new connec
 
 A real process ran for 5 ms in every 205, under floods from 300 callers: on kept HTTP connections, over gRPC, and on a new connection for each request. That was run once, and not kept.
 New connections for `/health`, for gRPC and for a stream were all served, within 0.9 s, 1.1 s and 1.2 s under the three floods.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

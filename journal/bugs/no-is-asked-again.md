@@ -22,3 +22,7 @@ Meanwhile, leave the order's id out of the question.
 ## Tests
 
 `TestAPersonWhoseAnswerEndsAWorkflowIsNotAskedAgainThoughAReadHasARequestID`, in `internal/gateway`, is expected to fail.
+
+## The attempt to break it
+
+The finder's script passed in all three cases. The person was also asked only once when a quote with a request id was combined with a busy record. But the person is still asked eight times, and the workflow is parked, if the read beneath the order shows a version that the order's cancellation raises, or if the function also reads a record that other workflows keep writing (no-is-asked-again-after-the-check). Both cases ended after one question at commit 636fcb2f.

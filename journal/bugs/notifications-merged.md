@@ -39,3 +39,9 @@ Those of one workflow's own triggers stay merged. A workflow's writes must be on
 So the trigger does what it does for any other program that makes those writes together, and no write or call is dropped. A trigger that must be heard for each row puts the row's key in its payload.
 
 With the wider search, `BenchmarkLane` with batches of 60 took 7,697 and 6,446 intents a second, against 7,704 and 6,963 before, in alternating runs on a crowded machine and a schema of a few tables.
+
+A tester built notifications at run time under faults, and the counts matched.
+
+## Who found it
+
+A reviewer of delivery found it at 1ecd375.

@@ -28,3 +28,9 @@ That workflow still ends with `OVERLOADED`. The error quotes its reason, and say
 ## Cost
 
 Such a decline takes one repair.
+
+## The attempt to break it
+
+This bug is open, and has become easier to meet, as its entry says. A workflow that gets a quote with an id, opens an order under that id and raises ended with its own error after one order before commit af53f2b0. It now ends with OVERLOADED after 25 orders, counting the Python SDK's retries. A quote with an id that is followed by a constant call, or by an idle or a busy record, ends with its own error within five runs.
+
+A tester ran the finder's script, which now passes, and 71 fixed shapes. With only one numbered read, a workflow still cannot decline if a later call has a fresh request id, or if that read lies beneath a call that the check undoes for another answer (one-numbered-refusal-never-declines).

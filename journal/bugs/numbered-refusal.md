@@ -30,3 +30,11 @@ The run is told the refusal that it had before the pause, and never a repeat's, 
 After a wasted answer, each such call costs up to three requests for each pause. The pause waits for one of them, for `retry_timeout` if the service is down.
 
 A number that another program changes between two consecutive requests cannot be told from a request id. The workflow then keeps that number from before its pause. It would have been out of date by the commit in any case.
+
+## The attempt to break it
+
+A tester tried 21 wordings and timings, and found [repeat-in-place-hides-changes](repeat-in-place-hides-changes.md).
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -27,3 +27,7 @@ A store's verdict had the same fault, as `TestAVerdictWithHalfAnEmojiCounts` sho
 The test of a repeated name was seen to fail with the fix taken out.
 
 A verdict whose `found` repeats a name hung its commit in the same way, which `TestAVerdictWithARepeatedNameCounts` showed. It is fixed likewise.
+
+## Who found it
+
+A reviewer of the transport and the runtime's plumbing found it at 1ecd375.

@@ -25,3 +25,7 @@ One entry in the log for each request of a keyed job that is older than `relay_l
 ## The attempt to break it
 
 `TestARelayThatWakesDoesNotSendUnderAnOldKey` failed with the question to the log taken out. A pause before and after that question was only read. Nothing was found.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

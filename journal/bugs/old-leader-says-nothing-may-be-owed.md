@@ -19,3 +19,7 @@ The column shows `?` at level 2. A change that finds an old leader waits for the
 ## Cost
 
 Under an old leader a change may also wait for a workflow that began to commit after it.
+
+## The attempt to break it
+
+Both of the finder's scripts pass in a half-upgraded cluster under an old leader. By reading, the change to renameMidCommit is as strict as before: a forced change must now give the exact error that it is in force and waits for "w", an unforced one must give another error, and the later checks are unchanged. The forced case no longer waits until every gateway lists the new version, because apply returns at the error.

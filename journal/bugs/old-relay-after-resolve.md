@@ -34,3 +34,7 @@ An intent of a stopped lane cannot be resolved while its database is unreachable
 
 The tests failed when the lane was not closed before a resolution, and when its row kept an ordinary grant. The test of a frozen relay passed without the ending of its session, because the relay's own time limits freed the lane. They are now out of reach, and it fails too.
 A restore was only read. Its procedure stops every gateway first, so no relay of the abandoned history is left, and resolving its parked intents sends nothing. A gateway that is left running against that instruction has [since been fenced](old-relay-after-restore.md).
+
+## Who found it
+
+A reviewer of delivery found it at 1ecd375.

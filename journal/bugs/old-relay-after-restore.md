@@ -23,3 +23,11 @@ Closing the lane at the restore itself would not do: a cluster that replaces ano
 ## Cost
 
 A restored copy that commits to the original's database stops the original's lane, whose pending workflows are parked with that reason. A new lane makes one more query.
+
+## The attempt to break it
+
+A tester made four restores with a frozen relay, from early and late backups, and all held.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -19,3 +19,7 @@ The status has a column `MAY BE OWED`, with the reversible calls of open attempt
 ## Cost
 
 `sluice status` has the leader look at every open attempt once. The console and the metrics do not ask for that.
+
+## The attempt to break it
+
+The script was ported to keep the old function while either column is above 0. The first charge was refunded, with and without a home, and half upgraded under a new leader. Under a leader of 1ecd375 the new column wrongly shows 0, and the refund is stranded. See old-leader-says-nothing-may-be-owed.

@@ -25,3 +25,9 @@ Such a replica accepts connections up to a quarter of its limit, as one beside a
 ## The attempt to break it
 
 The original case, which is unchanged, was run on three busy cores, and still failed with `too many open files`. That found the second cause. Without its fix, the new test has 232 tables open for a cache of 64.
+
+A tester ran its script again with 163 tables and 128 files, and it passed.
+
+## Who found it
+
+A reviewer of storage, homes and restores found it at 1ecd375.

@@ -20,3 +20,7 @@ The rule now covers every attempt of a submission: see [abort-unheard-starts-aga
 ## Cost
 
 A change of rule, behind level 3.
+
+## The attempt to break it
+
+A submitted workflow that had charged was aborted while it waited for approval, while it was paused, while it ran, and just before it asked for approval. Each failed for good with one charge and one refund. But if its worker had just been killed, or its function went on to pause, it charged again and committed, which was reported as abort-unheard-starts-again.

@@ -25,3 +25,7 @@ A submitted workflow whose function has a bug waits, with that error as its reas
 
 Three variants were run, and each showed a bug. A direct run was still told not to retry, which is mended above and checked by `TestASubmissionOutlivesAnOutageThatKeepsAnothersCallOnItsResource`.
 The others are [raising-read-fails-submission](raising-read-fails-submission.md) and [outage-parks-submission](outage-parks-submission.md).
+
+## Who found it
+
+The outside checker found it at 1ecd375.

@@ -24,3 +24,7 @@ A workflow whose service is always too slow for its time-out is retried without 
 ## The attempt to break it
 
 A workflow that meets its outage in the last quarter of its time was run, and was parked. That has been fixed since, as [late-outage](late-outage.md). The rest of the fix was only read.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -23,3 +23,7 @@ Outcomes near an owed effect are kept a little longer.
 ## The attempt to break it
 
 Only read: the lookup and the sweep now go by the same spans once a home is in use. Nothing was found.
+
+## Who found it
+
+A reviewer of storage, homes and restores found it at 1ecd375.

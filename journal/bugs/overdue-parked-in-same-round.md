@@ -19,3 +19,7 @@ The script `overdue_call_is_parked_in_a_new_round`.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The finder's give-up and retry stories passed with and without a home. The stale decision did not take effect, and the call stayed parked.

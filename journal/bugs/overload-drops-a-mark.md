@@ -19,3 +19,7 @@ An overloaded gateway still records a step of at most one byte, as each SDK's ma
 ## Cost
 
 In an overload, each streaming step of a submitted workflow logs one small command.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

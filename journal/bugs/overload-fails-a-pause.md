@@ -22,3 +22,7 @@ a request that waits for room takes as much memory as one that is served. It bel
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The finder's script was run again. The token was refused as overloaded, and the workflow still paused.

@@ -29,3 +29,9 @@ The simulator now has holds that expire, in the seeds from 7·10^12 on (`interna
 
 Three seeds undid a hold that its purchase had used. In each, a proxy had sent the purchase twice, and passed on an answer that is declared to mean "no effect". That sign was therefore false.
 Not believing it was tried, and fails `TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresInAnOutage`, in which the same answers are true and only the undo frees the seat. So the sign is believed, and the simulator's proxy repeats no request for such a purchase or hold.
+
+A tester had 139 releases refused, and no purchase was parked unsent.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -21,3 +21,7 @@ Only the driver changes, so the fix applies at every level.
 ## Cost
 
 None.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

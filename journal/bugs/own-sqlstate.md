@@ -28,3 +28,7 @@ and `askedAgainForEver` in `TestEdgesOutsideTheLane` was seen to fail without it
 `raisedCodes` no longer expects `Retry` for a read with those codes, because the driver now makes the tries itself.
 A second reader found that this left nothing to show that a read gets another try at all, since `askedAgainForEver` also passes if it is refused at once.
 `readAskedAgain` now shows it for both codes, and the test is as strict as it was.
+
+## Who found it
+
+A reviewer of delivery found it at 1ecd375.

@@ -25,3 +25,7 @@ It can only happen to effects that committed before the first read under their f
 ## Cost
 
 A new table and two new fields, behind level 3. Each such effect stores the names of its resources, and one that has been moved has rows in memory.
+
+## The attempt to break it
+
+With two homes, six effects with three resources each, under two first segments, were parked before anything had been read there. Readers of other tickets and users were answered, while readers of the effects' own resources and of the whole segment waited. That held after a retry that parked again, a restore, and a restart of every process, and all readers were answered once the effects had been retried, given up or declared done.

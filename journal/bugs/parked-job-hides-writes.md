@@ -19,3 +19,7 @@ The script `operator_settles_one_write_of_a_job`.
 ## Cost
 
 If a long job cannot go out at all, as after another program's write to a store that was declared to have no other writer, each of its writes needs a decision of its own.
+
+## The attempt to break it
+
+The finder's script passed with and without a home, and after a restore with a home. A job of five writes, whose store applied three or all five and then failed, was settled by a truthful operator, with and without a home, and once with all replicas killed after the first decision. Each write was applied once and in order. The fix starts at level 3, so it was not tried half upgraded.

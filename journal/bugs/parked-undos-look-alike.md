@@ -19,3 +19,11 @@ The command, the console and `ListParked` show each effect's key, and for an und
 ## Cost
 
 Two new fields in the API, and one more line for each effect. Like the arguments, the result is shown to every token that may list parked effects.
+
+## The attempt to break it
+
+The list of parked effects showed a different key for each of three effects. The result that it shows for an undo was not tried.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

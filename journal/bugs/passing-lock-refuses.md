@@ -31,3 +31,11 @@ The state machine has known both kinds of verdict since level 2, so the fix appl
 ## Cost
 
 Another program's notifying commit can hold the lane up for a quarter of `timeout`, as it holds up every other one. A workflow whose statements are always too slow is now tried again until its deadline, within the slow workflows' share of the lane.
+
+## The attempt to break it
+
+A tester found [caught-lock-timeout](caught-lock-timeout.md), [busy-row-starves](busy-row-starves.md) and [swapped-table-refuses](swapped-table-refuses.md).
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

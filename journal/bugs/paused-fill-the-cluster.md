@@ -24,3 +24,7 @@ The orderer may hold up to a million more attempts than `max_cluster_open`.
 ## The attempt to break it
 
 Run as the script `submission_outlasts_its_paused_attempt`, also across checkpoints: the count is right after a paused attempt expires, and after one is cancelled. Parking was only read. Nothing was found. The test lost only its mark.
+
+## Who found it
+
+A reviewer of submitted workflows found it at 1ecd375.

@@ -31,3 +31,11 @@ Every script of the state machine checks that a restarted replica has the same c
 
 A cluster whose workflows keep over 512 MiB must raise the setting. Without tokens, workflows that nobody answers can keep all new ones out, until they are answered or cancelled.
 Large steps and questions are read from disk when they are needed. `Settings` and `Wait` each have a new field, and a question's text has a row of its own.
+
+## The attempt to break it
+
+Three real nodes ran submitted workflows with inputs, steps, reversible calls, questions and answers of up to 40 kB, some just around the 2 KiB at which they leave memory. Over three runs, about 9,900 workflows committed through 23 kills of one node, 25 emptied disks, about 300 backups (each of which forces a checkpoint) and three kills of all nodes at once. One run began on release 1ecd375, upgraded node by node, put one node back, and then finished the upgrade. Every question and result was exact, every hold that did not commit was undone, and no replica stopped. With max_kept_mib = 1, 5,406 submissions were refused and all the accepted ones ended. After a restore, the 25 parked workflows that were retried all committed with the right values. The replicas' memory was not measured, and tokens and homes were not used. The new bound did break a promise: an attempt that had begun below it, and had only read, written records or run steps, was aborted as OVERLOADED at its commit (kept-bound-aborts-begun-attempts).
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

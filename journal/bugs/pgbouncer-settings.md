@@ -22,3 +22,7 @@ Only the driver changes, so the fix applies at every level.
 ## Cost
 
 One more statement in each reset, in the same round trip. Code that itself runs `RESET timezone` now gets the server's zone for the rest of its own workflow, as it would in any other program's session.
+
+## The attempt to break it
+
+The finder's script now holds with PgBouncer 1.18. A minute of load went through a stock PgBouncer to a server in New York's time zone, with an outside writer and 36 faults, and all 854 transfers stored the right time. Two things broke. A connection that is cut just after the driver's RESET ALL loses its name behind the pooler, and then blocks the lane (cut-after-reset-stops-lane). And a workflow that takes a role which may not call set_config can no longer commit (reset-under-tenants-role).

@@ -46,3 +46,9 @@ Such a decline takes one more command in the log, and there are two new fields i
 `TestATableThatStopsBeingPlain` was given six more ways to make a table run code while the lane runs: an array of a domain, a domain's default, an inherited check, a query in a default,
 an operator class and a trigger's condition. No setting or lock reached the next workflow. By reading, every other way out of a transaction resets or closes the session.
 An operator or a cast that a user has defined between PostgreSQL's own types was not seen, which is [users-overloads](users-overloads.md).
+
+A tester ran 2,457 declines and 728 commits, with another writer and nine faults, and found no wrong decline. A reviewer found [decline-between-two-seals](decline-between-two-seals.md).
+
+## Who found it
+
+A reviewer of delivery found it at 1ecd375.

@@ -23,3 +23,7 @@ None.
 ## The attempt to break it
 
 A caller was made to leave during the first, the second and the third failure, on another gateway than its worker's. No node panicked, and the call was undone each time. That was run once and not kept, and the commit's use of `giveUp` was not tried. The test lost only its mark.
+
+## Who found it
+
+A reviewer of security found it at 1ecd375.

@@ -24,3 +24,7 @@ A submitted workflow whose read function has a bug is tried every two seconds, w
 ## The attempt to break it
 
 A read function that panics, and an error that the workflow wraps or joins with another, were run in Go, and the submission outlived each (`TestASubmissionOutlivesAReadFunctionsOutageHoweverItsErrorTravels`). A read that is made again goes through the same rule, which was only read. MCP and the other SDKs were not tried.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -23,3 +23,11 @@ A verdict that does not find what the rehearsal found counts towards the refusal
 ## Cost
 
 A rehearsal for each such check or add, in an attempt that has been corrected twice.
+
+## The attempt to break it
+
+A tester ran six cases against PostgreSQL, which held.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

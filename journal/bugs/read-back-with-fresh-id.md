@@ -23,3 +23,7 @@ None.
 ## The attempt to break it
 
 A run with two puts and a get, each with a fresh request id, was shown the stored value, and a repair that put another value was not. That was run once and not kept. A fresh id inside the stored value, or among a statement's arguments, is still part of what is remembered. Running those cases found [a further bug](read-back-after-a-fresh-value.md).
+
+## Who found it
+
+A developer found it with the simulator.

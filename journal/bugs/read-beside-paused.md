@@ -25,3 +25,7 @@ The reader waits 100 ms for each 1,024 paused workflows in its way, beside the t
 ## The attempt to break it
 
 The fix was only read, and nothing was found. The mutant `paused-attempt-does-not-yield` is caught. The timed test is unchanged, and `make test` runs it without the race detector in `test-stalls`, so it is as strict.
+
+## Who found it
+
+A reviewer of submitted workflows found it at 1ecd375.

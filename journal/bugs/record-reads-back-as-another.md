@@ -27,3 +27,7 @@ sdk/python/tests/test_value_meaning.py, from `test_the_key_error_of_a_validator_
 ## Cost
 
 A record's members are stored in its type's order. A member with long numbers needs a `Decimal`, and a time must be converted to UTC or to a fixed offset.
+
+## The attempt to break it
+
+The finder's script passes. A dict in a Python model kept its order across workflows, and a TypeScript function found its own write of a record that it had completed after setting it. Nothing broke.

@@ -23,3 +23,7 @@ A submitted workflow is tried again, with pauses, while the write is parked.
 ## The attempt to break it
 
 A parked write that is given up, in the orderer or in a home, and a record that was external before its write was parked, were read. `TestWorkInFlightSurvivesTheSwitchAndRestores` recovers a home at random moments, with submissions, intents and parked writes in flight. It checks that all work ends and no row is left, and not which error a workflow gets. Nothing was found.
+
+## Who found it
+
+The outside checker found it at 1ecd375.

@@ -19,3 +19,7 @@ From level 3 the orderer tells gateways which homes have not acknowledged its re
 ## Cost
 
 Two messages have a new field.
+
+## The attempt to break it
+
+The finder's script passed. With two homes, none of 12 owed mails went out before the operator's word. After it, those and 12 new ones went out once each, so the gateways do get their leases back.

@@ -25,3 +25,7 @@ A run with over 4,096 secrets shows no values.
 
 A thousand secrets that overlap were run. They took no more memory, but 23 s of the one goroutine that records all workflows' details, whose queue would have overflowed meanwhile.
 The bytes that are compared are now bounded, and a run beyond that bound is withheld whole (`TestARunWhoseSecretsTakeTooLongToFindIsWithheld`).
+
+## Who found it
+
+A reviewer of security found it at 1ecd375.

@@ -20,3 +20,11 @@ A refresh first drops the reads that neither this run nor the last has used. And
 ## Cost
 
 A run that goes back to a read from two runs before may make it again.
+
+## The attempt to break it
+
+A tester made a few runs with fresh ids and keys, which held.
+
+## Who found it
+
+A developer found it with the simulator.

@@ -25,3 +25,7 @@ A gateway of the previous release ignores the reason, so until it is replaced it
 ## The attempt to break it
 
 Only read. The reason stays with the value when a call is forwarded or answered late, and a result that an operator gives has no reason, so it is not taken for lost.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

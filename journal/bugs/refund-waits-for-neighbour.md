@@ -22,3 +22,11 @@ The first two wanted the refund to pass the call, which the promised order forbi
 ## Cost
 
 As for refund-waits.
+
+## The attempt to break it
+
+In a tester's load of 13,857 undos, the order within each service held. Overlapping resources were only read.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -40,3 +40,9 @@ During an outage, `sluice parked` and its metric can show calls that need nobody
 
 The first fix was found to break the order of undos, within one service too. The present one was run against the original case, and in the simulator, whose operator resolves whatever is listed.
 With real processes, 30 aborted attempts behind 45 s of 503s were never listed, and drained within 4 s of the outage's end.
+
+A tester ran 21,357 attempts with 87 faults and 286 decisions of an operator. No undo was lost or out of order there, but the tester found [overdue-parked-in-same-round](overdue-parked-in-same-round.md).
+
+## Who found it
+
+A reviewer of services that refuse or keep failing found it at 1ecd375.

@@ -45,3 +45,7 @@ Four ways were found, by tests, to have a silent tool accepted: a credit that ha
 and a file's tool on a function's service. All four are now refused (`internal/catalog/stated_test.go`). `TestAFunctionDecidesHoweverItsWorkflowRuns` runs a deciding Go function directly and submitted, with an approval and a pause, and found nothing.
 Nor did submitted workflows in Python and TypeScript, which were run by hand with and without an approval.
 The examples' and the lab's words were read against the stubs, and are true. The ported cases take the safe choice and are stricter than they were. The two cases of a hold that expires no longer pass on a refused set-up or a failed call.
+
+## Who found it
+
+It was known before 1ecd375, and a reviewer of the known limits reproduced it there.

@@ -26,3 +26,11 @@ Their ledger now numbers its refusals, and their expectations are unchanged.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A tester ran 680 approved commits with rivals and 11 kills, and all replayed correctly. Keeping a refusal over a wait was wrong in other ways: see [stale-buried-refusal](stale-buried-refusal.md).
+
+## Who found it
+
+A developer found it with the simulator.

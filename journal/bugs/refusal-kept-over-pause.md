@@ -30,3 +30,9 @@ That gives the later call a new id, which at first had a person [asked for ever]
 
 Run: all 2,401 mixes of four reads, orders, refused calls, charges and pauses, with questions that quote every answer, and a service at which the workflow's own booking hides a change.
 That showed [asked-again-after-a-refusal](asked-again-after-a-refusal.md), also on accounts. The original test lost only its mark, and the mutant is caught.
+
+A tester ran its case at 636fcb2f, after the repeat in place had been removed, and it passes. None of 2,348 random commits used a refusal from before a pause.
+
+## Who found it
+
+A reviewer of submitted workflows found it at 1ecd375.

@@ -22,3 +22,7 @@ The tests of a call that did nothing in `test_pydantic_ai.py` and `test_agent_en
 ## Cost
 
 A hook that rewrites a refusal must now keep its words. An agent that makes a change in the same turn as a handoff with `remove_all_tools` now aborts.
+
+## The attempt to break it
+
+The finder's scripts (refusal-never-shown-commits and graph-commits-without-a-malformed-call) pass. About 50 programs in the three Python adapters were tried, with refusals that have quotes and non-ASCII text, nested handoff histories, nested agents, approvals, malformed calls, and LangChain's retry, summary and limit middleware. Two reasonable ones abort: PIIMiddleware on tool results when a refusal has an email address in it, and create_agent with a malformed call that has no id. A model that reuses call ids from turn to turn still gets half of a turn committed, which is reported as reused-id-hides-an-unrun-call.

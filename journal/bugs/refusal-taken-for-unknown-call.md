@@ -21,3 +21,11 @@ The gateway remembers such calls, and lists them among the seal's dropped calls.
 ## Cost
 
 A few bytes in the seal of an attempt that had such a refusal.
+
+## The attempt to break it
+
+A tester had 9,186 debits refused over 12 kills of the leader, and none was taken for another Begin's.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

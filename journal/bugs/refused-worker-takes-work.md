@@ -24,3 +24,9 @@ While every worker that offers a name is refused, its submissions wait.
 
 The fix did not hold if submissions were waiting when the old worker woke. A refusal takes about a second, in which the worker failed 20 of 20 for good, in Python and in TypeScript. The first tests had waited for the refusal.
 In all three SDKs a workflow now starts only once the functions are accepted on the present stream, and one that fails before that is handed back. `TestAWorkerRunsNoWorkflowBeforeItsFunctionsAreAccepted`, in internal/lab/repro and in client, shows it.
+
+The fix was read in all three SDKs, and its four Python and TypeScript reproductions were run again on a real node, and passed. A Python worker with a hosted function also served about 5,300 submissions while its gateways were being killed, and none failed or was left waiting for a registration. No new attack on a changed contract was made, and the Go worker was not run.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

@@ -24,3 +24,7 @@ At most half of the pool rehearses at once.
 
 Every path of a rehearsal was read for a second use of the pool, and none has one. The test only lost its mark, and was run.
 Sixteen rehearsals at once, of absent rows that a trigger inserts, were later run on two connections, and all ended (`TestVariantsOfTablesAndKeys`).
+
+## Who found it
+
+A reviewer of delivery found it at 1ecd375.

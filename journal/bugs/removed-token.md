@@ -27,3 +27,7 @@ One context for each unary request with a token.
 
 The fix was read, and its test was run. The API has no streaming gRPC method that could pass round `guarded`, and an HTTP body is read before the second check. Nothing was found.
 An HTTP body that came after the removal, a `GetSubmission` that was waiting, and a stream with an unanswered `Take` were run later, and none got through (`TestHostileARemovedTokenCannotFinishAnHTTPRequestOrHearAnAnswer`).
+
+## Who found it
+
+A reviewer of security found it at 1ecd375.

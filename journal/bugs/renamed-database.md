@@ -25,3 +25,7 @@ A database can be renamed without force only while no commit is waiting for it.
 
 `TestForcedRenamingOfADatabaseParksItsIntents` failed when the relay took a missing database for a passing failure, as it used to, and when the lane was not closed.
 The port is stricter than the original: it demands the refusal and then a commit. Nothing was found.
+
+## Who found it
+
+A reviewer of the transactions found it at 1ecd375.

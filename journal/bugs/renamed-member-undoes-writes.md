@@ -19,3 +19,7 @@ All three SDKs load the merged document. If it reads as another value, they drop
 ## Cost
 
 A record with unknown members is loaded once more when it is written.
+
+## The attempt to break it
+
+The finder's script passes in Python and TypeScript. In Go a type that reads an old name was written down to zero under omitempty, beside an unknown member. The old name was dropped, the unknown member was kept, and no write was undone.

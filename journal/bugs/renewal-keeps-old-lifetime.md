@@ -19,3 +19,7 @@ The script `renewed_hold_has_the_present_lifetime`, and `TestARenewalWhoseAnswer
 ## Cost
 
 A result has a new field.
+
+## The attempt to break it
+
+The finder's script passed with and without a home. The purchase left with 2 to 3 seconds still on its shortened hold.

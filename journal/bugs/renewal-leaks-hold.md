@@ -26,3 +26,7 @@ One new field, at level 3.
 
 The simulator's seeds from 7·10^12 on lose a carrier's answers for seconds on end, and want every renewal that made a hold to be carried to its answer. With this fix taken out, one of the first 200 seeds fails.
 With it, no seed leaked a hold. A case by hand found [renewal-without-an-id](renewal-without-an-id.md).
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

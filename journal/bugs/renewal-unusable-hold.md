@@ -19,3 +19,7 @@ A renewal's job carries its purchase's payload, and the relay makes the same che
 ## Cost
 
 A job has a new field. An unusable hold is left to expire.
+
+## The attempt to break it
+
+The finder's cases of an id with a slash, and of a hold that two tools share, passed with and without a home. The purchase used the good hold, and nothing was parked.

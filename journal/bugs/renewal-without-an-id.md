@@ -19,3 +19,11 @@ The relay reports such an answer as in doubt. The purchase keeps its old hold, a
 ## Cost
 
 None. The hold that has no id cannot be undone, and is left to expire.
+
+## The attempt to break it
+
+A tester found two gaps, which are [renewal-unusable-hold](renewal-unusable-hold.md).
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -34,3 +34,7 @@ Every decline ended by its tenth run. But one whose read counts the attempt's ow
 So does one whose balance falls by a fee each time that its entry is undone for a read of that account. Both are [still open](decline-sees-its-own-undos.md).
 
 With a ledger that keeps its fees, [some repairs did not end](repair-pays-its-own-fee.md). The bound had two more holes, both [now closed](repairs-wrongly-counted.md): it counted some repairs that others had caused, and it missed a loop in which a read showed the attempt's own undone hold.
+
+## Who found it
+
+The outside checker found it at 1ecd375.

@@ -30,3 +30,11 @@ A repair without a seal needs no bound of its own: each takes a new write by som
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A tester ran a few contested slow reads, which held.
+
+## Who found it
+
+A developer found it with the simulator.

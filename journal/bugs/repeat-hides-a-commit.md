@@ -22,3 +22,11 @@ The log turns a repeat in place down if its resources have changed since the wai
 ## Cost
 
 `LogCall` has a new field. A run that takes longer than `record_memory` to reach the refused call may waste another answer.
+
+## The attempt to break it
+
+A tester ran 1,411 commuting commits against 3,867 repeats in place, which held.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

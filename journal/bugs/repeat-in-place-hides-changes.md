@@ -23,3 +23,7 @@ So is the exception for refused calls in section 7 of the conditions.
 ## Cost
 
 A workflow that quotes the later booking no longer commits. It is parked or aborts, and is told what to change: [asked-again-after-a-refusal](asked-again-after-a-refusal.md) is open again.
+
+## The attempt to break it
+
+A tester ran 2,348 commits in TypeScript, with parallel calls, pauses, outages and 22 kills, while another program changed the answers. None rested on a refusal from before a wait. In the finder's 21 stories nothing commits wrongly, but the 15 that stay refused are parked, as asked-again-after-a-refusal says.

@@ -21,3 +21,7 @@ would have aborted a workflow that reads the same thing twice. The Python and Ty
 
 `Answer` has the new field `tool_kind`, which takes three bytes. Replicas never see it. An older gateway leaves it out, so there a repeated read of an unknown tool aborts unless it is marked.
 Such a repeat is refused only at the end of the run, so a reversible call is made twice and undone twice.
+
+## The attempt to break it
+
+The finder's script (repeat-unseen-for-a-later-tool) passes. With a Python client that connected before the tools were declared, a repeated reversible or held call aborted, also when the repeat came only in a repair. A repeated read, a marked repeat and a repeated put of a collection committed, the read and the put also across a repair. Go and TypeScript were only read.

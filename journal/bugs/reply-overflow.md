@@ -29,3 +29,7 @@ A burst costs one new connection, and 25 ms, for each 32 MiB. Other workflows on
 
 The fix was read, and its tests were run again. A flood of Takes was then run: the bound of 32 for each stream did not bound an entry, which is [many-takes](many-takes.md).
 The two files of tests that now run only without the race detector, in `make test-stalls`, keep their workloads and limits, and `make test` includes them. The other tests of this bug still run under the detector.
+
+## Who found it
+
+A reviewer of the transport and the runtime's plumbing found it at 1ecd375.

@@ -23,3 +23,11 @@ A replica's apply thread never recovers.
 ## Cost
 
 None is known.
+
+## The attempt to break it
+
+A tester sent 140 odd requests for the history, and nothing crashed.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -23,3 +23,7 @@ heard of the last, since a restore of all groups gives each home two `RESTORED` 
 
 A change of rule and five new fields, behind level 3. What an earlier loss left parked must be resolved one effect at a time.
 At first only clocks told two losses apart: see [resend-after-a-quick-recovery](resend-after-a-quick-recovery.md).
+
+## The attempt to break it
+
+With two homes and real processes, 4,000 effects were left parked after one restore, 4,000 more were committed, and a new backup was restored. A resend, with the orderer's leader and a replica of each home killed just after it, sent each of the newer effects under one key and none of the older. A recovery of the orderer 3 s after a restore, and of a home 70 s after one, also left the older effects parked. But if the home was lost within a minute of the restore, the resend let them go and mails were sent twice, which was reported as resend-after-a-quick-recovery.

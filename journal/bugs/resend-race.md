@@ -28,3 +28,7 @@ A change of rule, behind level 3.
 The fix asked whether any home might be withholding the service. So if a second home was recovered while the first one's news was on its way, the effect was listed again,
 and could be given up while it was being sent. The script `home_is_recovered_as_another_resends` showed that, and the orderer now keeps the resent services for each home, in the new field `HomeRow.resent`.
 A second recovery of the same home, and a restore of the orderer, were only read: both park the effect anew.
+
+## Who found it
+
+The outside checker found it.

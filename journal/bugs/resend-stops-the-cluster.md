@@ -21,3 +21,7 @@ so a page of them no longer costs a sort of all. Until a sweep reaches it, an ef
 ## Cost
 
 A change of rule and two new fields, behind level 3. A million effects take two or three minutes to leave the list, and each parked effect takes about 12 more bytes of memory.
+
+## The attempt to break it
+
+8,000 parked effects in the built-in home and two others were resent, and the orderer's leader and a replica of each home were killed while 1,846 were still listed. Every effect arrived under one key, and nothing stayed parked or owed. Each of 40 attempts to give up a home's effect that was still listed was refused. The same held after a backup that was taken just after a resend had been restored and resent again. The length of the pauses with a million effects was not measured again.

@@ -19,3 +19,7 @@ From level 3 the log remembers the last 1,000 such commands that took effect, an
 ## Cost
 
 The state has a new field, of at most 8 kB.
+
+## The attempt to break it
+
+The finder's script passed. Then 600 parked effects were retried by 12 callers while the leader was killed six times, with and without a home. No decision was reported as refused, and each effect was made once.

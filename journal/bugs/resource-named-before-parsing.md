@@ -19,3 +19,7 @@ A worker refuses a call if an argument that names a resource has another spellin
 ## Cost
 
 Each such argument is parsed again, by the caller and by the worker.
+
+## The attempt to break it
+
+The finder's script passes. A UUID in upper case from a caller without the function was refused with its right spelling, through the worker's own gateway and through another. Python and TypeScript callers that have the function sent the corrected spelling. Go's part was read and not run.

@@ -27,3 +27,7 @@ A checkpoint of over 1 GiB is written twice. A replica that crashed in the middl
 ## The attempt to break it
 
 `TestALargeCheckpointIsAllOrNothingWheneverThePowerFails` cuts the power before every sync of a staged checkpoint, and again while each such crash is being mended. The store always had the old checkpoint or the new one. The original case, with its 4.5 GB, was run once and passed.
+
+## Who found it
+
+A reviewer of storage, homes and restores found it at 1ecd375.

@@ -25,3 +25,7 @@ An operator must look such an effect up, even if it really was refused.
 Each other way in which an inherited effect can be parked was read: changed terms, `retry_for`, and an expired hold. With a key or without deduplication, all are in doubt. Restoring one backup twice was run, and found [restored-twice](restored-twice.md).
 
 A backup of level 2 was run too, and found [restored-at-level-2](restored-at-level-2.md).
+
+## Who found it
+
+A reviewer of storage, homes and restores found it at 1ecd375.

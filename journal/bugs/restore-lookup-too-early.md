@@ -27,3 +27,7 @@ Only read: a lookup after a change of relay, and after a second restore. Nothing
 The bound on the slack has no alternative. A restored cluster cannot know how much slack a lost send had, so whatever time it waits, a send with more could land later. Every relay must therefore have some bound, and makes no logged send while logging one takes longer. The job is kept, and goes out when the log is faster.
 
 A backup of level 2 was run, and found [restored-at-level-2](restored-at-level-2.md).
+
+## Who found it
+
+A reviewer of storage, homes and restores found it at 1ecd375.

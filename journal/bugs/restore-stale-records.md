@@ -24,3 +24,7 @@ None.
 
 Records that are in use, unused, or only in the cache at a restore were read. `TestWorkInFlightSurvivesTheSwitchAndRestores` restores at random moments and leaves no row behind, but does not check what is read afterwards.
 `TestAPausedSubmissionIsChargedOnceAcrossARestoreOrARecovery` in `internal/node` runs a workflow that has read a balance, charged and paused through a backup and through a recovery. It is parked, waits for its refund, and is charged once. Nothing was found.
+
+## Who found it
+
+A reviewer of storage, homes and restores found it at 1ecd375.

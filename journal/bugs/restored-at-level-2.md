@@ -19,3 +19,11 @@ From level 3 an inherited effect also gets that mark when it is let go. So finis
 ## Cost
 
 None beyond those of the two fixes.
+
+## The attempt to break it
+
+A tester restored two backups of the last release, and nothing was doubled or sent early.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

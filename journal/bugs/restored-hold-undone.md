@@ -19,3 +19,11 @@ A restore or a recovery has a hold count as expired if it is old enough for the 
 ## Cost
 
 If the lost history made the purchase, and its hold is in the last third of its lifetime at the restore, the service may refuse the new hold. The purchase is then parked in doubt, as it already was with a hold that had expired.
+
+## The attempt to break it
+
+A tester ran seven restores, one of them double, and each purchase used a live hold.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

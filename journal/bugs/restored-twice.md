@@ -24,3 +24,7 @@ None.
 
 Restores at five ages of a hold were run, and found [restored-hold-undone](restored-hold-undone.md). `TestWorkInFlightSurvivesTheSwitchAndRestores` in `internal/txn` plays random scripts with submissions, approvals, holds, intents and homes.
 It switches from level 2, restores all groups and recovers a home at any moment, often several times, and restarts a twin from its checkpoint after every entry. 600 seeds found no panic, lost row or wrong count of undos, and no effect that a restored cluster sent by itself.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

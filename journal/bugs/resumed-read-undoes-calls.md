@@ -31,3 +31,7 @@ Each buried read is made once more before the wait. The log has a new command, `
 
 Run: the 2,401 mixes of `TestEveryMixOfCallsAndQuestionsCommitsIfNothingChanges`, with reads beneath, between and after calls and pauses. The kept reads stood in all of them.
 By reading, a read whose result differs each time still has its calls undone after each answer. So a question must not quote their ids. The ported test only states what `ship` is, and is as strict.
+
+## Who found it
+
+A reviewer of the transactions found it at 1ecd375.

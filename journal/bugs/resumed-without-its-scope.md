@@ -20,3 +20,7 @@ The script `resumed_workflow_claims_its_scope_again`.
 ## Cost
 
 A change of rule, behind level 3. A resumed workflow with a scope queues behind those that came during its pause.
+
+## The attempt to break it
+
+60 submitted workflows with one scope, 15 at a time, each charged, paused up to twice and added one to the same record, and the leader was killed once. All committed, each saw a different value, and there were 60 charges and no refund. The order in which they got the scope was not checked.

@@ -24,3 +24,7 @@ The other effects of that count also keep the present terms from being changed w
 ## The attempt to break it
 
 It was read, and is gated on level 3. Its script, played with an added home, was seen to fail with the fix taken out.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -21,3 +21,11 @@ The first of them, and `retry_waits_for_its_refund`, pinned the wait behind a pa
 ## Cost
 
 A run that an operator would have freed in time must now be run again.
+
+## The attempt to break it
+
+A tester restarted the nodes. The error still named the effect, and no retry charged before its refund.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

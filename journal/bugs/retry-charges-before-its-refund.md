@@ -33,3 +33,7 @@ The scripts are `branches_wait_for_each_others_undos`, `wait_for_a_refund_holds_
 The fix made `TestAHoldWithoutItsIDFailsTheCall` fail. A hold whose answer has no id cannot be undone, so the SDK's retry waited behind that parked undo until its deadline, and the caller never saw the cause.
 That error is no longer retryable for a workflow that is run directly. Before, each of its five attempts left a hold behind.
 That check covered only a workflow's own hold, and not a renewal: see [renewal-without-an-id](renewal-without-an-id.md).
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

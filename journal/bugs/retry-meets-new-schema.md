@@ -19,3 +19,7 @@ An effect keeps the version of its commit. A retry is filled under that version'
 ## Cost
 
 An effect has a new field.
+
+## The attempt to break it
+
+The finder's script passes, both when a lost answer and when a restore parks the effect. The fix was read, and nothing else was tried.

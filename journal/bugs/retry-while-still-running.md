@@ -21,3 +21,7 @@ The worker's answer still settles the effect through any gateway, and `done` is 
 ## Cost
 
 One new field, behind level 3. If the worker has really died, the operator must wait for the function's `timeout`. As before, nothing can stop a function that outlasts it.
+
+## The attempt to break it
+
+A gateway was killed while a Python worker ran three functions with no key. All three were parked, and a retry of each was refused, as was a give-up after all the orderer's replicas had been restarted. The worker's answers then settled them, and each function ran once.

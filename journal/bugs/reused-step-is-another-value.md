@@ -21,3 +21,7 @@ Not recording any such step would have been simpler. But a step that returns `me
 ## Cost
 
 A step walks through its result and its arguments once more. A recorded result that shares something has a new format, which is [kept from an older SDK](old-worker-misreads-step.md).
+
+## The attempt to break it
+
+The finder's script passes, and a step that returns a part of its input gives a repair the run's own object. A step that picks the object from its closure still gives the repair a copy, and the write is lost (step-picks-from-closure). The fix also stops recording a step whose result is a dict keyed by UUIDs or dates from its arguments (step-keyed-by-argument), and a worker of the last release takes the new record's envelope for the result (old-worker-misreads-step).

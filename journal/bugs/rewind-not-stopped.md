@@ -25,3 +25,7 @@ None.
 ## The attempt to break it
 
 The aim was to stop a healthy cluster. `TestNoMarkThatTheLogHasGivenStopsIt` logs every mark that the orderer gave over 1,050 leaderships, and none stops it. The rest was only read: a home has the same rule, and a gateway tells only the founding or recovery from which it had its mark. Nothing was found.
+
+## Who found it
+
+It was known before 1ecd375, and a reviewer of the known limits reproduced it there.

@@ -22,3 +22,7 @@ The fix applies at every level. If an old gateway makes such a read and a new on
 ## Cost
 
 Code that relied on seeing the last of such columns now sees the first. While gateways of both releases run, a workflow with such a read may be repaired until it aborts with a retryable error.
+
+## The attempt to break it
+
+The finder's script, with its undo, now holds. A read with eight columns, among them unnamed ones, three called a and two called a_2, returned all eight values under distinct names, and passed its check at the commit. Gateways of two releases were not mixed.

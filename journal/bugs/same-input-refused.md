@@ -19,3 +19,7 @@ Sets are sorted inside models too. If the input of a direct run holds a dataclas
 ## Cost
 
 Such an input has a new digest. An id that an older SDK ran with it is `ID_REUSED`, as is one that was run before its class was renamed. That is an error and never a second commit, and asking for the id's outcome says how it ended. The history shows the new form.
+
+## The attempt to break it
+
+The finder's script passes. A submitted model that is dumped to JSON, loaded again and submitted under the same id is ID_REUSED although the two are equal, since other fields are set. That is an error and never a second commit.

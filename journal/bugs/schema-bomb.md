@@ -28,3 +28,7 @@ Fourteen more schemas were run, and the bound let five kinds through. A pattern 
 A name of 200 kB above 1,000 parts took 7 s and 2.3 GB. The pattern `^\pL{900}$` kept 7 MB. A thousand references to places that are no definitions took 141 MB.
 All are now counted before the work is done, and patterns are compiled without the tables that took those 7 MB, so ordinary ones are not refused. `TestASchemaThatMultipliesIsRefused` and `TestPatternsOfManyLettersAreAcceptedAndSmall` show that.
 Arguments could multiply an error too, which is [many-faults](many-faults.md).
+
+## Who found it
+
+A reviewer of security found it at 1ecd375.

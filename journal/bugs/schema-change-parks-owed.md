@@ -19,3 +19,7 @@ From level 3 the configuration keeps each schema and each `max_arguments` that a
 ## Cost
 
 The configuration has a new field, of at most 1 MiB. Beyond that the oldest schemas go, and an effect that is still owed under one is checked against the next.
+
+## The attempt to break it
+
+The finder's script passed with and without a home. The fix has a hole: an effect that is parked in doubt or by a restore, and that an operator retries, is checked against the new schema and parked again after every retry. See retry-meets-new-schema.

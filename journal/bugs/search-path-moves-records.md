@@ -24,3 +24,7 @@ None.
 
 The statements still named a column's type without its schema. Where the workflow's path had another enum of that name, its write was refused for good.
 Types are now named in full, and the fingerprint covers them, so a type that is moved is followed. `typesUnderAnotherPath` in `TestEdgesOfTheLane` failed without that.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

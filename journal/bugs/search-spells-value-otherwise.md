@@ -19,3 +19,7 @@ Python spells the value with the model's own serializers, and compares its own w
 ## Cost
 
 Such a search must use an integer, or the stored string.
+
+## The attempt to break it
+
+The finder's script passes. Of fourteen searches of a Pydantic model by integers, UUIDs, dates, enums, naive times, durations, booleans and Decimals, twelve found the record and one was refused as documented. A search of an int field for an equal Decimal now silently finds nothing, which it did find before the fix (decimal-search-misses-int).

@@ -19,3 +19,7 @@ The adapter stores the input and the run's new items, as the SDK does.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The finder's script passes. Seventeen committing conversations with handoff filters, nested histories, nested agents, approvals and denials were each run plain and streamed in a submitted workflow. In all 34 runs the session had the same items as the one that Runner.run leaves, compared by type, call id and message text.

@@ -26,3 +26,7 @@ A pooler hands out a server session that others have used. And before version 15
 A transaction of the lane that may run the user's code takes one more round trip, and that and each use of the pool read more of the catalog.
 While some such name is undefined, those intents are not pipelined. Each workflow that defines one costs a `COMMIT` and a new connection.
 A trivial SQL read took 0.5 ms before and after in a small database. With 300 each of tables, views, policies and functions, it went from 2 ms to 6 ms.
+
+## The attempt to break it
+
+On PostgreSQL 15 the next workflow found the setting undefined when a default, a PL/pgSQL function or a standard SQL function read it, also with a name in mixed case, and so did 30 readers that committed together with 30 setters. It still found an empty string when the read was within a nullif of another value, or the name was cast, dollar-quoted, parenthesized or an escape string, which was reported as setting-spelled-otherwise.

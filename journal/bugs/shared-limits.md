@@ -28,3 +28,7 @@ A protocol level. A cluster that has over 4,096 declared collections still loads
 
 Functions were the same hole as collections, and that was run: 60,000 took 1 GB and were still loading after 8 s. One function with 300,000 resources was accepted too, and a call compares each with all the others.
 At most 8,192 functions are now declared, with 256 resources each, and `sluice config forget` takes a pattern for functions as well: `TestDeclaredFunctionsAreBoundedAndCanBeForgottenTogether`.
+
+## Who found it
+
+A reviewer of security found it at 1ecd375.

@@ -25,3 +25,11 @@ What was declared or asked at level 2 counts for nobody's share. Without tokens 
 
 A protocol level. With several tokens, a cluster can have half as much again as each bound says, or eight more requests than a `max_approvals` below 16.
 Nine tokens of different names can still fill a bound and its reserve together.
+
+## The attempt to break it
+
+A tester ran 11 tokens through restarts, and their shares of approvals stayed exact. Declarations and submissions were only read.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -44,3 +44,7 @@ An unbounded add in a stored configuration waits for its record's load until the
 A credit with a `min` was taken for a debit, and so was asked for nothing. That was shown by a test, and is fixed: see [refusal-after-commit](refusal-after-commit.md).
 The two changes that apply at level 2 were read. Neither enters the settings or a tool's terms, and replicas take an add and a call's resources as the gateway sends them, so no two replicas can disagree.
 Two gateways can name one call differently, if it overlaps a hold that its run called itself. A run that moves between releases then makes that call again and undoes the first, as a repair does. A level would only move that moment to the switch.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

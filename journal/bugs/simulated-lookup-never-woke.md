@@ -19,3 +19,7 @@ The seed is in `foundBugs`.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A tester read the change, which wakes only requests that have been cancelled and alters no check. Its seed passes, and so do the three seeds of approval-starves.

@@ -24,3 +24,7 @@ A rehearsal for each of those reads, in place of a repair.
 
 This was read, and its test was run. It has a case of 50 rows now, and is otherwise unchanged. Nothing was found.
 Later, read-backs were run with a fresh id in the value and in a statement's arguments. A `get` commits, but [a check, an add and a decline did not](read-back-after-a-fresh-value.md).
+
+## Who found it
+
+A reviewer of delivery found it at 1ecd375.

@@ -23,3 +23,7 @@ A repair repeats an unmarked tool, and pays for the turns after it if its result
 ## The attempt to break it
 
 A TypeScript step that changes a nested member of its input was run through a repair, and so was one that calls `afterCommit` through an approval. Neither lost its write. The checks in Go and Python were only read, and nothing was found.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

@@ -29,3 +29,11 @@ Both also show that a real change still makes the read stale.
 ## Cost
 
 The first slow read is still made twice. `ClaimsRow` has two new fields, from level 3. After a stale opaque read, each further one of that attempt is a logged command in place of a query.
+
+## The attempt to break it
+
+A tester tried 11 kinds of workflow with a `record_memory` of one second, and all committed.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

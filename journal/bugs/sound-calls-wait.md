@@ -24,3 +24,7 @@ A service that is down gets the first request of each read and keyed call, which
 ## The attempt to break it
 
 It was read, and not run with new cases. Nothing that cannot be repeated passes the breaker, so no call is left in doubt by it. The added test was seen to fail with the fix taken out.
+
+## Who found it
+
+A reviewer of services that refuse or keep failing found it at 1ecd375.

@@ -37,3 +37,7 @@ Another 1,141 seeds began at level 2, with the switch set for their first four s
 Only the change to `TestALargeCheckpointIsSavedAllOrNothing` was read. It is as strict: each of its three crashes leaves what the new code would leave at that point, and must recover to the same rows and position as before.
 
 The power was then cut before every sync of a staged checkpoint, and again while each such crash was being mended (`TestALargeCheckpointIsAllOrNothingWheneverThePowerFails`). The store always had the old checkpoint or the new one. The previous release was not run on those disks.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

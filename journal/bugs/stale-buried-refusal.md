@@ -21,3 +21,7 @@ No refusal is kept over a wait, and no call is repeated in place: see [repeat-in
 ## Cost
 
 [asked-again-after-a-refusal](asked-again-after-a-refusal.md) is open again.
+
+## The attempt to break it
+
+A tester ran the finder's script, which now passes. Rival workflows then shared hotels through pauses, 1,076 approvals and 30 kills. All 2,912 commits replayed in epoch order, and each of 779 declines matched a committed state.

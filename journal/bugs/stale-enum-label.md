@@ -19,3 +19,7 @@ The check reads `pg_enum` too. Only the driver changes, so the fix applies at ev
 ## Cost
 
 The check grows with the number of labels, in a database that has a function in a procedural language.
+
+## The attempt to break it
+
+The finder's script now holds. A label was also renamed and added anew three times between workflows that used it in PL/pgSQL through a read, a bufferable statement and an irreversible one. Each used the current label. No label was changed while a statement ran.

@@ -19,3 +19,7 @@ If the copy is older than a twentieth of the time-out, and than half a second, t
 ## Cost
 
 Such a Begin takes one more round trip. An attempt can still lose as much of its time as that threshold.
+
+## The attempt to break it
+
+The finder's script passed. A gateway was also paused for 0.45 to 12 seconds before a Begin with a time-out of 0.4 to 10 seconds, once with the leader killed too, with a home and half upgraded from 1ecd375. All ten workflows committed.

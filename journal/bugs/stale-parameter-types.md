@@ -25,3 +25,7 @@ One more round trip and one parse for each statement outside the lane, and one r
 
 The other caches of types were read: a call is refused only from a fresh description, and the lane compares its tables' fingerprints before it commits. The ported tests only gained the statements that every tool must now make. Nothing was found.
 A column that becomes a domain was later run, in the lane and outside it, and held (`TestVariantsOfTablesAndKeys`).
+
+## Who found it
+
+A reviewer of delivery found it at 1ecd375.

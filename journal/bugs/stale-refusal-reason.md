@@ -23,3 +23,7 @@ A refusal that is only reworded now costs a repair. So may one that was given ju
 ## The attempt to break it
 
 A refused read was run through a pause, an approval and a decline, while another program changed the reason. Each kept the old reason, because the three comparisons of a repeated read left it out. From level 3 they cover it, and `repro.TestARefusalsReasonIsComparedWhenItsReadIsRepeated` failed without that. A reason with a request id in it now counts as a change there, as a value with one always has.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

@@ -40,3 +40,7 @@ A Go step takes a stack trace. An adapted agent's model turns cost what they did
 Programs that were run in all three SDKs found one wrong commit, [step-awaits-a-later-one](step-awaits-a-later-one.md), and that steps on goroutines or threads side by side were paid for twice. Both are fixed. A Python program with a step after each kind of call paid for each once, across a repair and across two pauses. A value from outside Sluice is [unseen-step-input](unseen-step-input.md), which also covers two branches that one goroutine runs in turn.
 
 The steps that were marked pure were read. Each is a pause with a constant result, or has what it uses in its input, or is marked in order to show that it is reused.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

@@ -31,3 +31,7 @@ A request with a true 42804 is made twice, and each session of that gateway then
 
 New cases were run. A plan that ages by a column's precision alone raises no error: a trigger's `NEW.amount := 1.25` was still rounded after the column was widened, which is fixed with [stale-variable-type](stale-variable-type.md).
 A load under a policy, and a function that fills one record from tables of different types, were not refused. The second now shows the fix on its own, in the lane, in a read and in an effect.
+
+## Who found it
+
+The outside checker found it.

@@ -26,3 +26,11 @@ A statement may itself make a table, and would then age every session. So a requ
 One more round trip for each request on the pool, except for a load that cannot run the user's code. The lane has no new round trip, and nothing new for workflows on plain tables.
 In a database with a procedural function, each check reads the catalog's rows for the user's columns, so its time grows with the schema. On a crowded machine it was not measurable with a few tables, and took 1 ms with 100 tables of ten columns and 12 ms with 1,000.
 A read makes one check, and an effect or a transaction of the lane makes two. Each migration there makes the gateways connect anew, and a statement that makes or alters a table runs three times, of which two are rolled back.
+
+## The attempt to break it
+
+A tester ran 309 migrations under load, which held, and found [stale-enum-label](stale-enum-label.md).
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

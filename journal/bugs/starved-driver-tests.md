@@ -32,3 +32,7 @@ A [second reading](../changed-tests.md) found that `readLocks`, the second start
 ## Cost
 
 None.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -23,3 +23,7 @@ Each replica of a home has one more client of the orderer.
 ## The attempt to break it
 
 It was read, and not run with new cases. Nothing was found, and the original case is unchanged.
+
+## Who found it
+
+It was known before 1ecd375, and a reviewer of the known limits reproduced it there.

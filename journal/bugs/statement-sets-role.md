@@ -24,3 +24,7 @@ Ten small statements, in a round trip that was made anyway.
 
 The same setting was tried within the lane, followed by a write of a record in the same workflow. That found a new bug, [search-path-moves-records](search-path-moves-records.md).
 The ported test only gained the statements that every tool must now make, and is as strict.
+
+## Who found it
+
+A reviewer of delivery found it at 1ecd375.

@@ -20,3 +20,7 @@ The gateway compares the two files without `dedupe` and an empty `resources`, wh
 ## Cost
 
 A route has a new field.
+
+## The attempt to break it
+
+The finder's script passed. The fix has a hole: a busy tool that already had a dedupe key of its own under 1ecd375 still cannot gain resources = []. See stating-with-own-dedupe. A half-upgraded cluster, with and without a home, took eight changes through old and new gateways while leaders were killed, and then finished its upgrade. Each of 3,625 committed mails went out once.

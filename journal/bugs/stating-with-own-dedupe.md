@@ -19,3 +19,7 @@ The gateway compares the two files, and marks the routes that agree. No stored d
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The finder's script passes on a cluster that was upgraded from 1ecd375 under load. A file that added the statements and also changed the busy tool's path, or its dedupe, was refused, as it should be.

@@ -25,3 +25,7 @@ A step during which an earlier or a later step ends is paid for again unless it 
 ## The attempt to break it
 
 Read in all three SDKs, for a member of a group that is new, changed or lost, and for a pure one. The Go tests were run under `-race`. Nothing was found.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

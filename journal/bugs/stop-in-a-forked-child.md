@@ -23,3 +23,7 @@ None.
 ## The attempt to break it
 
 A child that stopped the app could never start it again, since it kept its parent's connection. It now forgets that connection, and `restart_in_a_forked_child` was run to show it.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

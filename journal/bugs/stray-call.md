@@ -27,3 +27,7 @@ A script or a web handler wraps a lone call in `app.run`, and says `start` for `
 ## The attempt to break it
 
 The scenario that replaced `a-call-alone` was read. It requires the refusal, that nothing took effect, and that the same charge commits inside a workflow, so it is as strict.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

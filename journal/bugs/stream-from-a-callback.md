@@ -19,3 +19,7 @@ An event from outside the run's context cannot be told to be a step's or not. So
 ## Cost
 
 A thread that streams beside a step, and not for it, needs `bind` too.
+
+## The attempt to break it
+
+The finder's submitted workflows now fail, in TypeScript with the advice to use bind, so that script exits 2 and not 0. A TypeScript callback that is bound inside the step works. A socket or a reader task that the workflow itself or an earlier step opened still loses its events in silence, which is reported as stream-in-a-stale-context.

@@ -27,3 +27,11 @@ No step is reused without its events any more. If they were too large for a reco
 ## Cost
 
 A step that streams takes two more records, one of the size of its events. A submitted workflow whose step streams in one of those three ways fails, even if it would never have been run again.
+
+## The attempt to break it
+
+The safe way that the refusal names, calling provisional before the step, works in Python and TypeScript, and TestStreamOfAReusedStep plays it in both. TestStreamOpenedInAStep still fails with the SDK from before the fix, and accepts only the named refusal with an empty screen, so it is as strict about missing text. It no longer requires that such a workflow commits, and it plays only TypeScript. The fix has a hole: a step that follows the safe way, but streams from a thread pool or from a socket's callback, is reused without its events, so the workflow commits with an empty screen and no refusal (stream-from-a-callback).
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -23,3 +23,7 @@ In a program with no source file, a workflow whose body is `pass` or `return Non
 ## The attempt to break it
 
 Stubs with a docstring, a decorator, `async`, an enclosing function and `self` were run. Each is taken for a stub.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

@@ -24,3 +24,7 @@ None.
 
 The controller was run through 150 random histories, with 128 to 50,000 lasting attempts and delays of 0.1 to 60 s. Ten minutes after each, it refused nobody.
 `stuck_admission.py` now stops at its first admitted workflow. It always failed only if none was admitted in 90 s, so it is as strict as it was.
+
+## Who found it
+
+A reviewer of the transport and the runtime's plumbing found it at 1ecd375.

@@ -31,3 +31,7 @@ a paused and an approved attempt that yield; an operator's `retry`; a home; and 
 A workflow that is run directly had the same fault: see [retry-charges-before-its-refund](retry-charges-before-its-refund.md). After the expiry of a paused attempt, its answer waits for the refund (`submission_outlasts_its_paused_attempt`).
 The mutant is caught. The ported tests only state what their functions touch, and keep `charge_card` without a key.
 The storm test has all the checks of the trial from which it came, and one more. It runs 20 people for 8 s instead of 40 for 25 s, so it is as strict but tries fewer cases.
+
+## Who found it
+
+A reviewer of submitted workflows found it at 1ecd375.

@@ -19,3 +19,7 @@ The tests of the context of no request, in `test_durable.py` and `durable.test.t
 ## Cost
 
 A variable that is set around `app.start()` no longer reaches workflows or functions.
+
+## The attempt to break it
+
+The finder's script (submitted-inherits-a-strangers-context) passes in Python and TypeScript. In TypeScript a submitted workflow still sees a stranger's AsyncLocalStorage if the SDK is first loaded by import() or require during that stranger's request, which is reported as context-of-the-loading-request.

@@ -19,3 +19,7 @@ The tool's name and the arguments are encoded before the call joins its run. The
 ## Cost
 
 One more copy of each call's arguments.
+
+## The attempt to break it
+
+Half of a surrogate pair was put in an argument's value, an argument's name, a tool's name, a result, an exception, a question and a step's result, in the Python SDK. None hung. The workflow with the step committed, and the others ended with an error.

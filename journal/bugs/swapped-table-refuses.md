@@ -19,3 +19,7 @@ A table is missing only if `to_regclass` alone says so. Otherwise it is describe
 ## Cost
 
 One more round trip to find that a table is missing.
+
+## The attempt to break it
+
+The finder's script now holds. A table was also replaced 437 times by renaming and 453 times by moving it between schemas, under six clients that added, read and wrote back, deleted absent rows and ran statements. All 3,899 workflows committed, and the counter was exact.

@@ -23,3 +23,7 @@ A workflow that has both a passing and a final error is tried again, and fails o
 ## The attempt to break it
 
 The fix had caused a new bug in Python, which was run: `raise group.exceptions[0] from group` makes a cycle, and the caller got a `RecursionError` in place of its own error. The search now visits each error once, and `test_an_error_that_is_raised_from_its_own_group_is_reported` shows it. In TypeScript an `AggregateError` that is the cause of its own member overflowed the stack too, which is fixed in the same way, with a test in `durable.test.ts`. Go was only read.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

@@ -19,3 +19,7 @@ Once all tokens keep five eighths, a growing attempt aborts if its token keeps a
 ## Cost
 
 On a gateway that is so full, a token within its share can lose a large attempt, which is tried again.
+
+## The attempt to break it
+
+With three tokens the gateway now peaks at 1,813 MiB of its 2,048. With 12 tokens it reached 2,070 MiB and with 14 it reached 2,192, which is reported as many-tokens-outgrow-a-gateway.

@@ -23,3 +23,7 @@ Code that made a change through `asyncio.to_thread` has to change that name. Eac
 ## The attempt to break it
 
 The port was read. It passed if both forms were refused, so it now also requires that a charge through `sluice.to_thread` commits when it is in time. A read through `asyncio.to_thread`, and changes from a plain workflow's pool through `bind`, were run and still commit.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

@@ -39,3 +39,7 @@ Four faults were found, run and fixed, and each has a test that was seen to fail
 - `TestHostileIncompleteMessagesDoNotExhaustMemory` passed without the closing of connections, since its later calls were refused as they opened. It now opens them all first, and fails without that.
 
 What becomes of a panic while a request is served is in [request-panics](request-panics.md).
+
+## Who found it
+
+A reviewer of security found it at 1ecd375.

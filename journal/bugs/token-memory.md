@@ -24,3 +24,11 @@ Two more cases were run and not kept. A node with the Compose file's `GOMEMLIMIT
 
 An attempt that has begun can now be aborted for want of room, where its whole gateway would soon have been killed. Each call of a token takes a lock and two atomic additions.
 The replicas had a like fault, which was [paused-memory](paused-memory.md). The bounds are for each token, so several that are all at theirs can still exceed a gateway's memory. Without tokens nothing is counted, since any caller may then change the configuration too.
+
+## The attempt to break it
+
+A tester found [memory-share-aborts-begun-attempts](memory-share-aborts-begun-attempts.md).
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -22,3 +22,7 @@ In `test_pydantic_ai.py`, the tests of a hook that runs a tool again, of a strea
 ## Cost
 
 These programs abort, with an error that says what to write. `stream_text` runs validators outside every hook, so the adapter asks a private function of Pydantic AI whether a call comes from one.
+
+## The attempt to break it
+
+The finder's script (pydantic-ai-runs-a-change-again) passes. Eight ways of reading a streamed answer whose output function or validator tests ctx.partial_output each committed the order once, an unguarded validator aborted, and a hook that retries a refusal committed. An agent that is run twice with NativeOutput, PromptedOutput or TextOutput still makes its change twice, which is reported as rerun-with-a-text-output.

@@ -25,3 +25,7 @@ None.
 ## The attempt to break it
 
 The Python and TypeScript SDKs now have tests too: each is served under its cluster's name, and not under another. A caller that names no cluster cannot be protected. Its first process commits an id through one gateway while the other is down, and a new process retries through the other while the first is down. Each sees just what it would with two gateways of one cluster, and has to go on.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

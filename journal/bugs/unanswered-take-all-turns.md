@@ -32,3 +32,11 @@ The script `approval_that_nobody_answers_stands_back`. The seed is in `foundBugs
 ## Cost
 
 On a busy resource, a retry after an expired request may wait for a quarter of its time-out. A request that was open for two minutes or more costs nothing. `AttemptRow` and `RetryState` each have two new fields.
+
+## The attempt to break it
+
+A tester saw 237 retries after expiry under contention, with no hang. Fairness was not measured.
+
+## Who found it
+
+A developer found it with the simulator.

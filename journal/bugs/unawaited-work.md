@@ -22,3 +22,7 @@ None is possible. Refusing a run that leaves any promise pending would refuse ea
 ## Cost
 
 None.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

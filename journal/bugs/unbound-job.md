@@ -30,3 +30,7 @@ None.
 The proof was read, and holds. Another rule was considered: abort a workflow whose context settles a promise that another workflow made. But every shared mutex, semaphore or cache does that, also when its jobs are bound, so it would refuse correct programs with no safe way.
 
 A third rule would require each change to lie on the chain of promises that leads to the function's return, as the job in execution 1 does not. But an event, a stream or a timer breaks that chain in correct programs too, such as one that awaits a worker's "done" event. It was not built.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

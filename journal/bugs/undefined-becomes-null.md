@@ -19,3 +19,11 @@ The SDK writes such a result as `null` with a space after it, and the gateway ke
 ## Cost
 
 None.
+
+## The attempt to break it
+
+Both undefined and null were passed through a read, a reversible function and its undo, a transactional function and a step, across a pause, and through a submitted workflow's result, its status, and a second run of a committed id. Each arrived as itself, and undefined inside an array was refused. The fix held.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -25,3 +25,7 @@ In a repair, a call that replaces another waits for the calls that are under way
 The latch and the simulator's new seeds were read, and no fault was found. The simulator's worker stops guessing after a wrong guess, which hides nothing, since all three SDKs do the same.
 Its checks are unchanged, apart from one that is new. Three cases were then run, and found nothing: an abort while one call is at the service and another waits for the latch,
 a deadlock that passes through the latch, and a call that a lost gateway has under way (`TestNoUndoPassesACallThatALostGatewayHasUnderWay`).
+
+## Who found it
+
+A reviewer of the transactions found it at 1ecd375.

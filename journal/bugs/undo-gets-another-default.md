@@ -25,3 +25,7 @@ A default that is made at random makes the call a new one in each repair, so the
 ## The attempt to break it
 
 A caller without the function could leave out a default such as today's date, on which two loads agree. That was run, and is fixed in [default-of-another-day](default-of-another-day.md).
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

@@ -23,3 +23,7 @@ One thread is started for each such undo.
 ## The attempt to break it
 
 A deciding function also runs while its workflow holds a thread. `test_a_deciding_function_needs_no_thread_that_workflows_hold` runs twelve such workflows on a pool of four, with a plain function and with an async one, and found nothing.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

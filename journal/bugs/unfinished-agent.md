@@ -27,3 +27,7 @@ Inside a workflow, the `execute` of an unadapted agent's tool is replaced by a w
 ## The attempt to break it
 
 These were run in TypeScript, and abort: a stream that is never read, an agent that is not awaited, a `prepareStep` or a `stopWhen` that throws, and an unadapted tool that writes a record. A frozen tool escaped the wrapper and committed. That is fixed for a plain tool, with a case in `TestUnfinishedAgent`, and the rest in [frozen-tool-set](frozen-tool-set.md). If the AI SDK rejected a prompt or a setting before the first turn, and the workflow caught that error, it committed with nothing done by the agent. The adapter now notes that an agent has started when the AI SDK checks its model's version, which comes first. The run then commits only if those settings come to a turn, as in a retry. `ai.test.ts` shows it. In Python, six such failures were run with two frameworks. There an agent that fails before it has changed anything raises an ordinary error, and a workflow that catches it commits its own work. That is the rule of those adapters, and is unchanged.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

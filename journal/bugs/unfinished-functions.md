@@ -23,3 +23,7 @@ A workflow cannot cancel a task that has changed something, and then commit.
 ## The attempt to break it
 
 The code was read for calls that do not note their task, and its tests were run. Nothing was found.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

@@ -31,3 +31,7 @@ Read: every path on which such a function is sent. A job that is handed back kee
 The wait after a broken connection was then run with real processes and the Go client, for a worker's own call and for a forwarded one, with a second worker at hand. Those cases were not kept.
 The function refused, raised, hung, returned after its time-out, returned just as the connection broke, or had it broken nine times. It ran again only after its refusal.
 One that raised or hung was parked at its time-out, and one that returned late was undone once.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

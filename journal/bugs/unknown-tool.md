@@ -26,3 +26,7 @@ An invalid call takes a logged query, and is not answered while there is no lead
 Three cases were run, and found nothing: a decline on a tool that has been added since, a read behind a call of a tool that its gateway does not know yet, and a tool that is added during a wait for approval.
 `Query.version_only` is sent at level 2 too, which is safe: it changes a reply and no state, and the gateway takes either form of that reply.
 `TestACallIsNotRunAgainOnceALateAnswerHasSettledIt` is stricter without its wait, since its call must now find a tool that was declared a moment ago.
+
+## Who found it
+
+It was known before 1ecd375, and a reviewer of the known limits reproduced it there.

@@ -24,3 +24,7 @@ For a partitioned table, two walks of its partitions in the catalog for each tra
 
 This was read, and its test, which only lost its mark, was run. A foreign partition is no way round, since it rules out the unique index that a collection needs.
 An unlogged partition that is attached while the lane runs was later run, and is refused until it is logged (`TestVariantsOfTablesAndKeys`).
+
+## Who found it
+
+A reviewer of delivery found it at 1ecd375.

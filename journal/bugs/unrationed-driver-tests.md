@@ -25,3 +25,7 @@ None.
 
 A second reader found both tests as strict as they were. Only a verdict that names the rationing is sent again, and each order of the resent intents has one expected row.
 Without `dropFailingPlans` the second test failed, with 103 round trips. A driver that takes every kind for slow passes both, as it did when they ran without rationing, and fails `TestQuickKindsAreNotRationed`.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -30,3 +30,7 @@ None.
 ## The attempt to break it
 
 The proof was read, and holds. A random id that has been in an earlier call's arguments is in the step's key already. Watching the sources of randomness and of time would catch the rest, but both executions use them, as every HTTP client does. Each model turn would then be paid for again.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -19,3 +19,11 @@ The driver notes when a call is handed to its transport, over HTTP and on stdio.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A tester restarted a real server six times during 180 sends, which held, and found [mcp-handshake-in-doubt](mcp-handshake-in-doubt.md).
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

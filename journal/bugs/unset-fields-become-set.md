@@ -26,3 +26,7 @@ The first six tests of sdk/python/tests/test_value_meaning.py.
 ## Cost
 
 A submitted input with unset fields has other JSON than before, so submitting its id again across this change of SDK is `ID_REUSED`. A caller in another language finds no member where it found null. At level 2 the fixed defaults of a model's fields are not logged.
+
+## The attempt to break it
+
+The finder's script passes. Patches with nested models, lists changed in place, extra members, sets of frozen models, tagged unions and a validator that demands exactly one field all arrived as they were given. The fix brought in four bugs, each shown on a three-node cluster: a default that differs in the worker silently replaces the sender's value (default-changes-in-flight), a worker of the last release refuses an undo whose arguments have "$unset" (old-worker-refuses-undo), such a worker reads a recorded step as a model's defaults (old-worker-misreads-step), and a result in an untagged union is lost and its undo parked (unset-result-parks-undo).

@@ -20,3 +20,11 @@ A verdict that names no step is still bounded only by the deadline. That is one 
 ## Cost
 
 A workflow that would have got its lock later is now undone and tried again.
+
+## The attempt to break it
+
+With a retry_timeout of 3 s, one workflow and then twelve at once ran a statement on a row that another program had locked. They aborted with a retryable SERVICE_FAILED within 5.8 s and 7.0 s, none was applied, and the next one committed once the lock was gone.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

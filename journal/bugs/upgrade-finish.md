@@ -23,3 +23,7 @@ None.
 ## The attempt to break it
 
 It was read for each mix of old and new nodes. The command can succeed only when no member knows a higher level. The added test was seen to fail with the fix taken out.
+
+## Who found it
+
+A reviewer of the operator's tools and the MCP server found it at 1ecd375.

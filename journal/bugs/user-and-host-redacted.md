@@ -25,3 +25,7 @@ None.
 The first fix took only passwords out of results. That broke the promise that a value in the path or the query stays in the gateway: with `?app.key=${KEY}`, a read of `current_setting('app.key')` returned the key.
 Those variables are credentials again, and are told by their place in the URL, since a user and a database often share a name. `TestAVariableInTheQueryIsTakenOutOfAResult` was seen to fail without that.
 A database's name that rows also hold must be listed under `public`, as before.
+
+## Who found it
+
+A reviewer of delivery found it at 1ecd375.

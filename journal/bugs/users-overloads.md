@@ -21,3 +21,11 @@ another operator or function that the statements use, and the tables' fingerprin
 ## Cost
 
 Three more looks at the catalog for each table of a transaction. In a database with such an overload, every workflow pays for the reset of its session.
+
+## The attempt to break it
+
+A tester installed every contributed extension, and found [ambiguous-operators](ambiguous-operators.md).
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

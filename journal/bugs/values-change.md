@@ -25,3 +25,7 @@ Each value is decoded once more, and a record twice. A tuple, a date or a datacl
 ## The attempt to break it
 
 Twenty-two ordinary pairs of a Python type and a value were written and read back, and none came back wrong. But a tuple for a `Sequence`, as in `tags: Sequence[str] = ()`, was refused, and a reversible function's refund was [lost to its result's type](refund-lost-to-a-type.md). Both are fixed, with tests. In TypeScript the input of an asynchronous schema is now compared too.
+
+## Who found it
+
+A reviewer of the SDKs found it at 1ecd375.

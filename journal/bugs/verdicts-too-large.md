@@ -23,3 +23,7 @@ None.
 ## The attempt to break it
 
 This was only read. The parts of a report go in order, and the log takes a verdict only for the next number, so a lost part is fetched again. Nothing was found.
+
+## Who found it
+
+A reviewer of delivery found it at 1ecd375.

@@ -25,3 +25,7 @@ A token that offers a function named like a version needs the bare name in its o
 Names such as `charge-v2` at version 3, and `charge-v02`, were traced by reading, and none makes the tool of a function that the token may not offer.
 `TestATokenDeclaresOnlyWhatIsItsOwn` was seen to fail without the check.
 Every pair of twelve such names at five versions was run later, and no two tokens with different offers could declare the same tool.
+
+## Who found it
+
+A reviewer of security found it at 1ecd375.

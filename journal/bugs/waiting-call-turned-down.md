@@ -23,3 +23,7 @@ None.
 ## The attempt to break it
 
 The fix was only read, and nothing was found in the order of a resend, a wait and a refusal. No existing test was changed.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -25,3 +25,7 @@ Only the driver changes, so the fix applies at every level.
 ## Cost
 
 Such a workflow holds the lane, and its table's lock, for the 50 ms that it takes to find this out. One with a SQL read must be written in another way.
+
+## The attempt to break it
+
+The finder's two workflows are now refused within 0.1 s and change nothing, and the script was ported to all the ways that the refusal names. DELETE, REFRESH MATERIALIZED VIEW CONCURRENTLY, and an irreversible TRUNCATE or REFRESH all committed at once with the right result on a quiet database, as did four workflows that use an absent record and truncate its table. With rows arriving meanwhile, DELETE counted every row, whether other workflows (467 rows) or another program (1,248 rows) inserted them. The irreversible TRUNCATE counted all 490 rows of other workflows, but removed 94 of another program's 1,220 rows uncounted, so that piece of advice is unsafe (advised-truncate-loses-rows).

@@ -43,3 +43,7 @@ The audit's plans `surge` and `hangups`, which CI does not run, and `TestARepair
 ## Cost
 
 On a crowded host, `surge` and `hangups` fail more often.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

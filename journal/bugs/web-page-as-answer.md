@@ -26,3 +26,7 @@ A service that answers a plain `OK` labelled as HTML must now declare `done.cont
 
 The fix was read for each kind of request and each framing, and nothing was found. The added test was seen to fail with the fix taken out. The original cases are unchanged.
 A page that is cut after each of its bytes was run later, and never counted as done (`TestAnAnswerThatIsCutAnywhereIsNotMisread`).
+
+## Who found it
+
+A reviewer of the transport and the runtime's plumbing found it at 1ecd375.

@@ -33,3 +33,7 @@ That second fix was read, and its test run under `-race`. A call falls back to a
 A read has no key to be known by, so each attempt's read went to the wedged worker again. A function's reads now avoid a worker in which one has timed out, for a minute or until it answers,
 and are forwarded if all of a gateway's workers are avoided. The read that hangs still fails, retryably.
 `TestAReadThatHangsInOneGatewaysWorkerGoesToAnother` and `TestReadsAvoidAWorkerInWhichOneHasHungUntilItAnswers` show it.
+
+## Who found it
+
+A reviewer of delivery found it at 1ecd375.

@@ -23,3 +23,7 @@ Such a workflow, if it is refused, is tried twice, which takes a few more round 
 ## The attempt to break it
 
 This was read, and its test, which only lost its mark, was run. Nothing was found.
+
+## Who found it
+
+A reviewer of delivery found it at 1ecd375.
