@@ -45,3 +45,19 @@ Seven copies of `pgdriver`'s tests ran at once on three cores, under the race de
 Seed 4261580002929 failed with "is told that it was not approved in time". The system was right: the request had ended at a deadline that its caller chose.
 A worker with an old grant then began another attempt, which never asked, and was told the workflow's last word. The check looked for that word's request only among later attempts.
 It now takes the workflow's last request, whichever attempt made it, and as before does not judge a request whose caller chose its deadline. A second reader found it as strict.
+
+## The tests that the last fixes changed
+
+A second reader, who wrote none of these changes, compared each test with its earlier form. The code was not broken on purpose for these.
+
+| test | verdict |
+| --- | --- |
+| `test_an_argument_has_only_the_fields_that_were_set`, in fd5ef284 | It is weaker. Its model had `active: bool = True`, which had to arrive unset, and now has an empty list in its place. Such a field now arrives as set, which the README lists as the open bug [made-default-arrives-set](bugs/made-default-arrives-set.md). That bug's test had only a random default, so the reader added `TestFixedDefaultArrivesSet` for the case that was dropped |
+| `test_the_tag_of_a_union_and_the_name_of_a_resource_are_sent_though_unset`, in fd5ef284 | It is as strict about the resource's name. Its defaults became `None`, because any other would now be sent anyway. But it is weaker in that it no longer shows that an unset empty string is left out. That string is now sent, which no known issue said plainly, so the reader listed it as [empty-string-arrives-set](bugs/empty-string-arrives-set.md), with a test. The same file's test of searches only gained cases |
+| "An argument that names a resource has one spelling" in `values.test.ts`, in fd5ef284 | It is as exact, but expects less of the SDK. With an asynchronous schema, another spelling used to be mended, and is now refused with the right one. That is no wrong answer, so it is listed as a cost of [the fix](bugs/async-schema-reorders-calls.md) and not as an open bug |
+| `TestOnACluster/other-attempt`, in 59044aad | It is stricter. Its last commit used to expect `committed`, which was [the bug](bugs/mcp-committed-with-other-arguments.md). It now expects `too_late` and the reason, and still checks that only one booking was made |
+| The scenarios' `pause`, in 65a2e8e7 | It is as strict. A host that has ended used to fail the test by a time-out, and now fails it at once |
+| `TestAResendSpeaksOnlyForTheLatestRecoveryOfAHome`, in 2e94dbfe | It is as strict. Two cases expected a resend that was [the bug](bugs/resend-after-a-quick-recovery.md), and now forbid it. Two new cases pin both outcomes for a home that was cut off. No case expects a resend after the same home is recovered twice any more |
+| `TestABusyRowStarvesNobody`, in 2b4a5473 and 7b948b56 | It is weaker, since the fix that it guarded was undone. Its mark lets it pass or fail, so it cannot fail CI, and would not announce a cure either. The README lists [busy-row-starves](bugs/busy-row-starves.md) as open. `TestALockThatChangesHandsHoldsUpNobodyElse`, which has no mark, guards what the undo restored |
+| `decideUnderOwnLock`, in d00de1d9 | It is stricter, since an intent is sent again only if it was rationed |
+| `withoutCanceller`, in b2bfb88d | Its expectations are unchanged, but it now runs without rationing. So it does not show how long a workflow waits for its long attempt while the canceller fails |

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -89,6 +90,48 @@ func TestNoRunCommitsOnARefusalThatItsDeclinesCheckHasCaused(t *testing.T) {
 			r.want("the end with "+second, end, "ABORTED SERVICE_FAILED")
 		})
 	}
+}
+
+// The call's arguments differ in each run, as by a time, but the service knows it for a duplicate.
+func TestNoRunCommitsOnSuchARefusalOfACallWithOtherArguments(t *testing.T) {
+	if knownbug.Open(t, "decline-commits-past-the-guard") {
+		return
+	}
+	onRig(t, invoiceTools, func(r *rig) {
+		r.serveAudited(true)
+		a, end := r.begin("a"), "REPAIR"
+		for run := 0; end == "REPAIR"; run++ {
+			a.call("paid", "ann", 0)
+			fee := a.call("add_fee", "ann", run)
+			a.call("shipped", "ann", 0)
+			if fee == "REFUSED" {
+				end = a.commit()
+			} else {
+				end = a.decline()
+			}
+		}
+		r.want("it has committed", strings.HasPrefix(end, "COMMITTED"), false)
+	})
+}
+
+func TestNoRunCommitsOnAReadThatShowsWhatItsDeclinesCheckHasUndone(t *testing.T) {
+	if knownbug.Open(t, "decline-commits-past-the-guard") {
+		return
+	}
+	onRig(t, invoiceTools, func(r *rig) {
+		r.serveAudited(false)
+		a, end := r.begin("a"), "REPAIR"
+		for end == "REPAIR" {
+			if hadFee := a.call("paid", "ann", 0) != "0"; hadFee {
+				end = a.commit()
+				continue
+			}
+			a.call("add_fee", "ann", 0)
+			a.call("shipped", "ann", 0)
+			end = a.decline()
+		}
+		r.want("it has committed", strings.HasPrefix(end, "COMMITTED"), false)
+	})
 }
 
 // Another program pays into the account during every run.

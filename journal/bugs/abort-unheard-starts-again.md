@@ -21,3 +21,7 @@ If the attempt awaits a verdict, the submission fails when the verdict comes and
 ## Cost
 
 A change of rule, behind level 3.
+
+## The attempt to break it
+
+A second tester ran the finder's script again on real processes, and it held. That covers a worker that lives, one that pauses at once or after 4 s, and one that has died. A reading of the three SDKs, in this release and the last, found no abort of a worker's own that lacks its grant.

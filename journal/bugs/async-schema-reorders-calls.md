@@ -19,3 +19,7 @@ No call waits for its schema. If that is asynchronous, the call is sent as it wa
 ## Cost
 
 With an asynchronous schema, an argument that names a resource is refused if it has another spelling, and the refusal gives the right one. "An argument that names a resource has one spelling" now expects that. An input that JSON would change aborts the attempt, where it was an error that the function could catch. At level 2 such a held call is checked only against its JSON Schema, as it was in the last release.
+
+## The attempt to break it
+
+A second tester ran the finder's script again on real processes, and it held. So did eight further calls with a schema that takes 200 ms: arguments that it refuses, a `Map`, a `Date`, calls that nobody awaited, and an input that was changed after the call. No bad call committed. A reversible call with a `Date` does reach its function, as a string, and is undone when the attempt aborts.

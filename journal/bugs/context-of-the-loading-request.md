@@ -19,3 +19,7 @@ The SDK makes an `AsyncResource`, and deletes the properties in which Node keeps
 ## Cost
 
 A store that `enterWith` set before the SDK was loaded no longer reaches workflows or functions.
+
+## The attempt to break it
+
+A second tester ran the finder's script again on real processes, and it held. Nothing new was tried.

@@ -19,3 +19,7 @@ A relay also ends a session of its own role that has no name, and whose transact
 ## Cost
 
 Another program that locks a row of `sluice_progress`, under Sluice's role and with no name, loses its session.
+
+## The attempt to break it
+
+A second tester ran the finder's script again on real processes, and it held. Behind PgBouncer the lane went on after about 3 s. Another session of the same role, with no name and an open write, was left alone in each of the four databases.

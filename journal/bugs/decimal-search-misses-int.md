@@ -19,3 +19,7 @@ For a field that holds numbers, a whole `Decimal` is made an integer first. Any 
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second tester ran the finder's script again on real processes, and it held. Nothing new was tried.

@@ -21,7 +21,7 @@ The read is still repeated if the function makes a second read after it, and the
 a read of a record is enough.
 
 The gateway now remembers the calls that stood when a check began. A run in which such a call is refused cannot commit: it aborts for good, with an error that names the call and the ways out.
-That also stops a run whose refusal had another cause, which is its cost. The function still runs on the refusal, so its caller does not get its own error. And the gateway forgets those calls if the workflow pauses or moves to another gateway, so it can then still commit. No tester has tried to break this.
+That also stops a run whose refusal had another cause, which is its cost. The function still runs on the refusal, so its caller does not get its own error. And the gateway forgets those calls if the workflow pauses or moves to another gateway, so it can then still commit.
 
 The whole fix, which has not been tried, is not to make an undone call again, unless a call that has to be repeated lies on top of it, since the decline is about to undo it anyway.
 
@@ -32,3 +32,7 @@ Meanwhile, give such a call a number that is new in each run, and do not take it
 In `internal/gateway`, `TestAFunctionWithOneReadIsNotRefusedBecauseOfItsDeclinesCheck` fails under that rule and passes now.
 `TestNoRunCommitsOnARefusalThatItsDeclinesCheckHasCaused` shows the guard.
 `TestAFunctionWithTwoReadsIsNotRefusedBecauseOfItsDeclinesCheck` and `TestAFunctionWithAReadAndARecordIsNotRefusedBecauseOfItsDeclinesCheck` are expected to fail.
+
+## The attempt to break it
+
+On real processes the guard stopped a direct and a submitted workflow whose call had the same arguments in each run. [It does not stop](decline-commits-past-the-guard.md) one whose call has a time in its arguments, or one that learns of the cancelled order from a read.

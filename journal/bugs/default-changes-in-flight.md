@@ -19,3 +19,7 @@ Only a default that holds nothing is left out: `None`, an empty collection, or a
 ## Cost
 
 This undoes a part of that fix. An unset field with a default such as `True` or `"USD"` arrives as set again, which is listed in [made-default-arrives-set](made-default-arrives-set.md). `test_an_argument_has_only_the_fields_that_were_set` therefore has an empty list where it had `True`.
+
+## The attempt to break it
+
+A second tester ran the finder's script again on real processes, and it held. But the fix has [an unset empty string arrive as set](empty-string-arrives-set.md).

@@ -19,3 +19,7 @@ TypeScript awaits whatever has a `then`, once, and looks through its value in tu
 ## Cost
 
 A query that a function has awaited, and then returns in a list, is awaited again, and some libraries then run it again. Return its result.
+
+## The attempt to break it
+
+A second tester ran the finder's script again on real processes, and it held. Nothing new was tried.

@@ -21,4 +21,4 @@ A reversible call's logged arguments and a step's result list such fields in a m
 
 ## Tests
 
-`TestMadeDefaultArrivesSet` in internal/lab/repro, which is expected to fail.
+`TestMadeDefaultArrivesSet` and `TestFixedDefaultArrivesSet` in internal/lab/repro, which are expected to fail.

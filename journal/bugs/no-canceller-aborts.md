@@ -22,3 +22,7 @@ An attempt that runs out of time while the canceller is failing is `BUSY`, with 
 
 All of it applies only while the canceller fails. A locked row holds the lane for 250 ms, and a lock that no probe can see holds it as a slow statement does.
 A statement that is too slow even for a long attempt keeps waiting for another, and does not abort.
+
+## The attempt to break it
+
+A second tester ran the finder's script again on real processes, and it held. With no spare connection, or without either privilege, the workflow on the locked row committed once it was free, and one on another row at once. Nothing new was tried.

@@ -19,3 +19,7 @@ A pure step's record is its bare result again. The wrapping is recorded first, u
 ## Cost
 
 A pure step whose result has unset fields, or shares an object, counts as two of its workflow's 4,096 steps.
+
+## The attempt to break it
+
+A second tester read the fix and saw no way to break it, but ran nothing against it.

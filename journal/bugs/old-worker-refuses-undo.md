@@ -19,3 +19,7 @@ The gateway takes that member out of each invocation for a worker that has not r
 ## Cost
 
 The older worker sees those fields as set, as it always did.
+
+## The attempt to break it
+
+A second tester read the fix and saw no way to break it, but ran nothing against it.

@@ -19,3 +19,7 @@ It drops the member only if that has the shape of Python's list, whose entries a
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second tester read the fix and saw no way to break it, but ran nothing against it.

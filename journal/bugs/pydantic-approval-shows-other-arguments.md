@@ -19,3 +19,7 @@ The Pydantic AI adapter follows a call's arguments through the hooks, and asks w
 ## Cost
 
 The person is asked twice if `after_tool_validate` or a hook of the execution changes the arguments, and sees all that the hook added. If such a hook leaves a value that differs in each run, even a default, the person is asked until the workflow is parked. Make that value inside the tool.
+
+## The attempt to break it
+
+A second tester ran the finder's script again on real processes, and it held. Nothing new was tried.

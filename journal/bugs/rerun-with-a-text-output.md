@@ -19,3 +19,7 @@ The change belongs to the turn of the latest response. A later conversation incl
 ## Cost
 
 Two agents that both change something in the same output function, or in validators of plain text, now need `separate_tasks`.
+
+## The attempt to break it
+
+A second tester ran the finder's script again on real processes, and it held. Nothing new was tried.

@@ -22,3 +22,7 @@ They now expect none, and the case that expects a resend has its home cut off be
 ## Cost
 
 A change of rule, behind level 3, and two new fields.
+
+## The attempt to break it
+
+A second tester ran the finder's script again on real processes, and it held. A recovery from a survivor that had stopped just after the restore, and so knew little of what followed, was refused by `sluice recover`, as it should be.

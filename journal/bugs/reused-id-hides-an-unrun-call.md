@@ -19,3 +19,7 @@ The tests with "its_id" and "reused_id" in their names, in `test_pydantic_ai.py`
 ## Cost
 
 `create_agent` does not answer a malformed call whose id some result already has, so that now aborts.
+
+## The attempt to break it
+
+A second tester ran the finder's script again on real processes, and it held. Nothing new was tried.

@@ -19,3 +19,7 @@ Keys are visited, and only an object that can be changed counts as hidden. A res
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A second tester ran the finder's script again on real processes, and it held. Nothing new was tried.

@@ -19,3 +19,7 @@ They are also looked for in the lists, dicts, dataclasses and models that the st
 ## Cost
 
 A step whose result can be changed walks once through what its function holds. That was not measured.
+
+## The attempt to break it
+
+A second tester ran the finder's script again on real processes, and it held. It also held when a rival changed the picked driver's record between the two runs.

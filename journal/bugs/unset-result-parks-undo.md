@@ -19,3 +19,7 @@ If the shortened JSON does not come back as the value and the whole JSON does, t
 ## Cost
 
 A value with unset fields is loaded once more by its sender. One that is sent whole arrives with its fields set.
+
+## The attempt to break it
+
+A second tester ran the finder's script again on real processes, and it held. Nothing new was tried.

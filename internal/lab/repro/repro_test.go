@@ -216,6 +216,20 @@ func TestStepPicksFromAfar(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py step_picks_from_afar")
 }
 
+func TestFixedDefaultArrivesSet(t *testing.T) {
+	if knownbug.Open(t, "made-default-arrives-set") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py fixed_default_arrives_set")
+}
+
+func TestEmptyStringArrivesSet(t *testing.T) {
+	if knownbug.Open(t, "empty-string-arrives-set") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py empty_string_arrives_set")
+}
+
 func TestMadeDefaultArrivesSet(t *testing.T) {
 	if knownbug.Open(t, "made-default-arrives-set") {
 		return
