@@ -5,103 +5,158 @@
 
 ## The last whole run
 
-It was made at 20cdd77, with `make outside ARGS="--seed 623044 --jobs 6 --minutes 1.5"`, on 32 cores that other work shared.
-Its 39 trials had 593,600 workflows, of which 511,879 committed, and 500 faults. **77 promises held, 2 were broken, and 2 were not checked.**
+It was made at 7bdb8113, with `make outside ARGS="--seed 592090 --jobs 6 --minutes 1.5"`, on 32 cores that other work shared. It took about 15 minutes, and was made once.
+Its 60 trials had 683,377 workflows, of which 587,071 committed, and 764 faults. **It failed, with 12 violations, all in the trial `database`. It printed 54 promises as held, 26 as broken, and 1 as not checked.**
+No run of the check includes a change that was made after that commit.
 
-**R1 and D40 are broken by a trigger's stale plan.** After `ALTER COLUMN TYPE`, a PL/pgSQL trigger that copies the column fails with SQLSTATE 42804 in each session that has run it before.
-Sluice keeps its session, and takes that error for the database's refusal. So every workflow that writes the table ends as `REFUSED_AT_COMMIT`, although a new session accepts the write.
-That ended 579 direct runs, and failed 132 submitted workflows for good. Nothing was lost or half-applied. `make outside ARGS="--trials trigger"` showed it in 8 s.
-It has since been [fixed](bugs/stale-trigger-plan.md), and that probe passes at 4890ac5. The other trials were not run again, so the verdicts below are still those of 20cdd77.
+**One violation is that `database` did not drain within its limit of 150 s.** That breaks the five promises that are marked *not drained* below.
+The trial's backlog was gone 112 s after the faults ended, but two submitted workflows were still waiting at the limit, while nothing was open, owed or parked.
+Each had started 17 times, and had last been refused as `OVERLOADED` because too many workflows were waiting to overwrite one record. They then paused for 53 s and 70 s, and both committed 154 s after the faults ended.
+That fits [a documented rule](../docs/durable.md#when-something-goes-wrong): once ten attempts have made reversible calls which were undone, the pause grows towards an hour.
+So a hot record can leave a workflow asleep long after the load has gone. This is finding 5. It is not put down to a busy machine, since the cluster was all but idle for the last 38 s.
 
-The run itself also printed D6, D10 and D47 as broken, by [a rule that was wrong](#changes-to-the-check-after-a-failure). The verdicts below come from the same records, with that rule replaced.
+**The other eleven violations come from reading the record while those two workflows committed.** The check reads the outcomes, the history and the services one after another, and takes them for a cluster at rest.
+It read one workflow's outcome just before its commit, and its effects just after. It read the history just before the other's commit, and its outcome just after.
+Seven of the eleven name one of the two workflows. The other four are final values, of which the services' record traces three to the first workflow's last attempt.
+The fourth is a PostgreSQL row, which was not traced, since the record lacks that attempt's calls.
+These violations break the 21 promises that are marked *read too early*. They show no lost or half-applied commit, and the rules of those promises found nothing in the other 59 trials.
+The verdicts are given as they were printed all the same: the trial was not run again, and no rule or limit was changed.
 
-These verdicts are only of the cases that the check makes. Each of [the known issues](../README.md#known-issues) breaks a promise in a case that it does not make, so some promises that are *held* here are not held in general.
+**Each of [the README's known issues](../README.md#known-issues) breaks a promise, in a case that the check does not make.** So some promises that are *held* here are not held in general.
+The check also excuses a direct run that ends as `OVERLOADED`, as 16,682 did, or at its deadline, as 2,343 did. It excuses a workflow that ends because a function without a key is in doubt, as 40 did.
 
-| | verdict | limits of the check, or the cause |
+| | verdict | limits of the check |
 | --- | --- | --- |
-| B1 | held | |
-| B2 | held | |
+| B1 | **broken**: read too early | |
+| B2 | **broken**: read too early | |
 | B3 | held | |
-| B4 | not checked | it needs the full load of `sluice bench` |
-| B5 | held | |
-| B6 | held | |
-| B7 | held | at 400 workflows a second |
-| B8 | held | a direct run that passes its 90 s deadline is excused, and 449 of 12,652 did in `crowded`, whose 40 keys are offered more than they can take |
+| B4 | not checked | It needs the full load of `sluice bench`. |
+| B5 | **broken**: read too early | |
+| B6 | **broken**: read too early | |
+| B7 | held | It is checked at 400 workflows a second. |
+| B8 | **broken**: not drained | A direct run that passes its 90 s deadline is excused, as 1,067 of 14,860 workflows did in `crowded`. |
 | B9 | held | |
-| B10 | held | |
-| B11 | held | |
-| B12 | held | |
+| B10 | **broken**: read too early | |
+| B11 | **broken**: read too early | |
+| B12 | **broken**: read too early | |
 | B13 | held | |
-| B14 | held | |
+| B14 | **broken**: read too early | |
 | B15 | held | |
 | B16 | held | |
-| B17 | held | only that the binary is a Go build |
-| R1 | **broken** | a trigger's stale plan |
-| R2 | held | |
-| R3 | held | |
-| D1 | held | |
-| D2 | held | in runs of minutes, so not `outcome_memory` |
-| D3 | held | |
-| D4 | held | |
-| D5 | held | |
-| D6 | held | under the replaced rule |
+| B17 | held | The check sees only that the binary is a Go build. |
+| R1 | **broken**: not drained | |
+| R2 | **broken**: read too early | |
+| R3 | **broken**: read too early | |
+| D1 | held | There were seven power losses that dropped what was not synced. |
+| D2 | **broken**: read too early | One probe sets `outcome_memory` to 10 s. No run lasts as long as its default. |
+| D3 | **broken**: read too early | |
+| D4 | **broken**: read too early | |
+| D5 | **broken**: read too early | |
+| D6 | held | |
 | D7 | held | |
-| D8 | held | not the order of undos |
+| D8 | **broken**: read too early | The order of undos is checked in two probes, and under load only for runs that declined. |
 | D9 | held | |
-| D10 | held | under the replaced rule; for calls without a key, and for what a recovery parks |
-| D11 | held | |
+| D10 | held | It is checked for calls without a key, for calls that always fail, and for what a recovery parks. |
+| D11 | **broken**: not drained | No effect was left owed. |
 | D12 | held | |
 | D13 | held | |
-| D14 | held | |
-| D15 | held | |
+| D14 | **broken**: read too early | |
+| D15 | **broken**: read too early | |
 | D16 | held | |
-| D17 | held | |
+| D17 | **broken**: read too early | |
 | D18 | held | |
 | D19 | held | |
 | D20 | held | |
 | D21 | held | |
 | D22 | held | |
 | D23 | held | |
-| D24 | held | |
-| D25 | held | only that answers stay right, and that all drains |
+| D24 | **broken**: read too early | |
+| D25 | **broken**: not drained | The check sees only that answers stay right and that all drains. Nothing was deadlocked. |
 | D26 | held | |
-| D27 | held | leases only, and not repeated steps |
+| D27 | held | |
 | D28 | held | |
-| D29 | held | |
-| D30 | held | with a throttled leader |
+| D29 | **broken**: not drained | |
+| D30 | held | It is checked with a throttled leader, home and gateway. |
 | D31 | held | |
-| D32 | held | Python only |
-| D33 | held | Python only |
+| D32 | held | Only Python is checked. |
+| D33 | held | Only Python is checked. |
 | D34 | held | |
-| D35 | held | Pydantic AI and LangChain only |
-| D36 | held | the same, with one process on a thread |
-| D37 | held | one server, over stdio |
-| D38 | held | |
+| D35 | held | Only Pydantic AI and LangChain are checked. |
+| D36 | held | The same two are checked, with one process on a thread. |
+| D37 | held | One server is checked, over stdio. |
+| D38 | **broken**: read too early | |
 | D39 | held | |
-| D40 | **broken** | a trigger's stale plan |
+| D40 | held | |
 | D41 | held | |
 | D42 | held | |
 | D43 | held | |
 | D44 | held | |
 | D45 | held | |
 | D46 | held | |
-| D47 | held | under the replaced rule |
-| D48 | held | only its first clause |
+| D47 | held | |
+| D48 | held | |
 | D49 | held | |
 | D50 | held | |
 | D51 | held | |
-| D52 | held | a restore and a home's recovery, and not the orderer's |
+| D52 | held | The orderer's recovery leaves out deciders, blind writes, functions and ids that run twice. |
 | D53 | held | |
-| D54 | held | with the new SDKs throughout |
+| D54 | held | The workers have the new SDKs throughout. |
 | D55 | held | |
-| D56 | held | three of the slips |
-| D57 | not checked | nothing that a client can send is known to break an assertion |
-| D58 | held | tokens, `Host` and `Origin`; not certificates |
+| D56 | held | Three of the slips are checked. |
+| D57 | held | It is checked on a build with an overlay that panics. |
+| D58 | held | |
 | D59 | held | |
-| D60 | held | paths, SQL and the stored configuration |
-| D61 | held | commits and `redact` only |
+| D60 | held | Paths, SQL and the stored configuration are checked. |
+| D61 | **broken**: read too early | Only commits and `redact` are checked. |
 
-## Every run
+## The runs that led up to it
+
+These were made on the same day as the last whole run, while about seventy fixes landed. They had 3 to 7 cores of a busy machine, and each load trial had half a minute or a minute of faults.
+The commit is that of the binary. The check itself was being widened during the runs at 06b58953, and has not changed since 900fb94e.
+
+| commit | seed | trials | workflows | faults | result |
+| --- | --- | --- | --- | --- | --- |
+| 06b58953 | 824205 | six probes | | 8 | **failed:** `poisoned` |
+| 06b58953 | 183533 | `outages`, `slow_reads`, `retyped`, `single`, `chaos` | 78,722 | 82 | passed |
+| 06b58953 | 526423 | `plain`, `bounded` | 9,185 | 36 | passed |
+| 06b58953 | 771462 | `outlasted`, `declines` | | 16 | passed |
+| 06b58953 | 643916 | 23 probes | | 41 | passed |
+| 06b58953 | 273770 | `poisoned` | | 2 | passed |
+| 06b58953 | 823738 | nine trials under load | 85,846 | 194 | **failed:** `plain` and `wild` |
+| 06b58953 | 366754 | `survivor` | | | **stopped** |
+| 06b58953 | 869383 | `survivor`, `backups` | 22,107 | 45 | **failed:** `survivor` |
+| 06b58953 | 256012 | four probes | | 9 | **failed:** `steps` |
+| 06b58953 | 157675 | seven trials under load, and `steps` | 113,834 | 135 | passed |
+| 06b58953 | 342249 | the three overloads | 77,135 | 3 | passed |
+| 06b58953 | 452818 | `wild` | 13,124 | 19 | passed |
+| 06b58953 | 595473 | `power` | 70,204 | 5 | passed |
+| 900fb94e | 397909 | five trials under load | 20,725 | 75 | passed |
+| 900fb94e | 987089 | 19 probes | | 42 | passed |
+| ac23ca57 | 744245 | 30 probes | | 76 | passed |
+| ac23ca57 | 894512 | `plain`, `outages`, and three probes | 5,722 | 25 | passed |
+| 7b948b56 | 636525 | `retyped`, `wild_waits`, `database`, `wild_database` | 16,433 | 54 | passed |
+| 7b948b56 | 823738 | `wild` | 13,424 | 19 | passed |
+| 7b948b56 | 680221 | `upgrade`, `poisoned`, `survivor`, `clocks` | 25,587 | 37 | passed |
+| 7b948b56 | 247234 | `chaos`, `holds`, `bounded`, `slow_reads` | 32,051 | 61 | passed |
+
+Five of those trials printed violations, and one was stopped.
+
+- **`wild`, with seed 823738, did not drain in 150 s,** while up to five trials shared six cores. It had 169 open attempts and 115 submissions left, and was still ending 10 to 20 workflows a second.
+  Its record was then read while they committed, which broke the rules on outcomes, replays and final states. The same seed was run once more, as the only trial on six cores, with the same limit. It drained in 34 s, and passed.
+  With seed 452818 it drained in 22 s. So the failure is taken for starvation. That is not proven, since the second run had a later binary, and a seed does not fix the timing.
+- **`poisoned`, with seed 824205,** broke its rule twice and then raised an error, because the overlay never made the state machine panic. The overlay was rewritten.
+- **`plain`, with seed 823738,** broke "a plain caller's calls are counted" 141 times, because the check's new worker miscounted numbered calls that had failed. The worker was corrected.
+- **`survivor`, with seed 869383,** left one debit that was never undone, and so one wrong balance. The scripted operator had said that its undo was done, taking it for another call with the same memo.
+  That trial now runs no id twice, which makes it narrower. Its first run, with seed 366754, was stopped because it had left in a hosted function, with no worker to settle it.
+- **`steps`, with seed 256012,** broke "a healthy worker keeps its lease" once, because the check's worker ended by itself during the last fault.
+
+Each of the last four passed, with a new seed, after the check was mended. Those mends were made at 900fb94e, and so was one change that makes a rule laxer.
+A call with a key that is listed as "still being resent" no longer breaks "only calls without a key are parked". In its place, nobody may resolve that call, and it must leave the list by itself.
+
+## Earlier runs
+
+The whole run before the last was made at 20cdd77, with the same options and 39 trials. In it 77 promises held, R1 and D40 were broken by finding 4, and B4 and D57 were not checked.
+It also printed D6, D10 and D47 as broken, by [a rule that was wrong](#changes-to-the-check-after-a-failure).
 
 All were on one machine that was busy with other work, and all but the last two on 8 cores. The commit is that of the binary.
 
@@ -130,14 +185,15 @@ All were on one machine that was busy with other work, and all but the last two 
 | 2. After a home's recovery and a resend, mails were still listed as parked. Giving them up succeeded, and they were sent all the same | `resend_race` | [fixed](bugs/resend-race.md) |
 | 3. In an outage behind a function with a key, a direct run got an error that said not to retry | `blip` | [fixed](bugs/outage-fails-submission.md) |
 | 4. A trigger's stale plan refuses every workflow on its table | `trigger` | [fixed](bugs/stale-trigger-plan.md) |
+| 5. Submitted workflows that a hot record refused kept pausing after the load had gone | none; `database` showed it in [the last whole run](#the-last-whole-run) | open |
 
 With seed 724315, `database` had 89 submissions left at its limit of 150 s. It shared 8 cores with two other trials, the machine's load was about 100, and it was still ending about 20 workflows a second.
-So that is taken for starvation. Its record was then read while workflows still committed, which broke the rules that compare final states. The trial drained in both later runs, with the same limit.
-It is offered more than it can take, though: in the last run 7,481 of its 20,315 workflows ended as `OVERLOADED`, and 492 at their deadline. The check excuses both.
+So that is taken for starvation. Its record was then read while workflows still committed, which broke the rules that compare final states. The trial drained in the next two runs, with the same limit.
+It is offered more than it can take, though: at 20cdd77, 7,481 of its 20,315 workflows ended as `OVERLOADED`, and 492 at their deadline. The check excuses both.
 
 ## Changes to the check after a failure
 
-No limit, rate or seed was changed.
+These are the changes that followed the earlier runs. No limit, rate or seed was changed.
 
 - **A deciding function's refusal was not recognised as the workload's own.** The function now refuses with the words "refused on purpose", which the rule already knew.
 - **Two calls of one workflow could get the same memo,** once calls that are made at once had fresh memos too. Each then looked like the other's duplicate. Memos are now counted.
