@@ -11,7 +11,7 @@ No run of the check includes a change that was made after that commit.
 
 **One violation is that `database` did not drain within its limit of 150 s.** That breaks the five promises that are marked *not drained* below.
 The trial's backlog was gone 112 s after the faults ended, but two submitted workflows were still waiting at the limit, while nothing was open, owed or parked.
-Each had started 17 times, and had last been refused as `OVERLOADED` because too many workflows were waiting to overwrite one record. They then paused for 53 s and 70 s, and both committed 154 s after the faults ended.
+Each had started 17 times, and had last been refused as `OVERLOADED` because too many workflows were waiting to overwrite one record. One then paused for 53 s and the other for 70 s, and both committed 154 s after the faults ended.
 That fits [a documented rule](../docs/durable.md#when-something-goes-wrong): once ten attempts have made reversible calls which were undone, the pause grows towards an hour.
 So a hot record can leave a workflow asleep long after the load has gone. This is finding 5. It is not put down to a busy machine, since the cluster was all but idle for the last 38 s.
 
@@ -112,7 +112,7 @@ The check also excuses a direct run that ends as `OVERLOADED`, as 16,682 did, or
 ## The runs that led up to it
 
 These were made on the same day as the last whole run, while about seventy fixes landed. They had 3 to 7 cores of a busy machine, and each load trial had half a minute or a minute of faults.
-The commit is that of the binary. The check itself was being widened during the runs at 06b58953, and has not changed since 900fb94e.
+The commit is that of the binary. The check itself was being widened during the runs at 06b58953, and gained one more rule before those at 7b948b56.
 
 | commit | seed | trials | workflows | faults | result |
 | --- | --- | --- | --- | --- | --- |
@@ -152,6 +152,7 @@ Five of those trials printed violations, and one was stopped.
 
 Each of the last four passed, with a new seed, after the check was mended. Those mends were made at 900fb94e, and so was one change that makes a rule laxer.
 A call with a key that is listed as "still being resent" no longer breaks "only calls without a key are parked". In its place, nobody may resolve that call, and it must leave the list by itself.
+After [a second reading](changed-tests.md), f59ca0df added that it must not be listed within half of `retry_timeout` of its workflow's start. The last whole run had that rule.
 
 ## Earlier runs
 
