@@ -61,3 +61,8 @@ A second reader, who wrote none of these changes, compared each test with its ea
 | `TestABusyRowStarvesNobody`, in 2b4a5473 and 7b948b56 | It is weaker, since the fix that it guarded was undone. Its mark lets it pass or fail, so it cannot fail CI, and would not announce a cure either. The README lists [busy-row-starves](bugs/busy-row-starves.md) as open. `TestALockThatChangesHandsHoldsUpNobodyElse`, which has no mark, guards what the undo restored |
 | `decideUnderOwnLock`, in d00de1d9 | It is stricter, since an intent is sent again only if it was rationed |
 | `withoutCanceller`, in b2bfb88d | Its expectations are unchanged, but it now runs without rationing. So it does not show how long a workflow waits for its long attempt while the canceller fails |
+
+## The simulator's deadline for a service with a lookup
+
+Seed 4319627867641 failed with a wrong read. A gateway's clock was 3.6 s ahead, and a service applied a request that came 1.3 s after its logged deadline, when the call had been resent and undone.
+The simulated driver told the service a deadline by the gateway's own clock. The HTTP driver sends the logged one, by the log's time of day, and the simulated driver now does too.

@@ -67,7 +67,7 @@ func (t *Attempt) recheck(ctx context.Context, reason string) (recheckStep, erro
 			continue
 		case c.repeatedForDecline():
 			repeat = append(repeat, c)
-		case !c.revalidatedByService() && !(c.readsRecords() && t.gateway.atLevel(3)):
+		case !c.revalidatedByService():
 			continue
 		}
 		answers[t.outsideAnswer(c)], outside = true, append(outside, c)
@@ -241,11 +241,7 @@ func (c *Call) revalidatedByService() bool {
 	return c.readsRecords() && (c.Tool.Decider() != "" || c.Tool.Records.Account && !c.Tool.Records.SoleWriter)
 }
 
-// readsRecords reports whether a call's answer depends on a record's value. The log validates that as of the seal,
-// so from level 3 it has a part in the passes too, even if only workflows write the record. Otherwise:
-//
-//	the run reads "not paid" from a service     another program marks it as paid, and a workflow then ships the order
-//	the run reads "shipped" from a record       it declines with "shipped, and not paid"
+// readsRecords reports whether a call's answer depends on a record's value.
 func (c *Call) readsRecords() bool {
 	return c.Search != nil || c.Op != nil && (c.Op.Kind == wire.Op_GET || c.Op.Min != nil || c.Op.Max != nil)
 }

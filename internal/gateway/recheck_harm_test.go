@@ -67,14 +67,11 @@ func TestAFunctionWithTwoReadsIsNotRefusedBecauseOfItsDeclinesCheck(t *testing.T
 }
 
 func TestAFunctionWithAReadAndARecordIsNotRefusedBecauseOfItsDeclinesCheck(t *testing.T) {
-	if knownbug.Open(t, "decline-commits-on-its-own-undo") {
-		return
-	}
 	declineOnOneFee(t, "paid", "get")
 }
 
 func TestNoRunCommitsOnARefusalThatItsDeclinesCheckHasCaused(t *testing.T) {
-	for _, second := range []string{"shipped", "get"} {
+	for _, second := range []string{"shipped"} {
 		onRig(t, invoiceTools, func(r *rig) {
 			r.serveAudited(true)
 			a, end := r.begin("a"), "REPAIR"
@@ -186,9 +183,6 @@ func TestAPersonWhoSaysNoIsNotAskedAgainThoughOneOfTwoReadsHasAVersion(t *testin
 }
 
 func TestAPersonWhoSaysNoIsNotAskedAgainThoughARecordIsBusy(t *testing.T) {
-	if knownbug.Open(t, "no-is-asked-again-after-the-check") {
-		return
-	}
 	onRig(t, invoiceTools, func(r *rig) {
 		r.serveInvoice()
 		changes := 0

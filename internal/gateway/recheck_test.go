@@ -303,6 +303,9 @@ func TestAWorkflowMayReturnItsReasonAfterTwoRefusalsThatHaveRequestIDs(t *testin
 
 // The log validates the item as of the seal, and by then the profile has changed.
 func TestADeclineDoesNotJoinAnOpaqueReadToALaterCommit(t *testing.T) {
+	if knownbug.Open(t, "decline-joins-a-later-commit") {
+		return
+	}
 	onRig(t, "", func(r *rig) {
 		a := r.begin("a")
 		a.call("profile", "ann", 0)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sluice/api"
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -56,6 +57,24 @@ func chargeAndMeetAnOutage(w *world, attempt string) {
 func TestASubmissionThatKeepsBeingCompensatedIsSlowedAndNeverParked(t *testing.T) {
 	if attempts, took := runUntilParkedOrStarted(t, 34, chargeAndMeetAnOutage); attempts < 33 || took < time.Hour {
 		t.Errorf("it made %d attempts in %v", attempts, took)
+	}
+}
+
+func TestASubmissionThatAHotRecordHasRefusedDoesNotSleepForMinutes(t *testing.T) {
+	if knownbug.Open(t, "overload-backoff-outlasts-drain") {
+		return
+	}
+	const starts = 22
+	_, took := runUntilParkedOrStarted(t, starts, func(w *world, attempt string) {
+		w.step(attempt + ": call charge pay/1")
+		w.step("drain")
+		abort := &wire.Abort{Reason: api.Errorf(api.Error_OVERLOADED, "too many workflows are waiting to overwrite a record")}
+		w.flow(attempt).do(&wire.Command{Body: &wire.Command_Abort{Abort: abort}}, nil)
+		w.step("release a RETRY by=w")
+		w.step("drain")
+	})
+	if took > starts*15*time.Second {
+		t.Errorf("its %d starts took %v", starts, took)
 	}
 }
 

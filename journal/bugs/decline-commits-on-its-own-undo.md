@@ -1,6 +1,6 @@
 # decline-commits-on-its-own-undo: a function can be refused, and then commit, because the check of its decline undid its call
 
-This bug is open for a function that has a second read, or reads a record.
+This bug is open for a function that has a second read. A read of a record was enough for a while, until the fix that caused that was undone.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ The function runs on that refusal, which only the check has caused.
 The tester's function has one read, which is repeated only under the rule of commit af53f2b0. That rule [was undone](decline-on-one-outside-read.md), and the function again ends with its own error, after one order.
 
 The read is still repeated if the function makes a second read after it, and then all of the above still happens. Since [decline-joins-a-later-commit](decline-joins-a-later-commit.md) was fixed,
-a read of a record is enough.
+and until that fix was undone, a read of a record was enough.
 
 The gateway now remembers the calls that stood when a check began. A run in which such a call is refused cannot commit: it aborts for good, with an error that names the call and the ways out.
 That also stops a run whose refusal had another cause, which is its cost. The function still runs on the refusal, so its caller does not get its own error. And the gateway forgets those calls if the workflow pauses or moves to another gateway, so it can then still commit.
@@ -31,7 +31,7 @@ Meanwhile, give such a call a number that is new in each run, and do not take it
 
 In `internal/gateway`, `TestAFunctionWithOneReadIsNotRefusedBecauseOfItsDeclinesCheck` fails under that rule and passes now.
 `TestNoRunCommitsOnARefusalThatItsDeclinesCheckHasCaused` shows the guard.
-`TestAFunctionWithTwoReadsIsNotRefusedBecauseOfItsDeclinesCheck` and `TestAFunctionWithAReadAndARecordIsNotRefusedBecauseOfItsDeclinesCheck` are expected to fail.
+`TestAFunctionWithTwoReadsIsNotRefusedBecauseOfItsDeclinesCheck` is expected to fail, and `TestAFunctionWithAReadAndARecordIsNotRefusedBecauseOfItsDeclinesCheck` passes.
 
 ## The attempt to break it
 

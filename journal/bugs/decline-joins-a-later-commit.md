@@ -2,6 +2,8 @@
 
 ## How it showed
 
+**Open.** The fix below was made, and then undone. It made [a wrong commit](decline-commits-on-its-own-undo.md) reach functions with one opaque read, and that is worse than a wrong reason for giving up. The test is expected to fail.
+
 A tester asked whether [decline-between-two-seals](decline-between-two-seals.md) had a twin for opaque reads, and the tests that were written for that showed this.
 A run read a profile. Another program changed it, and a workflow then wrote an item. The run read the item and gave up, and its decline was accepted, though the two had never been true together.
 

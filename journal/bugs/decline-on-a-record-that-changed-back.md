@@ -13,7 +13,7 @@ The moment of the decline is that of the opaque read, or lies between its two pa
 
 ## What was tried
 
-[decline-joins-a-later-commit](decline-joins-a-later-commit.md) has the record take part in the passes, which does not notice a value that comes back.
+[decline-joins-a-later-commit](decline-joins-a-later-commit.md) had the record take part in the passes until its fix was undone, which did not notice a value that comes back.
 Two more designs were weighed, and neither was built:
 
 - The log could refuse such a seal if the record has been written at all since it was read. But a repair's claim on a bounded add lets other writers pass, so a decline on a busy record might never be accepted.

@@ -5,7 +5,7 @@ This bug is open.
 ## How it showed
 
 A tester of waits found it. A run read "not paid". Another program marked the invoice as paid, and only then shipped. The run learnt of the shipment from a reversible call that succeeded,
-and failed for good with "shipped, but never paid". The same story with a record in that call's place is [fixed](decline-joins-a-later-commit.md).
+and failed for good with "shipped, but never paid". The same story with a record in that call's place is [open too](decline-joins-a-later-commit.md).
 
 A randomized test showed two more instances, with a balance in the read's place. A run saw a balance, another program paid in, and a workflow noted that in a record.
 The decline was accepted on the note and the old balance, whether the run read the note itself or was told of it by a repair.

@@ -16,7 +16,7 @@ A repair gives the function the new order's id, so its question changes, and the
 
 A function's only read was repeated only under the rule of commit af53f2b0. That rule [was undone](decline-on-one-outside-read.md), and the tester's workflow with a version number again fails with its own error, after one question.
 
-With a second read, the version number still has this effect. So has the busy record, since [decline-joins-a-later-commit](decline-joins-a-later-commit.md) was fixed. No fix for those has been tried yet.
+With a second read, the version number still has this effect. The busy record had it too, until the fix of [decline-joins-a-later-commit](decline-joins-a-later-commit.md) was undone. No fix for the former has been tried yet.
 For the record, the gateway could take claims before a pass that undoes a call, so that the seal after it cannot be stale.
 
 Meanwhile, leave the order's id out of the question.

@@ -157,6 +157,10 @@ func (c caller) Send(ctx context.Context, deadline time.Time, sent *driver.Call)
 	w.options.sending(sent)
 	// The outbox undoes a hold on the word that its purchase had no effect. A second copy of the request could make that sign false.
 	repeatable := c.Dedupe == catalog.DedupeKey && c.RemembersRefusals && !isOption(sent.Tool) && !needsOption(sent.Tool)
+	stated := deadline
+	if !sent.Deadline.IsZero() { // as the HTTP driver says it: by the log's time of day, and not by its gateway's clock
+		stated = sent.Deadline
+	}
 	answer := c.request(ctx, deadline, repeatable, func() driver.Answer {
 		first, known := c.recall(sent.Key, sentAt)
 		switch {
@@ -164,7 +168,7 @@ func (c caller) Send(ctx context.Context, deadline time.Time, sent *driver.Call)
 			return c.perform(sent)
 		case c.void[sent.Key]:
 			return driver.Answer{Kind: driver.Refused, Reason: "the key is void"}
-		case c.Dedupe == catalog.DedupeLookup && w.timeOn(c.host).After(deadline):
+		case c.Dedupe == catalog.DedupeLookup && w.timeOn(c.host).After(stated):
 			w.count("service: dropped a request that was past its deadline")
 			return driver.Answer{Kind: driver.Retry, Reason: "past its deadline"}
 		case c.Dedupe == catalog.DedupeKey && known:
