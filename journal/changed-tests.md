@@ -66,3 +66,7 @@ A second reader, who wrote none of these changes, compared each test with its ea
 
 Seed 4319627867641 failed with a wrong read. A gateway's clock was 3.6 s ahead, and a service applied a request that came 1.3 s after its logged deadline, when the call had been resent and undone.
 The simulated driver told the service a deadline by the gateway's own clock. The HTTP driver sends the logged one, by the log's time of day, and the simulated driver now does too.
+A second reader checked that against the drivers and the trace, and found the simulator as strict.
+
+When the fix of [decline-joins-a-later-commit](bugs/decline-joins-a-later-commit.md) was undone, its test was marked as expected to fail.
+`TestNoRunCommitsOnARefusalThatItsDeclinesCheckHasCaused` lost its case with a record, in which there is no refusal any more. Another test now asserts that.
