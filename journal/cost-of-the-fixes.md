@@ -18,3 +18,5 @@ In the last, PostgreSQL's backlog tipped into an overload, in which 7,930 workfl
 [postgres-backlog](bugs/postgres-backlog.md) shows in all six runs, and was fixed later.
 
 What each fix cost in availability, formats and the API is in its entry in [bugs/](bugs).
+
+The fixes after 4484fdb have not been compared with 1ecd375 in this way. Each states its own cost in its entry, and [postgres-backlog](bugs/postgres-backlog.md#at-full-load) has the later runs on PostgreSQL.

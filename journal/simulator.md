@@ -221,3 +221,8 @@ They were run on four successive builds, and 14,800 of them were from 4·10^12 o
 Seed 4551643131188 found that [changes of configuration crowded out heartbeats](bugs/configurations-crowd-out-heartbeats.md).
 Seed 4551643131637 did not settle, because its workflow needs [approval on a busy record](bugs/approved-on-a-busy-record.md).
 The plans of the four seeds that had been repaired in vain were also played with 60 other dice each, and all passed.
+
+## 30,000 fresh seeds at 5bd28c80, and a part of a later sweep
+
+Of the seeds from 4261579976741 on, two failed. One did not settle, through [an open bug](bugs/approved-on-a-busy-record.md), and the other failed [a check that was wrong](changed-tests.md#the-simulators-check-of-a-lapsed-approval).
+A sweep from 4319627857423 on, at b114fc17, was stopped well short of its 100,000 seeds. One of its seeds had failed, because [the simulated driver differed from the real one](changed-tests.md#the-simulators-deadline-for-a-service-with-a-lookup).

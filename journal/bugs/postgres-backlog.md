@@ -28,7 +28,19 @@ The table's fingerprint covers all of that, so a transaction that took a changed
 
 ## At full load
 
-It has not been measured yet.
+**The load is not held reliably.** These are all the runs of `postgres.toml` since the fix, on one 32-core machine that also ran the workers, the stubs and the database.
+No run that was checked had a violation. Times are in milliseconds.
+
+| commit | seed | length | added wait, median | p99 | failed |
+| --- | --- | --- | --- | --- | --- |
+| 06b58953 | 2172784107 | 40 s | 37.7 | 189 | 0 |
+| 85a07953 | 1671473725 | 120 s | 10,802 | over 1% failed | 9,968 of 298,886, nearly all as `OVERLOADED` |
+| 85a07953 | 4212468360 | 40 s | 1,842 | 19,631 | 0 |
+
+Tests used about three cores during a part of the second run. In the last two runs the cluster fell to about 2,200 commits a second within 20 s, and refused thousands of attempts.
+Nine more runs, at commits before and after 85a07953, were stopped after 20 to 25 s, and each was still committing about 2,900 a second. One more at 85a07953 was stopped after a few seconds.
+So no commit was found to blame, and the cause is not known. The lane may now be so near its ceiling that one stall tips it over, since several fixes have added statements to it.
+A p99 under a second in each of three whole runs has not been shown.
 
 ## Tests
 
