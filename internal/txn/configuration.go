@@ -126,6 +126,19 @@ func (m *Machine) noteRaisedOutcomeMemory(row *wire.Configuration, next *wire.Se
 	}
 }
 
+// noteUnknownOutcomeMemory takes the last change of the text at level 2, which kept no earlier outcome_memory, for a raise from
+// an unknown one. If only declarations are still listed, that change was no later than the first of them.
+func (m *Machine) noteUnknownOutcomeMemory() {
+	history := m.configuration().GetHistory()
+	for len(history) > 1 && history[len(history)-1].Sha256 == history[len(history)-2].Sha256 {
+		history = history[:len(history)-1]
+	}
+	if len(history) > 0 && history[len(history)-1].Version > 1 {
+		row := m.configurations.Edit(0)
+		row.EarlierOutcomeMemories = append(row.EarlierOutcomeMemories, &wire.EarlierOutcomeMemory{RaisedWallMs: history[len(history)-1].WallMs})
+	}
+}
+
 // routes returns the present ones, by name.
 func (m *Machine) routes() map[string]*wire.Route {
 	routes := map[string]*wire.Route{}
@@ -299,6 +312,7 @@ func (m *Machine) raiseLevel(level uint32) *wire.Reply {
 		m.log.Settings.Level = level
 		if level == 3 {
 			m.countEarlierUndos()
+			m.noteUnknownOutcomeMemory()
 			m.resources.Relink()
 		}
 		m.dispatch.ShareSettings()

@@ -52,8 +52,12 @@ func (m *Machine) submitWorkflow(submit *wire.Submit, lookup *wire.Lookup) *wire
 			return expired
 		}
 		if m.mayBeForgotten(r) {
-			return cluster.Failure(api.Error_FORGOTTEN, "workflow %q was first tried over half of outcome_memory ago and is not known now, "+
-				"so it may have run and been forgotten: find out, and use a new id if it has not", r.Workflow)
+			when := "over half of outcome_memory ago"
+			if m.log.WallMs-r.FirstTriedMs <= m.log.Settings.OutcomeMemoryUs/1000/2 {
+				when = "when outcome_memory may have been shorter,"
+			}
+			return cluster.Failure(api.Error_FORGOTTEN, "workflow %q was first tried %s and is not known now, "+
+				"so it may have run and been forgotten: find out, and use a new id if it has not", r.Workflow, when)
 		}
 	}
 	if err := m.submissions.Check(submit); err != nil {
@@ -61,6 +65,9 @@ func (m *Machine) submitWorkflow(submit *wire.Submit, lookup *wire.Lookup) *wire
 	}
 	return &wire.Reply{Submission: m.submissions.Describe(m.submissions.Add(submit))}
 }
+
+// minOutcomeMemoryMs is the least that a configuration may set.
+const minOutcomeMemoryMs = 1000
 
 // mayBeForgotten guards a caller that retries for longer than outcomes are kept. The other half allows for its clock.
 //
@@ -71,7 +78,9 @@ func (m *Machine) submitWorkflow(submit *wire.Submit, lookup *wire.Lookup) *wire
 func (m *Machine) mayBeForgotten(r *api.SubmitRequest) bool {
 	memoryUs := m.log.Settings.OutcomeMemoryUs
 	for _, earlier := range m.configuration().GetEarlierOutcomeMemories() {
-		if r.FirstTriedMs < earlier.RaisedWallMs+earlier.Us/1000/2 {
+		if earlier.Us == 0 { // of all the settings that it may have been, the shortest which the rule below would apply
+			memoryUs = min(memoryUs, 2*1000*max(r.FirstTriedMs-earlier.RaisedWallMs, minOutcomeMemoryMs/2))
+		} else if r.FirstTriedMs < earlier.RaisedWallMs+earlier.Us/1000/2 {
 			memoryUs = min(memoryUs, earlier.Us)
 		}
 	}

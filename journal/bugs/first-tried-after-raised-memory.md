@@ -22,4 +22,4 @@ The configuration has a new field. An unknown id from before a raise is refused 
 
 ## The attempt to break it
 
-The finder's script passed with and without a home, and the id paid once. Eight raises of outcome_memory in a half-upgraded cluster under load stopped no replica. A retry of an id from before a raise at level 2 was not tried.
+The finder's script passed with and without a home, and the id paid once. Eight raises of outcome_memory in a half-upgraded cluster under load stopped no replica. A retry of an id from before a raise at level 2 was not tried, and is [raised-memory-at-level-2](raised-memory-at-level-2.md).
