@@ -5500,7 +5500,7 @@ func (x *EarlierSchema) GetMaxArguments() uint32 {
 type EarlierOutcomeMemory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RaisedWallMs  int64                  `protobuf:"varint,1,opt,name=raised_wall_ms,json=raisedWallMs,proto3" json:"raised_wall_ms,omitempty"`
-	Us            int64                  `protobuf:"varint,2,opt,name=us,proto3" json:"us,omitempty"`
+	Us            int64                  `protobuf:"varint,2,opt,name=us,proto3" json:"us,omitempty"` // 0 if it is not known, since the configuration was changed at level 2
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6993,6 +6993,7 @@ type Links struct {
 	InheritedEarlier  bool                   `protobuf:"varint,870,opt,name=inherited_earlier,json=inheritedEarlier,proto3" json:"inherited_earlier,omitempty"` // it was still withheld at a later loss, so no RESEND lets it go
 	HoldWaived        bool                   `protobuf:"varint,844,opt,name=hold_waived,json=holdWaived,proto3" json:"hold_waived,omitempty"`                   // an operator has said that it may go without a good hold
 	HoldLingers       bool                   `protobuf:"varint,861,opt,name=hold_lingers,json=holdLingers,proto3" json:"hold_lingers,omitempty"`                // the undo of its last hold failed, so that may be in the way of the next
+	HoldUnsent        bool                   `protobuf:"varint,931,opt,name=hold_unsent,json=holdUnsent,proto3" json:"hold_unsent,omitempty"`                   // its hold is a renewal's, and no relay has been given it since
 	Loose             bool                   `protobuf:"varint,845,opt,name=loose,proto3" json:"loose,omitempty"`                                               // it is a renewal that its purchase does not wait for
 	HoldLastsUs       int64                  `protobuf:"varint,846,opt,name=hold_lasts_us,json=holdLastsUs,proto3" json:"hold_lasts_us,omitempty"`              // unless 0, until when a renewed hold lasts if its last request made it
 	FirstClockUs      int64                  `protobuf:"varint,843,opt,name=first_clock_us,json=firstClockUs,proto3" json:"first_clock_us,omitempty"`           // unless 0, first_wall_ms by this log's clock
@@ -7092,6 +7093,13 @@ func (x *Links) GetHoldWaived() bool {
 func (x *Links) GetHoldLingers() bool {
 	if x != nil {
 		return x.HoldLingers
+	}
+	return false
+}
+
+func (x *Links) GetHoldUnsent() bool {
+	if x != nil {
+		return x.HoldUnsent
 	}
 	return false
 }
@@ -8874,13 +8882,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\xbc\v\n" +
+	"\x12_version_at_commit\"\xde\v\n" +
 	"\x05Links\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12,\n" +
 	"\x11inherited_earlier\x18\xe6\x06 \x01(\bR\x10inheritedEarlier\x12 \n" +
 	"\vhold_waived\x18\xcc\x06 \x01(\bR\n" +
 	"holdWaived\x12\"\n" +
-	"\fhold_lingers\x18\xdd\x06 \x01(\bR\vholdLingers\x12\x15\n" +
+	"\fhold_lingers\x18\xdd\x06 \x01(\bR\vholdLingers\x12 \n" +
+	"\vhold_unsent\x18\xa3\a \x01(\bR\n" +
+	"holdUnsent\x12\x15\n" +
 	"\x05loose\x18\xcd\x06 \x01(\bR\x05loose\x12#\n" +
 	"\rhold_lasts_us\x18\xce\x06 \x01(\x03R\vholdLastsUs\x12%\n" +
 	"\x0efirst_clock_us\x18\xcb\x06 \x01(\x03R\ffirstClockUs\x12\x1e\n" +

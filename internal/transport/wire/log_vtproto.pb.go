@@ -7455,6 +7455,18 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HoldUnsent {
+		i--
+		if m.HoldUnsent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3a
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.ExactResources) > 0 {
 		for iNdEx := len(m.ExactResources) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ExactResources[iNdEx])
@@ -11990,6 +12002,9 @@ func (m *Links) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HoldUnsent {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -30611,6 +30626,26 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExactResources = append(m.ExactResources, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 931:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldUnsent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldUnsent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -190,17 +190,18 @@ func (o *Outbox) expiryOfNew(e, r *wire.Effect) int64 {
 	return r.FirstWallMs + lifetimeMs(e)
 }
 
-// takeHold gives a purchase the hold that a renewal has made, and undoes its old one.
+// takeHold gives a purchase the hold that a renewal has made, and undoes its old one. It does so even if the purchase may have
+// been made with a still older hold, as in a lost history, since the relay sends this undo only if it names the one hold.
 func (o *Outbox) takeHold(e, r *wire.Effect, result []byte) {
 	e.HoldExpiresWallMs, e.RenewedHold = o.expiryOfNew(e, r), append([]byte{}, result...)
 	e.Links.HoldLingers = false
 	o.watchHold(e)
-	if mayUndoHold(e) {
+	if mayUndoHold(e) || e.Links.HoldUnsent && e.Links.Hold.Result != nil {
 		undo := o.newRenewal(e, true)
 		undo.RenewedHold, undo.Links.Loose = e.RenewedHold, true
 		o.Add(undo, 0)
 	}
-	e.Links.Hold.Result = &wire.Result{Value: e.RenewedHold}
+	e.Links.Hold.Result, e.Links.HoldUnsent = &wire.Result{Value: e.RenewedHold}, true
 }
 
 // mayUndoHold is false once the purchase may have been made, which the undo of its hold could cancel.
