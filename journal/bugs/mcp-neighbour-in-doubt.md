@@ -22,4 +22,4 @@ A server sees as many sessions as calls in flight, and a call that finds none fr
 
 ## The attempt to break it
 
-The finder's script passed. A burst of 150 calls ran once each, as did 40 calls after each restart of a server that answers 400, 401 or 404 to an old session. If it answers 410 or 500, which MCP does not provide for, each of the 16 kept sessions cost one call that was parked in doubt. A server that allows four sessions ran 30 writes once each, but 20 of 30 concurrent reads failed, retryably, at a retry_timeout of one second.
+The finder's script passed. A burst of 150 calls ran once each, as did 40 calls after each restart of a server that answers 400, 401 or 404 to an old session. If it answers 410 or 500, which MCP does not provide for, each of the 16 kept sessions cost one call that was parked in doubt. A server that allows four sessions ran 30 writes once each, but 20 of 30 concurrent reads failed, retryably, at a retry_timeout of one second. Both are taken up in [mcp-kept-sessions](mcp-kept-sessions.md).

@@ -10,7 +10,7 @@ That server's 404 carries a JSON-RPC error with an id. The driver took it for a 
 
 ## Fix
 
-A call that is turned away with 404, or with 400 within a session, drops the session whatever its body says.
+A call that is turned away with 404, or with 400 within a session, drops the session whatever its body says. Since [mcp-kept-sessions](mcp-kept-sessions.md), a ping before the call does that.
 
 ## Tests
 

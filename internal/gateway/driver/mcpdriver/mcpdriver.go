@@ -46,6 +46,11 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 	if s.suspect.Load() {
 		return driver.Answer{Kind: driver.Retry, Reason: "not sent, as a call has timed out and the server may have hung"}
 	}
+	if failure := s.confirm(ctx); failure != "" {
+		d.drop(s)
+		d.dropFree()
+		return driver.Answer{Kind: driver.Retry, Reason: failure}
+	}
 	upstream := call.Request().Upstream
 	ctx, post := watchPost(ctx)
 	result, err := s.call(ctx, &mcp.CallToolParams{Name: upstream.Tool, Arguments: json.RawMessage(upstream.Arguments.Append(nil, call.Values()))})
@@ -53,9 +58,6 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 		return d.answer(call, result, valueOf(post.raw()))
 	}
 	switch {
-	case post.forgotten.Load():
-		d.drop(s)
-		d.dropFree()
 	case d.shared() && errors.Is(ctx.Err(), context.DeadlineExceeded):
 		d.probe(s)
 	case replyIn(err) == nil && (ctx.Err() == nil || !d.shared()):

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"sluice/internal/catalog"
@@ -26,6 +27,8 @@ const (
 	wedgeTimeout = 5 * time.Second
 	// maxFreeSessions bounds those that are kept for later calls.
 	maxFreeSessions = 64
+	// spareFor is how long an unused session is kept beside a newer one. A server may allow few, and other gateways need theirs.
+	spareFor = time.Second
 )
 
 // inherited is all that a server sees of the gateway's environment, which holds other services' secrets.
@@ -52,6 +55,7 @@ type session struct {
 	kill context.CancelFunc // ends its process
 
 	dropped bool        // guarded by sessions.mu
+	freed   time.Time   // when it was last kept for a later call; set under sessions.mu by the call that has it
 	suspect atomic.Bool // a call has timed out, and the server has not answered a ping since
 }
 
@@ -96,15 +100,47 @@ func (p *sessions) session(ctx context.Context) (*session, error) {
 	return s, s.err
 }
 
+// confirm asks whether the server still has a session that was kept, if it has sessions at all. Otherwise:
+//
+//	a server restarts, and answers 500 to the sessions that it has forgotten     a call gets that, as if its tool had crashed
+//	                                                                             the call is parked in doubt, and so is the next
+func (s *session) confirm(ctx context.Context) (failure string) {
+	if s.freed.IsZero() || s.ID() == "" {
+		return ""
+	}
+	ctx, post := watchPost(ctx)
+	err := s.Ping(ctx, nil)
+	if reason := post.turnedAway.Load(); reason != nil {
+		return *reason
+	}
+	if reply := replyIn(err); err == nil || reply != nil && reply.Code == jsonrpc.CodeMethodNotFound {
+		return ""
+	}
+	return "not sent, as the server did not answer a ping in the session that was kept"
+}
+
 func (p *sessions) release(s *session) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
 	case p.shared() || s.dropped:
 	case len(p.free) < maxFreeSessions:
-		p.free = append(p.free, s)
+		s.freed, p.free = time.Now(), append(p.free, s)
+		if len(p.free) > 1 {
+			time.AfterFunc(spareFor, p.closeSpares)
+		}
 	default:
 		s.stop()
+	}
+}
+
+// closeSpares closes the sessions that have long been unused, except the one that is to be used next.
+func (p *sessions) closeSpares() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for len(p.free) > 1 && time.Since(p.free[0].freed) >= spareFor {
+		p.free[0].stop()
+		p.free = slices.Delete(p.free, 0, 1)
 	}
 }
 
@@ -142,7 +178,7 @@ func (p *sessions) drop(s *session) {
 	p.free = slices.DeleteFunc(p.free, func(other *session) bool { return other == s })
 }
 
-// dropFree follows a server's word that it has forgotten a session. It has probably restarted, and each of the others would fail a call.
+// dropFree follows a ping that has failed. The server has probably restarted, and has forgotten the other sessions too.
 func (p *sessions) dropFree() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -204,7 +240,6 @@ type post struct {
 	recording
 	begun      atomic.Bool            // it has been handed to the transport, which the library does before its call returns
 	turnedAway atomic.Pointer[string] // why it is known to have had no effect
-	forgotten  atomic.Bool            // the server does not know the session
 }
 
 type postKey struct{}
@@ -252,7 +287,6 @@ func (p *poster) RoundTrip(request *http.Request) (*http.Response, error) {
 		watched.turnedAway.Store(new("cannot connect: " + driver.Describe(err)))
 	} else if err == nil && isTurnedAway(request, response.StatusCode) {
 		watched.turnedAway.Store(new(fmt.Sprintf("the server answered %d", response.StatusCode)))
-		watched.forgotten.Store(response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusBadRequest)
 	}
 	return response, err
 }
