@@ -22,7 +22,7 @@ The fourth is a PostgreSQL row, which was not traced, since the record lacks tha
 These violations break the 21 promises that are marked *read too early*. They show no lost or half-applied commit, and the rules of those promises found nothing in the other 59 trials.
 The verdicts are given as they were printed all the same: the trial was not run again, and no rule or limit was changed.
 
-**Each of [the README's known issues](../README.md#known-issues) breaks a promise, and all but [finding 5](bugs/overload-backoff-outlasts-drain.md) do so in a case that the check does not make.** So some promises that are *held* here are not held in general.
+**Each of [the README's known issues](../README.md#known-issues) breaks a promise in a case that the check does not make.** [Finding 5](bugs/overload-backoff-outlasts-drain.md) has since been fixed. So some promises that are *held* here are not held in general.
 The check also excuses a direct run that ends as `OVERLOADED`, as 16,682 did, or at its deadline, as 2,343 did. It excuses a workflow that ends because a function without a key is in doubt, as 40 did.
 
 | | verdict | limits of the check |

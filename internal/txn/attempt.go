@@ -235,6 +235,9 @@ func (m *Machine) abortRun(t *attempts.Attempt, reason *api.Error, tools wire.To
 
 // abortLeaving is abort that leaves a retry state, unless that is nil, to the next attempt of the id.
 func (m *Machine) abortLeaving(t *attempts.Attempt, reason *api.Error, retryState *wire.RetryState) {
+	if reason.GetCode() == api.Error_DEADLOCK {
+		m.noteRefusal(deadlockBound, t.Id.Workflow)
+	}
 	m.abort(t, reason)
 	if retryState != nil {
 		m.dispatch.LeaveRetryState(t.Id.Workflow, retryState)

@@ -55,7 +55,7 @@ func (m *Machine) inadmissible(t *attempts.Attempt, seal *wire.Seal) *api.Error 
 	if seal.Decider.GetKind() == wire.Decider_CALL && decidingCall(seal) == nil {
 		return api.Errorf(api.Error_INVALID, "workflow %q names a deciding call that it did not make", t.Id.Workflow)
 	}
-	if err := m.intents.Shed(t, seal.Decider); err != nil {
+	if err := m.shed(t, seal.Decider); err != nil {
 		return err
 	}
 	if err := m.unknownCall(t, seal); err != nil {
@@ -83,6 +83,18 @@ func (m *Machine) inadmissible(t *attempts.Attempt, seal *wire.Seal) *api.Error 
 		}
 	}
 	return nil
+}
+
+// shed refuses new work for a lane that does not keep up. A repair is not new work.
+func (m *Machine) shed(t *attempts.Attempt, decider *wire.Decider) *api.Error {
+	if decider == nil || decider.Kind != wire.Decider_LANE || t.Repairs > 0 {
+		return nil
+	}
+	err := m.intents.Shed(decider.Service)
+	if err != nil {
+		m.noteRefusal(laneBound+decider.Service, t.Id.Workflow)
+	}
+	return err
 }
 
 // cannotCommit says why no amount of waiting or repair would let a seal commit.

@@ -78,7 +78,7 @@ func Load(store table.Store) *Machine {
 	m.undoCounts = table.Resident[string, wire.UndoCountRow](set, 'U')
 	m.leases = leases.Load(set, m.log)
 	m.submissions = submissions.Load(set, m.log, owner{m})
-	m.waitingLists = waitinglists.Load(set, m.log)
+	m.waitingLists = waitinglists.Load(set, m.log, m.noteRefusal)
 	m.embedded = embedded.Load(set, m.log)
 	m.resources = resources.Load(set, m.log, owner{m}, m.embedded)
 	m.attempts = attempts.Load(set, m.log, m.resources)
@@ -236,6 +236,7 @@ func (m *Machine) passTime() {
 	if sweeps {
 		if m.log.SweptUs/grantSweepEveryUs != m.log.ClockUs/grantSweepEveryUs {
 			m.expireGrants()
+			m.submissions.WakeRefused(m.hasEased)
 		}
 		m.log.SweptUs = m.log.ClockUs
 		m.handOverCallsOf(m.outbox.Expiring(m.log.ClockUs))

@@ -164,7 +164,7 @@ func (m *Machine) serviceQueueFull(t *attempts.Attempt, service string, waited b
 	if waited && length < limit {
 		return false
 	}
-	return !m.waitingLists.Admits("calls "+service, t.Id.Workflow, length, limit)
+	return !m.waitingLists.Admits(callsBound+service, t.Id.Workflow, length, limit)
 }
 
 // admit returns what a new pending call must wait for. Once its attempt has its turn, entries on an

@@ -20,7 +20,7 @@ func (m *Machine) recordBacklogged(t *attempts.Attempt, a *wire.Access) *api.Err
 		return nil
 	}
 	r := m.resources.Get(a.Base.Resource)
-	if r == nil || m.waitingLists.Admits("writes "+r.Name, t.Id.Workflow, uint64(r.Owed), maxOwedRefusableWrites) {
+	if r == nil || m.waitingLists.Admits(writesBound+r.Name, t.Id.Workflow, uint64(r.Owed), maxOwedRefusableWrites) {
 		return nil
 	}
 	return api.Errorf(api.Error_OVERLOADED, "%s is owed %d writes, which go one at a time because service %s may refuse them. "+

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"sluice/api"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -61,20 +60,67 @@ func TestASubmissionThatKeepsBeingCompensatedIsSlowedAndNeverParked(t *testing.T
 }
 
 func TestASubmissionThatAHotRecordHasRefusedDoesNotSleepForMinutes(t *testing.T) {
-	if knownbug.Open(t, "overload-backoff-outlasts-drain") {
-		return
-	}
 	const starts = 22
 	_, took := runUntilParkedOrStarted(t, starts, func(w *world, attempt string) {
-		w.step(attempt + ": call charge pay/1")
-		w.step("drain")
-		abort := &wire.Abort{Reason: api.Errorf(api.Error_OVERLOADED, "too many workflows are waiting to overwrite a record")}
-		w.flow(attempt).do(&wire.Command{Body: &wire.Command_Abort{Abort: abort}}, nil)
-		w.step("release a RETRY by=w")
-		w.step("drain")
+		w.playSeam(attempt+": call charge pay/1", "drain")
+		for _, name := range []string{"b", "c", "d"} { // as in the script full_record_queue
+			w.playSeam(linesOf(attempt, "heartbeat w", name+"N: get stock/1", name+"xN: add stock/1 1", name+"xN: seal",
+				name+"N: seal budget=9s", "tick 1500ms", name+"N: abort")...)
+		}
+		w.playSeam(linesOf(attempt, "hN: get stock/1", "hxN: add stock/1 1", "hxN: seal", "hN: seal budget=9s")...)
+		for _, rival := range []string{"p", "q", "r"} { // so that they are ahead of it on the waiting list
+			w.log(1, &wire.Command{Body: &wire.Command_Refusal{Refusal: &wire.Refusal{Bound: "seals stock/1", Workflow: rival}}}, func(*wire.Reply) {})
+		}
+		var story string
+		for _, who := range []string{"p.N:", "q.N:", "r.N:", "A:"} {
+			story += w.playSeam(linesOf(attempt, who+" get stock/1", who+" put stock/1 5", who+" seal")...)
+		}
+		if !strings.Contains(story, attempt+": aborted, OVERLOADED: too many workflows are waiting to overwrite") {
+			t.Fatalf("it was not refused:\n%s", story)
+		}
+		w.playSeam(linesOf(attempt, "release a RETRY by=w", "r.N: abort", "q.N: abort", "p.N: abort", "hN: abort", "drain")...)
 	})
-	if took > starts*15*time.Second {
+	if took += starts * 4500 * time.Millisecond; took > starts*15*time.Second {
 		t.Errorf("its %d starts took %v", starts, took)
+	}
+}
+
+// linesOf puts an attempt of the submission a in the place of A, and its number in the place of N.
+func linesOf(attempt string, lines ...string) []string {
+	return strings.Split(strings.NewReplacer("A:", attempt+":", "N:", attempt[2:]+":").Replace(strings.Join(lines, "\n")), "\n")
+}
+
+func TestASlowPauseLastsOnlyAsLongAsTheBoundThatRefusedItIsFull(t *testing.T) {
+	for name, c := range map[string]struct{ fill, meet, ease []string }{
+		"a backlog": {
+			fill: []string{"limit mail backlog=1", "x: hold mail/x", "x: seal"},
+			meet: []string{"A: hold mail/a", "A: seal"}, ease: []string{"drain"},
+		},
+		"approvals": {
+			fill: []string{"limit approvals=1", "x: hold mail/x", "x: seal ask=X wait=1h"},
+			meet: []string{"A: hold mail/a", "A: seal ask=Y"}, ease: []string{"deny x X"},
+		},
+		"a lane": {
+			fill: []string{"x: put db/1 1", "x: seal", "heartbeat w", "tick 2s", "heartbeat w", "tick 2s", "heartbeat w"},
+			meet: []string{"A: put db/2 1", "A: seal"}, ease: []string{"verdicts"},
+		},
+	} {
+		runUntilParkedOrStarted(t, 18, func(w *world, attempt string) {
+			row := w.machine.submissions.Get("a")
+			if attempt != "a.16" {
+				chargeAndMeetAnOutage(w, attempt)
+				return
+			}
+			wait := []string{"heartbeat w", "tick 2s", "heartbeat w", "tick 2s"}
+			story := w.playSeam(linesOf(attempt, slices.Concat(c.fill, c.meet, []string{"release a RETRY by=w"}, wait)...)...)
+			if row.Starts != 16 || !strings.Contains(story, "OVERLOADED") {
+				t.Errorf("%s: it did not sleep while the bound was full:\n%s", name, story)
+			}
+			story += w.playSeam(slices.Concat(c.ease, wait)...)
+			if row.Starts != 17 {
+				t.Errorf("%s: it sleeps on:\n%s", name, story)
+			}
+		})
 	}
 }
 

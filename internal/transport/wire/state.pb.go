@@ -683,6 +683,7 @@ type SubmissionRow struct {
 	FurthestProgress  uint32                 `protobuf:"varint,415,opt,name=furthest_progress,json=furthestProgress,proto3" json:"furthest_progress,omitempty"` // the most at any pause
 	WastedAnswers     uint32                 `protobuf:"varint,416,opt,name=wasted_answers,json=wastedAnswers,proto3" json:"wasted_answers,omitempty"`          // the answers since then after which it made refused calls again, and got no further
 	Compensated       uint32                 `protobuf:"varint,810,opt,name=compensated,proto3" json:"compensated,omitempty"`                                   // its attempts whose reversible calls had to be undone at their end
+	RefusedBy         string                 `protobuf:"bytes,870,opt,name=refused_by,json=refusedBy,proto3" json:"refused_by,omitempty"`                       // the bound that turned its last attempt away, if it may be slowed for that
 	Stalled           bool                   `protobuf:"varint,811,opt,name=stalled,proto3" json:"stalled,omitempty"`                                           // as in the last KeepAlive under its present grant
 	TimedOut          uint64                 `protobuf:"varint,430,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`                         // the grant of its last lost attempt, if that ran out of time and may yet be excused
 	Excused           bool                   `protobuf:"varint,431,opt,name=excused,proto3" json:"excused,omitempty"`                                           // its present grant's attempt has been
@@ -882,6 +883,13 @@ func (x *SubmissionRow) GetCompensated() uint32 {
 		return x.Compensated
 	}
 	return 0
+}
+
+func (x *SubmissionRow) GetRefusedBy() string {
+	if x != nil {
+		return x.RefusedBy
+	}
+	return ""
 }
 
 func (x *SubmissionRow) GetStalled() bool {
@@ -3807,7 +3815,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"resumed_at\x18\x9a\x03 \x01(\x04R\tresumedAt\x12&\n" +
 	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x12\x19\n" +
 	"\ayielded\x18\xae\x03 \x01(\tR\ayielded\x120\n" +
-	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xd3\b\n" +
+	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xf3\b\n" +
 	"\rSubmissionRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12#\n" +
 	"\rdue_before_ms\x18\xcd\x06 \x01(\x03R\vdueBeforeMs\x120\n" +
@@ -3833,7 +3841,9 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\bprogress\x18\x9e\x03 \x01(\rR\bprogress\x12,\n" +
 	"\x11furthest_progress\x18\x9f\x03 \x01(\rR\x10furthestProgress\x12&\n" +
 	"\x0ewasted_answers\x18\xa0\x03 \x01(\rR\rwastedAnswers\x12!\n" +
-	"\vcompensated\x18\xaa\x06 \x01(\rR\vcompensated\x12\x19\n" +
+	"\vcompensated\x18\xaa\x06 \x01(\rR\vcompensated\x12\x1e\n" +
+	"\n" +
+	"refused_by\x18\xe6\x06 \x01(\tR\trefusedBy\x12\x19\n" +
 	"\astalled\x18\xab\x06 \x01(\bR\astalled\x12\x1c\n" +
 	"\ttimed_out\x18\xae\x03 \x01(\x04R\btimedOut\x12\x19\n" +
 	"\aexcused\x18\xaf\x03 \x01(\bR\aexcused\x12\x16\n" +

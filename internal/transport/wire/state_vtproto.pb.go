@@ -647,6 +647,15 @@ func (m *SubmissionRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RefusedBy) > 0 {
+		i -= len(m.RefusedBy)
+		copy(dAtA[i:], m.RefusedBy)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusedBy)))
+		i--
+		dAtA[i] = 0x36
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.DueOnceBelievedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DueOnceBelievedMs))
 		i--
@@ -3848,6 +3857,10 @@ func (m *SubmissionRow) SizeVT() (n int) {
 	}
 	if m.DueOnceBelievedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DueOnceBelievedMs))
+	}
+	l = len(m.RefusedBy)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7241,6 +7254,38 @@ func (m *SubmissionRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 870:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedBy", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RefusedBy = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -69,13 +69,10 @@ func (in *Table) allLanes() []*lane {
 	return slices.SortedFunc(in.lanes.All(), func(a, b *lane) int { return cmp.Compare(a.Service, b.Service) })
 }
 
-// Shed refuses new work for a database that is down, or slower than its load. A repair is not new work.
-func (in *Table) Shed(t *attempts.Attempt, decider *wire.Decider) *api.Error {
-	if decider == nil {
-		return nil
-	}
-	l := in.lanes.Get(decider.Service)
-	if l == nil || decider.Kind != wire.Decider_LANE || len(l.intents) == 0 || t.Repairs > 0 {
+// Shed says why a database takes no new work, if it is down or slower than its load.
+func (in *Table) Shed(service string) *api.Error {
+	l := in.lanes.Get(service)
+	if l == nil || len(l.intents) == 0 {
 		return nil
 	}
 	sinceUs := in.rows.Get(l.intents[0].Born).SinceUs

@@ -344,6 +344,7 @@ func (s *Table) grant(r *batch, row *Row, taker *wire.TakerRow) {
 	s.move(row, api.Submission_RUNNING, func() {
 		row.Grant, row.Lease, row.LastUndo = s.log.Next(), taker.Lease, 0
 		row.Starts++
+		row.RefusedBy = ""
 		row.ExpiresUs, row.Attempted = s.log.ClockUs+taker.TimeoutUs+releaseWithinUs, false
 	})
 	s.takers.Edit(taker.Lease).LastGrant = row.Grant

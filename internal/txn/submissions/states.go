@@ -32,11 +32,15 @@ func (s *Table) requeue(row *Row, afterMs int64, change func()) {
 func (s *Table) Retry(row *Row, reason string, afterMs int64) {
 	pause := min(int64(firstRetryMs)<<min(row.Retries, 20), maxRetryMs)
 	pause = max(pause, slowPauseMs(row))
-	// The jitter is a hash of the submission's position, since every replica must draw the same.
-	s.requeue(row, afterMs+pause/2+int64(row.Born*2654435761%uint64(pause/2)), func() {
+	s.requeue(row, afterMs+jittered(row, pause), func() {
 		row.Retries++
 		row.Reason = reason
 	})
+}
+
+// jittered returns from half of a pause to all of it. That goes by the submission's position, since every replica must draw the same.
+func jittered(row *Row, pauseMs int64) int64 {
+	return pauseMs/2 + int64(row.Born*2654435761%uint64(pauseMs/2))
 }
 
 // RetryWith is Retry for a running submission whose attempt stays open, so that its next worker adopts that.

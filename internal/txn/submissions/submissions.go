@@ -63,6 +63,7 @@ type Table struct {
 	queues   []*queue // by name
 	held     map[uint64]*holding
 	approved map[*Row]bool
+	refused  map[string]map[*Row]bool // those that wait, by RefusedBy
 	parked   int
 	detached int
 	shares   wire.Shares
@@ -74,7 +75,7 @@ type Table struct {
 func Load(set *table.Set, log *cluster.State, owner Owner) *Table {
 	s := &Table{
 		log: log, owner: owner, limit: maxSubmissions, shares: wire.Shares{},
-		held: map[uint64]*holding{}, approved: map[*Row]bool{}, retold: map[string]int{},
+		held: map[uint64]*holding{}, approved: map[*Row]bool{}, refused: map[string]map[*Row]bool{}, retold: map[string]int{},
 		rows: table.Resident[string, Row](set, 'B'), takers: table.Resident[uint64, wire.TakerRow](set, 'D'),
 		names: table.Resident[string, wire.WorkflowNameRow](set, 'F'), blobs: table.Spilling[string, wire.BlobRow](set, 'G', blobsInMemory),
 	}
@@ -213,6 +214,7 @@ func (s *Table) index(row *Row) {
 	switch row.State {
 	case api.Submission_WAITING:
 		s.queue(row.Name).tree(row).ReplaceOrInsert(row)
+		s.indexRefused(row)
 	case api.Submission_RUNNING:
 		s.holding(row.Lease).add(row)
 	case api.Submission_APPROVED:
@@ -232,6 +234,7 @@ func (s *Table) unindex(row *Row) {
 	switch row.State {
 	case api.Submission_WAITING:
 		s.queue(row.Name).tree(row).Delete(row)
+		s.unindexRefused(row)
 	case api.Submission_RUNNING:
 		s.holding(row.Lease).remove(row)
 	case api.Submission_APPROVED:

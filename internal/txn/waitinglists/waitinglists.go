@@ -17,13 +17,14 @@ const maxWaitingLists = 16
 
 // Table is the lists.
 type Table struct {
-	log   *cluster.State
-	lists table.Single[wire.WaitingListsRow, *wire.WaitingListsRow]
+	log     *cluster.State
+	lists   table.Single[wire.WaitingListsRow, *wire.WaitingListsRow]
+	refused func(bound, workflow string)
 }
 
-// Load opens the row, whose prefix is 'q'.
-func Load(set *table.Set, log *cluster.State) *Table {
-	return &Table{log: log, lists: table.LoadSingle[wire.WaitingListsRow](set, 'q')}
+// Load opens the row, whose prefix is 'q'. refused is told of every refusal.
+func Load(set *table.Set, log *cluster.State, refused func(bound, workflow string)) *Table {
+	return &Table{log: log, lists: table.LoadSingle[wire.WaitingListsRow](set, 'q'), refused: refused}
 }
 
 // Empty reports whether no bound has refused anybody lately.
@@ -67,6 +68,7 @@ func (l *Table) HasRoomFor(bound, workflow string, count, limit uint64) bool {
 
 // NoteRefusal gives a workflow a place on a bound's list, or renews its place.
 func (l *Table) NoteRefusal(bound, workflow string) {
+	l.refused(bound, workflow)
 	l.lists.Edit()
 	list := l.waitingList(bound)
 	if list == nil {
