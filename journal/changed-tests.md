@@ -70,3 +70,10 @@ A second reader checked that against the drivers and the trace, and found the si
 
 When the fix of [decline-joins-a-later-commit](bugs/decline-joins-a-later-commit.md) was undone, its test was marked as expected to fail.
 `TestNoRunCommitsOnARefusalThatItsDeclinesCheckHasCaused` lost its case with a record, in which there is no refusal any more. Another test now asserts that.
+
+When the check of a decline [stopped making calls again](bugs/decline-commits-on-its-own-undo.md), these tests in `internal/gateway` changed:
+
+- `TestADeclineDoesNotRestOnARefusalThatAnotherProgramHasLifted` and `TestADeclineEndsThoughItsReadLiesUnderACallWithAFreshRequestID` no longer expect a repair where nothing has changed.
+- `TestADeclineWithAFreshRequestIDIsRepairedIfItsRefusalIsLifted` and `TestADeclineDoesNotRestOnWordsThatALaterPassFindsChanged` relied on that repair for their second run, and now get it from a changed read. `TestADeclineEndsThoughALaterCallIsRefusedOnceAnEarlierIDIsGone` makes its change in the first run.
+- `TestNoRunCommitsOnARefusalThatItsDeclinesCheckHasCaused` has another program change the read, since the function no longer meets the refusal without that.
+- The body of `TestAPersonWhoSaysNoIsNotAskedAgainThoughOneOfTwoReadsHasAVersion` is now `TestAWorkflowEndsWithItsOwnErrorAfterANoThoughOneOfTwoReadsHasAVersion`, and is still expected to fail. The old name checks what it says.

@@ -47,7 +47,7 @@ type Attempt struct {
 	approvalRequest string // the digest of the approval request that was open when the attempt came here, until its first commit
 	rereadAfter     uint64 // the position of the last yes after which the opaque reads were made again
 	fetches         int    // rises whenever a call has waited for a fact
-	answers         int    // how many calls this gateway has answered
+	answers         int    // rises whenever a call gets an answer here, and so serves as a clock: see recheck.go
 	seals           uint32
 	verdicts        verdicts
 	rechecks        rechecks
@@ -58,7 +58,6 @@ type Attempt struct {
 	approved        string         // the digest of the last seal that was sent back after a yes
 	declining       bool           // the run that is being reviewed
 	adopted         bool           // it has waited for a person with no worker, and this gateway has none of its earlier facts
-	foundCalls      bool           // from level 3, it had pending calls when it came to this gateway
 	remaking        bool           // the review may make the run's reversible calls again: see remake.go
 	repair          *api.Repair    // set from the end of a stale run to the start of the next
 	outcome         *api.Outcome
@@ -71,8 +70,6 @@ type Attempt struct {
 	prefix          string       // of its placeholders, once that has been needed
 	submittedAs     string       // its name, if it has one
 	describedRuns   uint32       // DescribeRun has returned the runs below this
-
-	stoodAtDecline map[outsideAnswer]bool // see noteStandingCalls
 
 	latch         latch
 	inLog         int // how many of its commands await their replies
@@ -131,7 +128,6 @@ func (g *Gateway) Begin(ctx context.Context, r *api.BeginRequest, permits func(t
 		return nil, nil, err
 	}
 	t.pendingCalls.add(reply.PendingCalls...)
-	t.foundCalls = len(reply.PendingCalls) > 0 && g.atLevel(3)
 	t.approvalRequest = reply.ApprovalRequest
 	t.takeWhatWasKept(reply)
 	t.takeName(reply.WorkflowName)

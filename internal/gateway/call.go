@@ -32,15 +32,11 @@ type Call struct {
 	waits   []*api.ServiceWait
 	failure *api.Error // if its answer could not be had
 	// metOutage says that its latest read failed for a reason that may pass, which includes a submitted workflow's read that raised.
-	metOutage bool
-	// askedAt and answeredAt are Attempt.answers at the start and at the end of Answer. They are 0 if the client
-	// answered.
-	askedAt, answeredAt int
-	answeredUs          int64 // by the log's clock
+	metOutage  bool
+	answeredAt int   // Attempt.answers when it got the answer that it has, or 0 if the client answered
+	answeredUs int64 // by the log's clock
 	// refusedByService says that an entry's answer is the service's own refusal, and does not follow from the balance.
 	refusedByService bool
-	// toldByRecheck says that told is now a refusal which the workflow has not seen, and need not: see answeredAlike.
-	toldByRecheck bool
 	// Only in an attempt with details: the answer that the workflow was told, and the last that it was reviewed with.
 	shown, latest *api.Answer
 }
@@ -247,7 +243,6 @@ func (c *Call) nonIdempotent() bool {
 func (t *Attempt) Answer(ctx context.Context, c *Call) (*api.CallResponse, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	c.askedAt = t.answers
 	var answer *api.Answer
 	c, err := t.bindToLatest(ctx, c)
 	if err == nil {

@@ -126,11 +126,6 @@ func (t *Attempt) checkCount(r *api.CommitRequest) *api.Error {
 // decide seals the run until it is decided or needs repair. If fresh facts give
 // every call the answer it had, the workflow need not hear of them.
 func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) {
-	if r.Decline == "" && len(t.stoodAtDecline) > 0 {
-		if err := t.checkNoRefusalOfItsOwn(); err != nil {
-			return err
-		}
-	}
 	if err := t.resumeApprovalRequest(ctx, r); err != nil {
 		return err
 	}
@@ -152,19 +147,18 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 		if t.repair != nil {
 			return t.countRepair()
 		}
-		next := sealDecline
-		if r.Decline != "" {
-			if next, err = t.recheck(ctx, r.Decline); err != nil {
-				return err
-			}
-		}
-		if next == reviewAgain {
-			continue
+		if err := t.checkUndisturbed(t.declining); err != nil {
+			return err
 		}
 		seal, opaqueReads := t.footprint()
-		seal.WantsClaims = next == askForClaims
-		if r.Decline != "" {
-			decline(seal, r.Decline)
+		var recheck *pass
+		if t.declining {
+			var ready bool
+			if recheck, ready, err = t.prepareDecline(ctx, seal, r.Decline); err != nil {
+				return err
+			} else if !ready {
+				continue
+			}
 		}
 		if unwanted := inTheWay(seal); slices.ContainsFunc(t.pendingCalls.list, unwanted) {
 			if err := t.withdraw(ctx, t.wanted(len(t.calls)), unwanted); err != nil {
@@ -189,6 +183,12 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 		reply, err := t.submitWithBalances(ctx, seal)
 		if err != nil {
 			return err
+		}
+		if reply.Stale.GetChecked() {
+			if err := t.finishDecline(ctx, seal, recheck, r.Decline); err != nil {
+				return err
+			}
+			continue
 		}
 		t.noteStale(seal, reply.Stale)
 		if seal.WantsClaims {
@@ -274,7 +274,6 @@ func (t *Attempt) review(ctx context.Context) (repair *api.Repair, err error) {
 func (t *Attempt) answerAgain(ctx context.Context, told []tag) (*api.Repair, error) {
 	repair := &api.Repair{Answers: make([]*api.Answer, len(t.calls))}
 	var unknown []*Call
-	alike := 0 // how many of the changes need no repair by themselves
 	for i, c := range t.calls {
 		if told[i].kind() == failedTag {
 			if told[i] == invalidTag && c.invalid == nil { // the configuration has changed
@@ -286,17 +285,15 @@ func (t *Attempt) answerAgain(ctx context.Context, told []tag) (*api.Repair, err
 		var answer *api.Answer
 		if !slices.ContainsFunc(unknown, c.overlaps) {
 			var err error
-			if answer, err = t.resolveAgain(ctx, c, len(repair.Changes) == alike); err != nil {
+			if answer, err = t.resolveAgain(ctx, c, len(repair.Changes) == 0); err != nil {
 				return nil, err
 			}
 		}
 		if answer == nil || tag(answer.Tag) != told[i] {
 			repair.Changes = append(repair.Changes, c.change(answer))
 			t.noteChange(c, answer)
-			if t.answeredAlike(c, told[i], answer, alike > 0) {
-				alike++
-				c.toldByRecheck = answer.Kind == api.Answer_REFUSED && t.gateway.atLevel(3)
-			}
+			t.answers++
+			c.answeredAt = t.answers
 		}
 		if answer == nil {
 			unknown, repair.Answers[i] = append(unknown, c), &api.Answer{}
@@ -305,9 +302,6 @@ func (t *Attempt) answerAgain(ctx context.Context, told []tag) (*api.Repair, err
 		t.noteAnswer(c, answer, tag(answer.Tag) == told[i])
 		t.tell(c, tag(answer.Tag))
 		repair.Answers[i] = answer
-	}
-	if len(repair.Changes) == alike {
-		repair.Changes = nil
 	}
 	return repair, nil
 }

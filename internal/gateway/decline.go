@@ -11,6 +11,42 @@ import (
 	"sluice/internal/txn/record"
 )
 
+// prepareDecline makes a declining run's seal ready, or reports that the run must be reviewed again. If the
+// run needs a pass over its answers, the seal only checks, and finishDecline follows.
+func (t *Attempt) prepareDecline(ctx context.Context, seal *wire.Seal, reason string) (p *pass, ready bool, err error) {
+	t.noteAnswers()
+	if moved, err := t.reloadOldBalances(ctx, reason); moved || err != nil {
+		return nil, false, err
+	}
+	decline(seal, reason)
+	switch p, err = t.planPass(reason); {
+	case p == nil:
+		return nil, err == nil, err
+	case p.wantsClaims:
+		seal.WantsClaims = true
+	case t.gateway.atLevel(3):
+		seal.OnlyChecks = true
+	default:
+		// At level 2 no seal only checks. The one that asked for claims has validated what the pass may undo.
+		seal.OpaqueReads, seal.PendingCalls, seal.Refusals = nil, nil, nil
+		seal.Records = slices.DeleteFunc(seal.Records, (*wire.Access).GetAccount)
+		ready, err = t.runPass(ctx, p, reason)
+		return nil, ready, err
+	}
+	return p, true, nil
+}
+
+// finishDecline follows a seal that only checked, and was valid. If every answer comes again, a seal
+// with nothing to validate ends the attempt. So no busy record can cause a repair once a call has been undone.
+func (t *Attempt) finishDecline(ctx context.Context, checked *wire.Seal, p *pass, reason string) error {
+	if stands, err := t.runPass(ctx, p, reason); !stands {
+		return err
+	}
+	t.seals++
+	_, err := t.submit(ctx, &wire.Seal{Number: t.seals, ConfigurationVersion: checked.ConfigurationVersion, Decline: checked.Decline, Tools: checked.Tools})
+	return err
+}
+
 // decline turns a run's seal into one that only reads, and is only validated: see txn/decline.go.
 func decline(seal *wire.Seal, reason string) {
 	seal.Decline = api.Errorf(api.Error_REQUESTED, "aborted on request: %.256s", reason)

@@ -164,7 +164,7 @@ func (t *Attempt) opaqueRead(ctx context.Context, c *Call) (err error) {
 			return err
 		}
 	}
-	t.noteAsked(c)
+	l.askedAt = t.answers
 	if err := t.callService(ctx, c, func() (waits []*api.ServiceWait, err *api.Error) {
 		l.result, waits, err = t.gateway.Relay.Read(t.asCaller(ctx, c.Call), c.Call)
 		return waits, err
@@ -262,9 +262,13 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 			}
 			defer t.gateway.endNonIdempotent()
 		}
-		t.noteAsked(c)
+		// A call that has been sent before may be answered from that time.
+		askedAt, first := t.answers, t.pendingCall(c) == nil && cmp.Or(reply.PendingCalls[0].Origin, t.origin) == t.origin
 		if made.Result, err = t.deliver(c, reply.Jobs[0]); err != nil {
 			return cmp.Or(t.giveUp(ctx, err), errDecided)
+		}
+		if first && (made.Result == nil || made.Result.Kind != wire.Result_DONE) {
+			note(&t.rechecks.asked, made.Effect, askedAt)
 		}
 	}
 	if t.mayHaveSeen(made, reply.PendingCalls[0].Origin) {

@@ -101,9 +101,11 @@ func TestADeclineWithAFreshRequestIDIsRepairedIfItsRefusalIsLifted(t *testing.T)
 		r.dailyLimit = 10
 		r.move("ann", 100)
 		a := r.begin("a")
-		for _, limit := range []int64{10, 100} {
+		for _, limit := range []int64{10, 100} { // the first run is repaired because of its read
+			a.call("profile", "bob", 0)
+			r.profile = 1
 			r.want("the charge", a.callFresh("charge", "ann", 50), "REFUSED")
-			a.call("profile", "ann", 0)
+			a.callFresh("profile", "ann", 0)
 			r.dailyLimit = limit
 			r.want("the decline", a.decline(), "REPAIR")
 		}
@@ -139,7 +141,7 @@ func (n *numbering) Send(ctx context.Context, deadline time.Time, c *driver.Call
 	return answer
 }
 
-// The read can be repeated only once the swap has been undone, and the swap that is made again has another id.
+// The read can be repeated only once the swap has been undone, and a swap that was made again would have another id.
 func TestADeclineEndsThoughItsReadLiesUnderACallWithAFreshRequestID(t *testing.T) {
 	const tools = `swap = { service = "company", tier = "reversible", resources = ["customer/{key}"], request = { path = "/" }, undo = { path = "/" } }`
 	for _, limit := range []int64{0, 10} { // under which the charge is accepted, or refused
@@ -155,7 +157,7 @@ func TestADeclineEndsThoughItsReadLiesUnderACallWithAFreshRequestID(t *testing.T
 				end = a.decline()
 			}
 			r.want("the end", end, "ABORTED REQUESTED")
-			r.want("the runs", a.run, 2)
+			r.want("the runs", a.run, 1)
 		})
 	}
 }
@@ -181,7 +183,7 @@ func (s strict) Send(ctx context.Context, deadline time.Time, c *driver.Call) dr
 	return answer
 }
 
-// To repeat the read, the gateway cancels the order. The line that it then adds again is for the old one.
+// To repeat the read, the gateway cancels the order. A line that it added again would be for that one.
 func TestADeclineEndsThoughALaterCallIsRefusedOnceAnEarlierIDIsGone(t *testing.T) {
 	for _, changes := range []bool{false, true} {
 		onRig(t, "", func(r *rig) {
@@ -193,7 +195,7 @@ func TestADeclineEndsThoughALaterCallIsRefusedOnceAnEarlierIDIsGone(t *testing.T
 				profile = a.call("profile", "ann", 0)
 				r.want("the line", a.call("add_line", a.call("open_order", "ann", 0), 1), "null")
 				r.want("the charge", a.callFresh("charge", "ann", 50), "REFUSED")
-				if changes && a.run == 2 {
+				if changes && a.run == 1 {
 					r.profile = 7
 				}
 				end = a.decline()

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -35,6 +36,7 @@ type counters struct {
 	dice    *rand.Rand
 	names   []string // those that may rise
 	left    int      // how many more changes there will be
+	once    bool     // no number rises twice
 	putting bool     // a workflow is changing the record
 	history []map[string]int
 	ids     int
@@ -63,6 +65,7 @@ func (w *counters) meddle() {
 
 func (w *counters) change(name string) {
 	switch {
+	case w.once && w.value(name) > 0:
 	case name == "get" && !w.putting:
 		w.putting = true
 		go w.put(w.value(name) + 1)
@@ -155,10 +158,22 @@ func TestEveryAcceptedDeclineSawOneMoment(t *testing.T) {
 	if knownbug.Sometimes(t, "decline-on-one-outside-read") {
 		return
 	}
+	playDeclines(t, false)
+}
+
+// What is left of decline-on-one-outside-read takes a call on the read's resource, or a number that changes twice.
+func TestEveryAcceptedDeclineSawOneMomentIfEachNumberChangesOnce(t *testing.T) { playDeclines(t, true) }
+
+func playDeclines(t *testing.T, once bool) {
+	tools := counterTools
+	if once {
+		tools = strings.NewReplacer(`"reversible", resources = ["parcel/`, `"reversible", resources = ["cover/`,
+			`add_fee = { service = "company", tier = "reversible", resources = ["invoice/`, `add_fee = { service = "company", tier = "reversible", resources = ["fee/`).Replace(tools)
+	}
 	for seed := range uint64(1000) {
-		onRig(t, counterTools, func(r *rig) {
+		onRig(t, tools, func(r *rig) {
 			dice := rand.New(rand.NewPCG(seed, 0))
-			w := &counters{company: r.company, rig: r, dice: dice, history: []map[string]int{{}}}
+			w := &counters{company: r.company, rig: r, dice: dice, once: once, history: []map[string]int{{}}}
 			var script []scriptedCall
 			for range 2 + dice.IntN(3) {
 				tool := []string{"paid", "shipped", "refund", "insure", "get", "balance", "add_fee"}[dice.IntN(7)]

@@ -3,10 +3,13 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"sluice/api"
+	"sluice/internal/catalog"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/record"
 )
 
 // The log cannot see other programs, so it cannot validate a declining run's opaque reads, or the refusals that no balance explains:
@@ -15,130 +18,233 @@ import (
 //	another program raises the limit, and then marks the customer as trusted
 //	the run reads the customer, and declines with "even this trusted customer is over the limit"
 //
-// So if a run has more than one answer that other programs can change, those calls are made again. Answers that
-// come a second time were true together between the two passes. The decider and the accounts are checked in any case.
+// So the log first validates all that it can, without ending the attempt, and the gateway then makes those calls again.
+// Answers that come a second time were true at the log's moment, which lies between the two. But one answer
+// need not come twice, if it was asked for after all the others had come. They were all true when it was given.
 //
-// The first time, a repair makes the reversible calls again. But a function may put a fresh request id in each, and
-// then no call of its new run has been made twice. So from the second time on the gateway makes them again itself.
-// After a wait it does so from the first, since a new run would put its questions again if they quote those calls' ids.
-//
-// From level 3 a refusal must come twice in the same words, since a workflow may act on them. But one answer need not come
-// twice, if it came after all the others and before their second pass. They were all true at that moment.
+// A call is repeated as it was made: without the run's later calls on its resources. So such calls are repeated last, from the
+// end of the run to its start, and each undoes what lies on it. Nothing that is undone is made again, since the decline would undo it anyway.
 
 // maxRechecks ends an attempt whose answers differ on every pass although its claims keep other workflows out,
-// as when another program keeps writing, or a read shows the time.
+// as when another program keeps writing, or two reads show the time.
 const maxRechecks = 4
 
-// outsideAnswer identifies an answer that another program can change.
-type outsideAnswer struct {
-	name            callName // of an opaque read or a refused reversible call
+// toldAnswer identifies an answer from one run to the next.
+type toldAnswer struct {
+	name            callName // of an opaque read or a reversible call
 	tool, arguments string
 	told            tag
 }
 
-// rechecks is what an attempt remembers of the declines for which it has made calls again.
+// rechecks is what an attempt remembers of its declines. Its times are those of Attempt.answers.
 type rechecks struct {
-	passes  int                    // not counting those that other workflows may have spoiled, apart from the latest
-	claimed bool                   // the log has given the attempt claims for its next pass
-	answers map[outsideAnswer]bool // that the run had when the last pass began
-	asked   map[callName]int       // the calls that have gone to their services since then, with Attempt.answers at that time
-	spared  *Call                  // the call whose answer need not come again in the last pass, or nil
+	passes  int                // not counting those that other workflows may have spoiled, apart from the latest
+	claimed bool               // the log has given the attempt claims for its next pass
+	since   map[toldAnswer]int // when the last declining run's answers first came
+	asked   map[uint64]int     // when each call that was not accepted went to its service, by its effect
+	loaded  map[string]int     // when the service was last asked for each balance
+	moved   bool               // a balance that was asked for again had changed
+	disturbance
 }
 
-// recheckStep is what a declining run must do next.
-type recheckStep int
+// pass is the calls that must be made again before a decline is accepted.
+type pass struct {
+	calls []*Call
+	// last was asked for after every answer that others can repeat, but a record or a call that stands may be from another time.
+	// It is in calls, and is excused if it never gives the same answer twice, as when it has a request id.
+	last *Call
+	// wantsClaims is set for every pass but the first. Otherwise quick workflows that keep changing what a slow one
+	// has read would spoil each of its passes. It is also set for a pass that undoes a call, which would let others in.
+	wantsClaims bool
+}
 
-const (
-	sealDecline recheckStep = iota
-	reviewAgain
-	// askForClaims comes before every pass but the first. Otherwise quick workflows that
-	// keep changing what a slow one has read would spoil each of its passes, and it could never decline.
-	askForClaims
-)
-
-// recheck starts a second pass over a declining run's answers if it needs one, after which the run must be
-// reviewed again. The review fetches the reads that may have changed, and a repair repeats the refused calls.
-func (t *Attempt) recheck(ctx context.Context, reason string) (recheckStep, error) {
-	answers := map[outsideAnswer]bool{}
-	var outside, repeat []*Call
+// planPass returns nil if the log can validate a declining run alone.
+func (t *Attempt) planPass(reason string) (*pass, error) {
+	p := &pass{}
 	for _, c := range t.calls {
 		switch {
-		case !c.counts() || c.toldByRecheck:
-			continue
-		case c.repeatedForDecline():
-			repeat = append(repeat, c)
-		case !c.revalidatedByService():
-			continue
+		case !c.counts() || !c.repeatedForDecline():
+		case t.cameAfter(t.askedAt(c), c, (*Call).changedByPrograms):
+			p.calls = append(p.calls, c)
+		case t.mayJoinAnotherTime(c):
+			p.calls, p.last = append(p.calls, c), c
 		}
-		answers[t.outsideAnswer(c)], outside = true, append(outside, c)
 	}
-	repeat = slices.DeleteFunc(repeat, func(c *Call) bool { return t.answeredLast(c, outside) })
-	spared := t.askedLast(repeat, outside)
-	repeat = slices.DeleteFunc(repeat, func(c *Call) bool { return c == spared && c.reversible == nil }) // a refusal must remain one
-	if len(answers) < 2 || len(repeat) == 0 || t.rechecks.cover(answers) {
-		return sealDecline, nil
+	if len(p.calls) == 0 {
+		return nil, nil
 	}
-	if t.rechecks.passes > 0 && !t.rechecks.claimed {
-		return askForClaims, nil
-	}
-	if t.rechecks.passes == maxRechecks {
-		return 0, recurring{api.Errorf(api.Error_OVERLOADED, "workflow %q gave up for a reason that could not be validated, because its services' "+
+	p.wantsClaims = !t.rechecks.claimed && (t.rechecks.passes > 0 || slices.ContainsFunc(p.calls, t.buried) || !t.gateway.atLevel(3))
+	if t.rechecks.passes == maxRechecks && !p.wantsClaims {
+		return nil, recurring{api.Errorf(api.Error_OVERLOADED, "workflow %q gave up for a reason that could not be validated, because its services' "+
 			"answers changed each of the %d times that they were asked again. Keep request ids and the time out of reads and refusals, "+
 			"or have the workflow return its reason as a result. The reason was: %.256s", t.id.Workflow, maxRechecks, reason)}
 	}
-	t.remaking = t.rechecks.passes > 0 || t.remakesAtOnce()
-	t.rechecks = rechecks{passes: t.rechecks.passes + 1, answers: answers, asked: map[callName]int{}, spared: spared}
-	t.noteStandingCalls()
-	refusals := map[*wire.PendingCall]bool{}
-	for _, c := range repeat {
-		if c.reversible != nil {
-			refusals[t.pendingCall(c)] = true
-			continue
-		}
-		stands, err := t.readStands(ctx, c)
-		if err != nil {
-			return 0, err
-		}
-		if !stands {
-			delete(t.opaqueReads, t.name(c))
-		}
-	}
-	return reviewAgain, t.withdraw(ctx, nil, func(p *wire.PendingCall) bool { return refusals[p] })
+	return p, nil
 }
 
-// noteStandingCalls remembers the opaque reversible calls that a pass may undo and make again.
-func (t *Attempt) noteStandingCalls() {
-	if t.stoodAtDecline == nil {
-		t.stoodAtDecline = map[outsideAnswer]bool{}
+// mayJoinAnotherTime reports whether to repeat the last answer that other programs can change. A record or a call that stands may
+// have come after it, and a record may have had another value just then. This costs no undo, and one repair at most.
+func (t *Attempt) mayJoinAnotherTime(c *Call) bool {
+	if t.rechecks.passes > 0 || t.buried(c) || !t.gateway.atLevel(3) {
+		return false
 	}
+	return t.cameAfter(t.askedAt(c), c, (*Call).tellsOfItsTime) || c.reversible == nil && t.cameAfter(0, c, (*Call).readsRecords)
+}
+
+// noteAnswers dates the answers of a declining run. One that the client gave itself, and that no earlier decline had, counts as new.
+func (t *Attempt) noteAnswers() {
+	t.answers++
+	since := map[toldAnswer]int{}
 	for _, c := range t.calls {
-		if c.reversible != nil && c.Op == nil && c.stands() {
-			t.stoodAtDecline[outsideAnswer{tool: c.asked.tool, arguments: c.asked.arguments}] = true
+		answer := t.toldAnswer(c)
+		if at, had := t.rechecks.since[answer]; had {
+			since[answer] = at
+		} else if c.answeredAt == 0 {
+			since[answer] = t.answers
+		} else {
+			since[answer] = max(since[answer], c.answeredAt)
 		}
 	}
+	t.rechecks.since = since
 }
 
-// checkNoRefusalOfItsOwn keeps a run from committing on a refusal that the check of an earlier decline may have caused.
-// The error is final, since another attempt would meet the same refusal and know nothing of its cause.
+func (t *Attempt) toldAnswer(c *Call) toldAnswer {
+	answer := toldAnswer{tool: c.asked.tool, arguments: c.asked.arguments, told: c.told}
+	if c.reversible != nil || c.opaqueRead() {
+		answer.name = t.name(c)
+	}
+	return answer
+}
+
+// cameAfter reports whether a chosen call, other than c, first had its answer after a time.
+func (t *Attempt) cameAfter(at int, c *Call, chosen func(*Call) bool) bool {
+	return slices.ContainsFunc(t.calls, func(other *Call) bool {
+		return other != c && other.counts() && chosen(other) && t.rechecks.since[t.toldAnswer(other)] > at
+	})
+}
+
+// askedAt returns when the service was asked for the answer that c has, or 0 if that was before the attempt came here:
 //
-//	a run opens order 1, and declines            the check cancels the order, and opens it again
-//	the service refuses the number as used       the next run takes that for "ordered already", and commits
-func (t *Attempt) checkNoRefusalOfItsOwn() error {
-	asked := func(c *Call) outsideAnswer { return outsideAnswer{tool: c.asked.tool, arguments: c.asked.arguments} }
+//	a run reads "not paid", adds a fee, and pauses      another program has marked the invoice as paid, and then ships
+//	the next run reads "shipped", and last "not paid"   that read was kept from before, and the two were never true together
+func (t *Attempt) askedAt(c *Call) int {
+	if c.reversible != nil {
+		return t.rechecks.asked[t.pendingCall(c).GetEffect()]
+	}
+	if read := t.opaqueReads[t.name(c)]; read != nil {
+		return read.askedAt
+	}
+	return 0
+}
+
+// runPass reports whether every answer has come again. If not, the run must be reviewed, and finds what has changed.
+func (t *Attempt) runPass(ctx context.Context, p *pass, reason string) (stands bool, err error) {
+	t.rechecks.passes++
+	t.rechecks.claimed = false
+	defer t.noteDisturbance(t.standingCalls(), reason)
+	var refusals, buried []*Call
+	stands = true
+	for _, c := range p.calls {
+		switch {
+		case t.buried(c):
+			buried = slices.Insert(buried, 0, c)
+		case c.reversible != nil:
+			refusals = append(refusals, c)
+		default: // all of these, so that one repair has all their news
+			same, err := t.comesAgain(ctx, c, c == p.last, t.readTwice)
+			if err != nil {
+				return false, err
+			}
+			stands = stands && same
+		}
+	}
+	for _, c := range slices.Concat(refusals, buried) {
+		if stands {
+			stands, err = t.comesAgain(ctx, c, c == p.last, t.makeAnew)
+		}
+	}
+	return stands, err
+}
+
+// comesAgain reports whether a call gets the answer that it had. A refusal must come in the same words from level 3, since a workflow may act on them.
+func (t *Attempt) comesAgain(ctx context.Context, c *Call, last bool, ask func(context.Context, *Call) (tag, error)) (bool, error) {
+	second, err := ask(ctx, c)
+	if err != nil {
+		return false, err
+	}
+	if second == c.told || c.reversible != nil && second.kind() == refusedTag && !t.gateway.atLevel(3) {
+		return true, nil
+	}
+	if last && second.kind() == c.told.kind() {
+		third, err := ask(ctx, c)
+		if err != nil || third != second && third.kind() == second.kind() {
+			return err == nil, err
+		}
+	}
+	delete(t.rechecks.since, t.toldAnswer(c))
+	if first := t.opaqueReads[t.name(c)]; first != nil && t.tagOf(c, first.result) == c.told {
+		delete(t.opaqueReads, t.name(c))
+	}
+	return false, nil
+}
+
+// readTwice makes an opaque read again, and keeps nothing of it. It need not queue for its
+// resources as the first did, because the log has validated the first against other attempts' effects.
+func (t *Attempt) readTwice(ctx context.Context, c *Call) (tag, error) {
+	result, err := t.readAgain(ctx, c)
+	if err != nil {
+		return 0, err
+	}
+	return t.tagOf(c, result), nil
+}
+
+func (t *Attempt) tagOf(c *Call, result *wire.Result) tag {
+	return tag(t.tagValue(resultAnswer(c.Call, result)).Tag)
+}
+
+// makeAnew forgets the answer of a read or of a refused call, and gets another. That undoes the later calls on its resources.
+func (t *Attempt) makeAnew(ctx context.Context, c *Call) (tag, error) {
+	if name := t.name(c); c.reversible == nil {
+		delete(t.opaqueReads, name)
+	} else if err := t.withdraw(ctx, nil, func(p *wire.PendingCall) bool { return bytes.Equal(p.Name, name[:]) }); err != nil {
+		return 0, err
+	}
+	answer, err := t.resolve(ctx, c, true)
+	if failure, failed := errors.AsType[*api.Error](err); failed && c.reversible != nil && t.outcome == nil && failure.Code != api.Error_UNAVAILABLE {
+		return failedTag, nil // it is the workflow's to handle
+	}
+	return tag(answer.GetTag()), err
+}
+
+// reloadOldBalances asks the ledger again about each balance that a declining run has seen before a record or a call that
+// stands. It reports whether it did, and the run must be reviewed. A run with more such answers is left to submitWithBalances.
+//
+// A balance that has moved is not asked for a third time, or no workflow could decline on an account that is always busy.
+func (t *Attempt) reloadOldBalances(ctx context.Context, reason string) (reloaded bool, err error) {
+	other := func(c *Call) bool {
+		return c.counts() && c.changedByPrograms() && (c.Op == nil || !c.Tool.Records.Account)
+	}
+	if t.rechecks.moved || slices.ContainsFunc(t.calls, other) || !t.gateway.atLevel(3) {
+		return false, nil
+	}
 	for _, c := range t.calls {
-		if !t.stoodAtDecline[asked(c)] || !c.counts() || c.stands() {
+		if !c.counts() || !c.changedByPrograms() || c.Tool.Tier != catalog.Read && c.stands() {
 			continue
 		}
-		if slices.ContainsFunc(t.calls, func(twin *Call) bool { return asked(twin) == asked(c) && twin.stands() }) {
-			continue // the run makes the call twice, and one of the two stands
+		later := func(other *Call) bool { return other.tellsOfItsTime() && !other.changedByPrograms() }
+		if !t.cameAfter(t.rechecks.loaded[c.Resources[0]], c, later) {
+			continue
 		}
-		reason := api.Errorf(api.Error_SERVICE_FAILED, "workflow %q gave up, and its call of %s was undone and made again in order to validate that. "+
-			"The service then refused the call, so the workflow cannot commit on that refusal. Give the call a number that is new in each run, "+
-			"or have the workflow return its reason as a result", t.id.Workflow, c.asked.tool)
-		reason.Retryable = false
-		return reason
+		b, err := t.readBalance(ctx, c, true)
+		if err != nil {
+			return false, err
+		}
+		if had := t.bases[b.Resource]; had != nil && !record.StillValid(had.Value, b.Value, t.opsOn(b.Resource)) {
+			t.bases[b.Resource], t.rechecks.moved, reloaded = &base{Base: b, confirmed: true}, true, true
+			t.noteDisturbance(t.standingCalls(), reason)
+		}
 	}
-	return nil
+	return reloaded, nil
 }
 
 // repeatedForDecline reports whether c is a refused reversible call or an opaque read, which only its repeat can validate.
@@ -147,98 +253,17 @@ func (c *Call) repeatedForDecline() bool {
 	return refused || c.opaqueRead() && len(c.Resources) > 0 && !c.Tool.Rechecked
 }
 
-func (t *Attempt) outsideAnswer(c *Call) outsideAnswer {
-	answer := outsideAnswer{tool: c.asked.tool, arguments: c.asked.arguments, told: c.told}
-	if !c.repeatedForDecline() {
-		return answer
-	}
-	if answer.name = t.name(c); c.reversible != nil && !t.gateway.atLevel(3) {
-		answer.told = refusedTag
-	}
-	return answer
-}
-
-// remakesAtOnce reports whether even the first pass leaves the reversible calls to the gateway.
-func (t *Attempt) remakesAtOnce() bool { return t.adopted && t.gateway.atLevel(3) }
-
-// answeredAlike reports whether the gateway has made a reversible call of a declining run again, and got the same yes or no.
-// The rest of the answer may differ, as when it holds an id that the service gives each request. The first answer
-// was still true when the pass began, since the call then had its resources, and the decline rests on that moment.
-// But another program may have changed a refusal's words before that, so those may differ only if the pass has spared the call.
-//
-// Once an earlier call has got another id, a yes may even become a no. The gateway has
-// cancelled order 1 and opened order 2, but the call that it repeats adds its line to order 1.
-func (t *Attempt) answeredAlike(c *Call, told tag, answer *api.Answer, afterAnotherID bool) bool {
-	if remade := t.declining && t.remaking && c.reversible != nil; !remade || answer == nil {
-		return false
-	}
-	if t.rechecks.passes <= 1 && !(t.rechecks.passes == 1 && t.remakesAtOnce()) {
-		return false
-	}
-	if told.kind() == refusedTag && c != t.rechecks.spared && t.gateway.atLevel(3) {
-		return false
-	}
-	kind := tag(answer.Tag).kind()
-	return kind == told.kind() || afterAnotherID && kind == refusedTag && c.Op == nil
-}
-
-// readStands makes an opaque read again, and reports whether it gets the result that it had. It need not queue
-// for its resources as the first did, because the log still validates the first against other attempts' effects.
-func (t *Attempt) readStands(ctx context.Context, c *Call) (bool, error) {
-	first := t.opaqueReads[t.name(c)]
-	if first == nil || slices.Contains(t.shadowedReads(), c) {
-		return false, nil
-	}
-	if t.buried(c) && t.gateway.atLevel(3) {
-		return false, nil // an earlier run's call stands on it, and could hide a change
-	}
-	second, err := t.readAgain(ctx, c)
-	if err == nil && t.gateway.atLevel(3) {
-		return sameResult(first.result, second), nil // a workflow may act on a refusal's reason too
-	}
-	return err == nil && second.Kind == first.result.Kind && bytes.Equal(second.Value, first.result.Value), err
-}
-
-// answeredLast reports whether c went to its service after all the other calls had their answers. It then lies
-// between their two passes, and need not be repeated. A later run or incarnation may answer a call from an older fact,
-// and so may a run that finds calls made already:
-//
-//	a run reads "not paid", adds a fee, and pauses      another program has marked the invoice as paid, and then ships
-//	the next run reads "shipped", and last "not paid"   that read was kept from before, and the two were never true together
-func (t *Attempt) answeredLast(c *Call, calls []*Call) bool {
-	later := func(other *Call) bool { return other != c && (other.answeredAt == 0 || other.answeredAt > c.askedAt) }
-	return t.run == 1 && t.id.Incarnation == 0 && !t.foundCalls && c.answeredAt != 0 && !slices.ContainsFunc(calls, later)
-}
-
-// askedLast is answeredLast for a later pass. It returns a candidate with a new answer, for which its service was asked when
-// the attempt had all the other answers, or nil. So one answer may differ each time, as when it is a refusal with a request id.
-func (t *Attempt) askedLast(candidates, calls []*Call) *Call {
-	isNew := func(c *Call) bool { return !t.rechecks.answers[t.outsideAnswer(c)] }
-	for _, c := range candidates {
-		askedAt, asked := t.rechecks.asked[t.name(c)]
-		later := func(other *Call) bool {
-			return other != c && isNew(other) && (other.answeredAt == 0 || other.answeredAt > askedAt)
-		}
-		if asked && isNew(c) && !slices.ContainsFunc(calls, later) && t.gateway.atLevel(3) {
-			return c
-		}
-	}
-	return nil
-}
-
-// noteAsked must be called before a read or a reversible call goes to its service.
-func (t *Attempt) noteAsked(c *Call) {
-	if t.rechecks.asked != nil {
-		t.rechecks.asked[t.name(c)] = t.answers
-	}
-}
-
-// revalidatedByService reports whether a call's answer depends on a decider or an account that other programs write too.
-func (c *Call) revalidatedByService() bool {
-	if c.Op == nil {
-		return c.Tool.Rechecked
+// changedByPrograms reports whether another program can change a call's answer, and somebody can ask for it again.
+func (c *Call) changedByPrograms() bool {
+	if c.repeatedForDecline() || c.Op == nil {
+		return c.repeatedForDecline() || c.Tool.Rechecked
 	}
 	return c.readsRecords() && (c.Tool.Decider() != "" || c.Tool.Records.Account && !c.Tool.Records.SoleWriter)
+}
+
+// tellsOfItsTime reports whether c has read a record, or is a call that stands, whose result may say anything.
+func (c *Call) tellsOfItsTime() bool {
+	return c.readsRecords() || c.reversible != nil && c.Op == nil && c.stands()
 }
 
 // readsRecords reports whether a call's answer depends on a record's value.
@@ -250,15 +275,13 @@ func (c *Call) readsRecords() bool {
 func (r *rechecks) gotClaims(stale *wire.Stale) {
 	r.claimed = true
 	if !stale.HadClaims {
-		r.passes = 1
+		r.passes = min(r.passes, 1)
 	}
 }
 
-func (r rechecks) cover(answers map[outsideAnswer]bool) bool {
-	for answer := range answers {
-		if !r.answers[answer] {
-			return false
-		}
+func note[K comparable](times *map[K]int, key K, at int) {
+	if *times == nil {
+		*times = map[K]int{}
 	}
-	return true
+	(*times)[key] = at
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice/api"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/lab/knownbug"
 )
@@ -20,9 +21,10 @@ type audited struct {
 	version int  // rises with each fee and each undo. Unless once is set, the tool paid shows it
 }
 
-func (r *rig) serveAudited(once bool) {
+func (r *rig) serveAudited(once bool) *audited {
 	v := &audited{invoice: r.serveInvoice(), once: once}
 	r.gateway.Relay.Reconfigure(r.gateway.Catalog(), map[string]driver.Driver{"company": v})
+	return v
 }
 
 func (v *audited) Send(ctx context.Context, deadline time.Time, c *driver.Call) driver.Answer {
@@ -60,9 +62,6 @@ func TestAFunctionWithOneReadIsNotRefusedBecauseOfItsDeclinesCheck(t *testing.T)
 }
 
 func TestAFunctionWithTwoReadsIsNotRefusedBecauseOfItsDeclinesCheck(t *testing.T) {
-	if knownbug.Open(t, "decline-commits-on-its-own-undo") {
-		return
-	}
 	declineOnOneFee(t, "paid", "shipped")
 }
 
@@ -70,30 +69,85 @@ func TestAFunctionWithAReadAndARecordIsNotRefusedBecauseOfItsDeclinesCheck(t *te
 	declineOnOneFee(t, "paid", "get")
 }
 
+// Another program marks the invoice as paid, so the function must run again after its fee has been undone.
 func TestNoRunCommitsOnARefusalThatItsDeclinesCheckHasCaused(t *testing.T) {
-	for _, second := range []string{"shipped"} {
-		onRig(t, invoiceTools, func(r *rig) {
-			r.serveAudited(true)
-			a, end := r.begin("a"), "REPAIR"
-			for end == "REPAIR" {
-				a.call("paid", "ann", 0)
-				a.call(second, "ann", 0)
-				if a.call("add_fee", "ann", 0) == "REFUSED" {
-					end = a.commit()
-				} else {
-					end = a.decline()
+	for _, fresh := range []int{0, 1} {
+		for name, finish := range map[string]func(*agent) string{"commit": (*agent).commit, "decline": (*agent).decline} {
+			onRig(t, invoiceTools, func(r *rig) {
+				v, a := r.serveAudited(true), r.begin("a")
+				run := func(n int) string {
+					a.call("paid", "ann", 0)
+					a.call("shipped", "ann", 0)
+					return a.call("add_fee", "ann", n)
 				}
-			}
-			r.want("the end with "+second, end, "ABORTED SERVICE_FAILED")
-		})
+				run(0)
+				v.paid = true
+				r.want("the decline", a.decline(), "REPAIR")
+				r.want("the second fee", run(fresh), "REFUSED")
+				r.want("the "+name, finish(a), "ABORTED SERVICE_FAILED")
+			})
+		}
 	}
+}
+
+func TestARunThatMakesTheUndoneCallAgainMayCommit(t *testing.T) {
+	onRig(t, invoiceTools, func(r *rig) {
+		v, a := r.serveInvoice(), r.begin("a")
+		run := func() {
+			a.call("paid", "ann", 0)
+			a.callFresh("add_fee", "ann", 0)
+			a.call("shipped", "ann", 0)
+		}
+		run()
+		v.paid = true
+		r.want("the decline", a.decline(), "REPAIR")
+		run()
+		r.want("the commit", a.commit(), "COMMITTED")
+		r.want("the fees", v.fees, 1)
+	})
+}
+
+// A pause would take the attempt to a gateway that knows nothing of the check.
+func TestNoRunPausesOnWhatItsDeclinesCheckHasUndone(t *testing.T) {
+	onRig(t, invoiceTools, func(r *rig) {
+		r.serveAudited(false)
+		a := r.take()
+		a.call("paid", "ann", 0)
+		a.call("add_fee", "ann", 0)
+		a.call("shipped", "ann", 0)
+		r.want("the decline", a.decline(), "REPAIR")
+		r.want("it finds a fee", a.call("paid", "ann", 0) != "0", true)
+		a.pause()
+		r.wantFailedForItsCheck()
+	})
+}
+
+func (r *rig) wantFailedForItsCheck() {
+	status, err := r.gateway.Submission(r.Context(), &api.GetSubmissionRequest{Workflow: "a"})
+	r.must(err)
+	r.want("its error says what to do", strings.Contains(status.GetOutcome().GetError().GetMessage(), "return its reason as a result"), true)
+}
+
+// The record is validated before the fee is undone, and not again.
+func TestABusyRecordCausesNoRepairOnceADeclinesCheckHasUndoneACall(t *testing.T) {
+	onRig(t, invoiceTools, func(r *rig) {
+		r.serveAudited(true)
+		a, undone := r.begin("a"), make(chan struct{})
+		a.call("paid", "ann", 0)
+		a.call("add_fee", "ann", 0)
+		a.call("get", "x", 0)
+		a.call("shipped", "ann", 0)
+		r.slow["paid ann 0"] = undone
+		declining := a.startEnd(&api.CommitRequest{Decline: "no"})
+		r.want("it waits for the read", declining.waits(), true)
+		r.committed("rival", "put", "x", 1)
+		close(undone)
+		r.want("the decline", declining.result(), "ABORTED REQUESTED")
+	})
 }
 
 // The call's arguments differ in each run, as by a time, but the service knows it for a duplicate.
 func TestNoRunCommitsOnSuchARefusalOfACallWithOtherArguments(t *testing.T) {
-	if knownbug.Open(t, "decline-commits-past-the-guard") {
-		return
-	}
 	onRig(t, invoiceTools, func(r *rig) {
 		r.serveAudited(true)
 		a, end := r.begin("a"), "REPAIR"
@@ -112,9 +166,6 @@ func TestNoRunCommitsOnSuchARefusalOfACallWithOtherArguments(t *testing.T) {
 }
 
 func TestNoRunCommitsOnAReadThatShowsWhatItsDeclinesCheckHasUndone(t *testing.T) {
-	if knownbug.Open(t, "decline-commits-past-the-guard") {
-		return
-	}
 	onRig(t, invoiceTools, func(r *rig) {
 		r.serveAudited(false)
 		a, end := r.begin("a"), "REPAIR"
@@ -173,7 +224,27 @@ func TestAPersonWhoSaysNoIsNotAskedAgainThoughTheOneReadHasAVersion(t *testing.T
 }
 
 func TestAPersonWhoSaysNoIsNotAskedAgainThoughOneOfTwoReadsHasAVersion(t *testing.T) {
-	if knownbug.Open(t, "no-is-asked-again-after-the-check") {
+	onRig(t, invoiceTools, func(r *rig) {
+		r.serveAudited(false)
+		run := func(a *agent) {
+			a.call("paid", "ann", 0)
+			a.call("add_fee", "ann", 0)
+			a.call("shipped", "ann", 0)
+		}
+		a := r.take()
+		run(a)
+		r.must(a.ask("keep the fee?", func() {}))
+		a = r.take()
+		run(a)
+		r.want("the decline", a.decline(), "REPAIR")
+		run(a)
+		a.pause()
+		r.wantFailedForItsCheck()
+	})
+}
+
+func TestAWorkflowEndsWithItsOwnErrorAfterANoThoughOneOfTwoReadsHasAVersion(t *testing.T) {
+	if knownbug.Open(t, "decline-sees-its-own-undos") {
 		return
 	}
 	onRig(t, invoiceTools, func(r *rig) {

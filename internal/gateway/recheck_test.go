@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,10 +41,12 @@ func TestADeclineDoesNotRestOnARefusalThatAnotherProgramHasLifted(t *testing.T) 
 				r.dailyLimit, r.profile = 100, 1
 			}
 			a.call("profile", "ann", 0)
-			r.want("the decline", a.decline(), "REPAIR")
-			r.want("the charge is refused again", a.call("charge", "ann", 50) == "REFUSED", !lifted)
-			a.call("profile", "ann", 0)
-			r.want("the next decline", a.decline(), "ABORTED REQUESTED")
+			if lifted {
+				r.want("the decline", a.decline(), "REPAIR")
+				r.want("the charge", a.call("charge", "ann", 50), "null")
+				a.call("profile", "ann", 0)
+			}
+			r.want("the last decline", a.decline(), "ABORTED REQUESTED")
 		})
 	}
 }
@@ -170,7 +173,7 @@ func TestAnAdoptedRunDoesNotDeclineOnAnAnswerFromBeforeItsWait(t *testing.T) {
 	}
 }
 
-// The check undoes the fee in order to repeat the read. A new run would ask about the new fee's id.
+// The check undoes the fee in order to repeat the read. A new run would ask about a new fee's id.
 func TestAPersonWhoseAnswerEndsAWorkflowIsNotAskedAgain(t *testing.T) {
 	onRig(t, invoiceTools, func(r *rig) {
 		r.serveInvoice()
@@ -204,16 +207,18 @@ func TestADeclineDoesNotJoinARefusalsWordsToAnAnswerFromAnotherTime(t *testing.T
 	})
 }
 
-// Each run has other arguments, so the second pass is left to the gateway. The other program pays and ships between that run's calls.
+// Each run has other arguments. The first is repaired because of its first read, and the other program pays and ships between the calls of the second.
 func TestADeclineDoesNotRestOnWordsThatALaterPassFindsChanged(t *testing.T) {
 	onRig(t, invoiceTools, func(r *rig) {
 		v := r.serveInvoice()
 		v.tellsAll = true
 		a, told := r.begin("a"), ""
 		for end := "REPAIR"; end == "REPAIR"; end = a.decline() {
+			a.call("profile", "ann", 0)
+			r.profile = 1
 			a.callFresh("refund", "ann", 0)
 			v.paid, v.shipped = a.run >= 2, a.run >= 2
-			told = a.attempt.result(a.attempt.calls[0]).Reason + ", shipped: " + a.callFresh("shipped", "ann", 0)
+			told = a.attempt.result(a.attempt.calls[1]).Reason + ", shipped: " + a.callFresh("shipped", "ann", 0)
 		}
 		r.want("what it declined on", told, "paid: true, shipped: true")
 	})
@@ -303,9 +308,6 @@ func TestAWorkflowMayReturnItsReasonAfterTwoRefusalsThatHaveRequestIDs(t *testin
 
 // The log validates the item as of the seal, and by then the profile has changed.
 func TestADeclineDoesNotJoinAnOpaqueReadToALaterCommit(t *testing.T) {
-	if knownbug.Open(t, "decline-joins-a-later-commit") {
-		return
-	}
 	onRig(t, "", func(r *rig) {
 		a := r.begin("a")
 		a.call("profile", "ann", 0)
@@ -321,9 +323,6 @@ func TestADeclineDoesNotJoinAnOpaqueReadToALaterCommit(t *testing.T) {
 
 // The profile is 1 only while the item is 2.
 func TestADeclineDoesNotJoinAnOpaqueReadToARecordThatChangedAndChangedBack(t *testing.T) {
-	if knownbug.Open(t, "decline-on-a-record-that-changed-back") {
-		return
-	}
 	onRig(t, "", func(r *rig) {
 		r.committed("first", "put", "x", 1)
 		a := r.begin("a")
@@ -339,9 +338,6 @@ func TestADeclineDoesNotJoinAnOpaqueReadToARecordThatChangedAndChangedBack(t *te
 
 // The workflow learns of the shipment from a reversible call, which says whether the parcel has left.
 func TestADeclineDoesNotJoinAReadToALaterReversibleCall(t *testing.T) {
-	if knownbug.Open(t, "decline-on-one-outside-read") {
-		return
-	}
 	onRig(t, invoiceTools, func(r *rig) {
 		v, a := r.serveInvoice(), r.begin("a")
 		a.call("paid", "ann", 0)
@@ -368,9 +364,6 @@ func TestADeclineDoesNotJoinAReversibleCallToALaterRead(t *testing.T) {
 
 // A workflow notes a payment only after it has been made. The run reads that note after the balance, or is told of it by a repair.
 func TestADeclineDoesNotJoinABalanceToALaterCommit(t *testing.T) {
-	if knownbug.Open(t, "decline-on-one-outside-read") {
-		return
-	}
 	for _, byRepair := range []bool{false, true} {
 		onRig(t, "", func(r *rig) {
 			a, told := r.begin("a"), ""
@@ -393,9 +386,6 @@ func TestADeclineDoesNotJoinABalanceToALaterCommit(t *testing.T) {
 
 // The customer's refusal has a new request id each time. The check must not undo the fee before a repair, whose new fee would have another id.
 func TestAPersonWhoseAnswerEndsAWorkflowIsNotAskedAgainThoughAReadHasARequestID(t *testing.T) {
-	if knownbug.Open(t, "no-is-asked-again") {
-		return
-	}
 	for _, first := range [][]string{{"customer"}, {"customer", "shipped"}} {
 		onRig(t, invoiceTools, func(r *rig) {
 			r.serveInvoice()
@@ -430,5 +420,31 @@ func TestAWorkflowMayDeclineOnARefusalThatHasARequestIDAndALaterAnswerThatIsAlwa
 			end = p.end(true)
 		}
 		r.want("the end", end, "ABORTED REQUESTED")
+	})
+}
+
+// The customer's refusal is the only answer that other programs can change, and it has a request id. Nothing can validate it, and a repair would only repeat the calls.
+func TestALastReadThatNeverAnswersAlikeCostsNoRepair(t *testing.T) {
+	onRig(t, invoiceTools, func(r *rig) {
+		r.serveInvoice()
+		a := r.begin("a")
+		a.call("customer", "ann", 0)
+		a.call("get", "x", 0)
+		a.callFresh("add_fee", "ann", 0)
+		r.want("the decline", a.decline(), "ABORTED REQUESTED")
+	})
+}
+
+// The read lies beneath the call that tells of the shipment, so its repeat could show the trace of an undo.
+func TestADeclineDoesNotJoinAReadToALaterReversibleCallOnItsResource(t *testing.T) {
+	if knownbug.Open(t, "decline-on-one-outside-read") {
+		return
+	}
+	onRig(t, strings.Replace(invoiceTools, `"reversible", resources = ["parcel/`, `"reversible", resources = ["invoice/`, 1), func(r *rig) {
+		v, a := r.serveInvoice(), r.begin("a")
+		a.call("paid", "ann", 0)
+		v.paid, v.shipped = true, true
+		r.want("shipped", a.call("insure", "ann", 0), true)
+		r.want("the decline", a.decline(), "REPAIR")
 	})
 }

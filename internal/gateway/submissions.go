@@ -275,6 +275,11 @@ func (g *Gateway) Release(ctx context.Context, r *api.Release, t *Attempt) error
 			return err
 		}
 	}
+	if r.Kind == api.Release_PAUSE && t != nil && t.id.Grant == r.Grant {
+		if err := t.checkPause(); err != nil {
+			r.Kind, r.Reason, r.Question = api.Release_FAIL, clip(err.Message), nil
+		}
+	}
 	if err := g.checkBeforeRelease(ctx, r); err != nil {
 		return err
 	}

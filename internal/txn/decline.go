@@ -8,6 +8,7 @@ import (
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/claims"
 	"sluice/internal/txn/resources"
+	"sluice/internal/txn/search"
 )
 
 // A workflow that ends itself gives its caller an answer, such as "sold out". That answer must follow from
@@ -36,8 +37,27 @@ func (m *Machine) decline(t *attempts.Attempt, seal *wire.Seal) (*wire.Reply, *c
 			return reply, nil
 		}
 	}
+	if m.onlyChecks(seal) {
+		return m.passCheck(t, seal), nil
+	}
 	m.acceptDecline(t, seal)
 	return nil, nil
+}
+
+func (m *Machine) onlyChecks(seal *wire.Seal) bool { return seal.OnlyChecks && m.log.Level() >= 3 }
+
+// passCheck answers a valid decline whose gateway has yet to ask the services again. Its
+// records have been found true at the moment that counts, so they are not claimed while the services answer.
+func (m *Machine) passCheck(t *attempts.Attempt, seal *wire.Seal) *wire.Reply {
+	for _, a := range seal.Records {
+		m.claims.Drop(t, a.GetBase().GetResource())
+	}
+	for _, s := range seal.Searches {
+		m.claims.Drop(t, search.Resource(s))
+	}
+	t.NextSeal, t.ActiveUs = seal.Number+1, m.log.ClockUs
+	m.takeSnapshot(t) // so that the seal which follows is valid under any configuration
+	return &wire.Reply{Stale: &wire.Stale{Checked: true}, ConfigurationVersion: m.configurationVersion()}
 }
 
 // claimForRecheck sends a declining run back with a repair's claims, valid or not. Its gateway
@@ -49,7 +69,7 @@ func (m *Machine) claimForRecheck(t *attempts.Attempt, seal *wire.Seal) *wire.Re
 	return reply
 }
 
-// askForBalances answers a decline that its decider has found valid, and whose gateway has yet to confirm its balances.
+// askForBalances answers a decline that its decider has found valid, and whose gateway has yet to confirm its balances, or only checks.
 // The gateway then seals the accounts alone. If no entry from outside has shown by then, the log knew the balances when the decider answered.
 //
 // The attempt keeps only its claims on accounts. If the balances were confirmed first, a repair would have to keep
@@ -58,7 +78,15 @@ func (m *Machine) askForBalances(t *attempts.Attempt, seal *wire.Seal) {
 	claimed := t.Repairs > 0 && m.claims.HasBudget(t)
 	m.claims.Release(t)
 	if claimed {
-		m.claimReads(t, seal.OnlyAccounts())
+		kept := seal.OnlyAccounts()
+		if seal.OnlyChecks {
+			kept.OpaqueReads = seal.OpaqueReads
+		}
+		m.claimReads(t, kept)
+	}
+	if !seal.BeforeBalances {
+		m.endWaits(t, m.passCheck(t, seal))
+		return
 	}
 	t.NextSeal, t.ActiveUs = seal.Number+1, m.log.ClockUs
 	m.takeSnapshot(t) // an earlier one is older than what the decider has confirmed

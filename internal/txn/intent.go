@@ -101,7 +101,7 @@ func (m *Machine) conclude(t *attempts.Attempt, v *wire.Verdict, result []byte) 
 	switch {
 	case holds && seal.Decline == nil:
 		m.commit(t, gateway, seal, result)
-	case holds && !(seal.BeforeBalances && m.log.Level() >= 3):
+	case holds && !(seal.BeforeBalances && m.log.Level() >= 3) && !m.onlyChecks(seal):
 		m.acceptDecline(t, seal)
 	}
 	m.intents.Unpin(intent)

@@ -1,7 +1,5 @@
 # decline-commits-past-the-guard: a function that gave up can still commit on an order that its decline's check has cancelled
 
-This bug is open.
-
 ## How it showed
 
 A tester of the guard in [decline-commits-on-its-own-undo](decline-commits-on-its-own-undo.md) found it, with three replicas and two gateways as processes. There was no rival, no fault and no pause.
@@ -17,12 +15,21 @@ Each showed in both of two runs. With the same arguments in each run the guard a
 To repeat the first read, the check of the decline undoes the order, and the function runs again on what that undo has left.
 `checkNoRefusalOfItsOwn`, in `internal/gateway/recheck.go`, looks only for a refused call with the very arguments of one that stood. It sees neither a call with other arguments nor a read.
 
-## What was tried
+## Fix
 
-Nothing yet. Comparing the tool and its resources, and not the arguments, would stop the first way. Stopping both needs a rule that no run commits once the check of a decline has undone one of its calls, which would also abort workflows that rightly commit on fresh facts.
+The first way is gone with [the repeat of the call](decline-commits-on-its-own-undo.md). In the second, the read differs after the undo, and nothing tells the undo's trace from another program's change. So the function still runs again.
 
-Meanwhile, give the call a number that is new in each run. Do not take a refusal, or a read that shows cancelled orders too, as proof that the order stands.
+But that run may commit or pause only if as many calls of each tool stand as the check undid (`gateway/disturbance.go`). Nor may it decline on a refusal of such a call.
+The same holds for a commit if the repair that followed a check has replaced a call, and the service has refused the new one. Otherwise the workflow ends for good with `SERVICE_FAILED`, which quotes the first reason and names the ways out.
+Tools are counted, so arguments that differ in each run do not get past.
+
+A function that takes a cancelled order for an open one is still misled after a crash, or after a repair that a rival has caused. There the undo is not the check's, and the read shows what the service holds.
 
 ## Tests
 
-`TestNoRunCommitsOnSuchARefusalOfACallWithOtherArguments` and `TestNoRunCommitsOnAReadThatShowsWhatItsDeclinesCheckHasUndone`, in `internal/gateway`, are expected to fail.
+In `internal/gateway`: `TestNoRunCommitsOnSuchARefusalOfACallWithOtherArguments`, `TestNoRunCommitsOnAReadThatShowsWhatItsDeclinesCheckHasUndone`, `TestNoRunCommitsOnARefusalThatItsDeclinesCheckHasCaused`
+and `TestNoRunPausesOnWhatItsDeclinesCheckHasUndone`. `TestARunThatMakesTheUndoneCallAgainMayCommit` shows what still goes on.
+
+## Cost
+
+If another program really has changed that read during the run, and the function then rightly leaves the call out, it fails too, and must be run again.

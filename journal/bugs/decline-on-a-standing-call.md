@@ -24,7 +24,8 @@ A partial fix was drafted on top of that rule, in which the gateway undid each s
 - The undo takes the later calls with it, and loses their fees. With a hold as the earlier call, `TestADeclineEndsThoughEachUndoKeepsAFee` [could no longer be validated](decline-sees-its-own-undos.md).
 - Neither draft could notice that a result with both an id and a fact was out of date.
 
-What is left to try is a declaration on the tool, which names the part of its result that must come twice.
+Take a call that answers "order 7, not shipped", and "order 8, shipped" when it is made again. One whose second part is a request id gives the same two answers in form, and must be accepted.
+Only a new declaration on the tool could tell them apart, and a read with `resources` says the same today. So no fix is left to try.
 Meanwhile, learn a fact that can end a workflow from a read with `resources`, and not from a reversible call that succeeds.
 
 ## Tests

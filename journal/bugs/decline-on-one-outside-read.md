@@ -1,7 +1,5 @@
 # decline-on-one-outside-read: a decline can join a read to a later reversible call, or a balance to a later record
 
-This bug is open.
-
 ## How it showed
 
 A tester of waits found it. A run read "not paid". Another program marked the invoice as paid, and only then shipped. The run learnt of the shipment from a reversible call that succeeded,
@@ -17,23 +15,27 @@ Likewise it asks the ledger again only if the run has read something else that o
 
 ## What was tried
 
-Commit af53f2b0 put one rule in place of those cases: each answer must come in reply to a question that was put after all the others had first been given. The tests below passed with it.
-It was undone, because a tester of recent fixes found that it did more harm than this bug, and with no rival and no fault:
+Commit af53f2b0 demanded that each answer come after all the others had first been given. It was undone, since with no rival and no fault it caused [a wrong commit](decline-commits-on-its-own-undo.md),
+[a repair without end](busy-balance-never-declines.md), and [a question that was put again](no-is-asked-again-after-the-check.md).
 
-- To repeat even a single read, the gateway undid the call that lay on it and made that call again. A service that refused the duplicate led the function [to a wrong commit](decline-commits-on-its-own-undo.md).
-  Later calls on other resources, such as a charge, were made and undone twice.
-- A decline on a busy balance [was repaired without end](busy-balance-never-declines.md), and held up other workflows.
-- A person who said no [was asked again](no-is-asked-again-after-the-check.md) if the one read had a version number.
+The second attempt has fixed the cases above. The last read or refusal is repeated if a record or a call that stands came after it, and a balance is loaded again likewise. **The bug is open** where that repeat proves nothing, or would not end.
+In each case the answer is the run's last that other programs can change:
 
-The rule itself still looks right. A second attempt must not make a call again unless a call that has to be repeated lies on top of it, and must spare a balance that was loaded after all the other answers.
-Meanwhile, learn the later fact from a read with `resources`.
+| the answer | why it is believed |
+| --- | --- |
+| lies beneath a later call of the run | to repeat it takes an undo, and a version number then differs just as it does after another program's change. No function that reads, writes and raises could end with its own error |
+| never comes twice, as with a request id | an execution in which only the id has changed looks like one in which a fact has too |
+| has differed once already | each further repair makes the run's new calls again, and a busy balance or a clock would differ every time |
+| is a refusal, and an earlier record changed and changed back around it | to repeat it would try each refused card twice |
+
+The first two have no fix that keeps such functions able to decline. The last two are a choice of the smaller harm. Learn the later fact from a read with `resources`, which is always compared.
 
 ## Tests
 
-`TestADeclineDoesNotJoinAReadToALaterReversibleCall` and `TestADeclineDoesNotJoinABalanceToALaterCommit`, in `internal/gateway`, are expected to fail.
-So is `TestEveryAcceptedDeclineSawOneMoment`, which plays a thousand random functions while another program and another workflow change things between any two steps.
-It holds each accepted decline against all the states that there were.
+In `internal/gateway`, `TestADeclineDoesNotJoinAReadToALaterReversibleCall`, `TestADeclineDoesNotJoinABalanceToALaterCommit` and `TestALastReadThatNeverAnswersAlikeCostsNoRepair` pass.
+So does `TestEveryAcceptedDeclineSawOneMomentIfEachNumberChangesOnce`, which plays a thousand random functions while another program and another workflow change things between any two steps, and passed once with 40,000.
+`TestADeclineDoesNotJoinAReadToALaterReversibleCallOnItsResource` and `TestEveryAcceptedDeclineSawOneMoment` are expected to fail.
 
-## The attempt to break it
+## Cost
 
-The finder's script passed in all 12 cases on three replicas and two gateways. About 2,600 random workflows then mixed reads, refusals, reversible calls, records, pauses and outages while another program and another workflow changed their answers, half of them under 20 kills of gateways and leaders. None of the 2,308 accepted declines was wrong, and no call was left standing. But a comparison with the commit before the fix showed that the fix has brought new bugs. A decline on a busy balance and a later answer is repaired without end while it holds its claims (busy-balance-never-declines). A service that refuses an order number which it has seen makes a declining workflow report that refusal, or commit on it (decline-commits-on-its-own-undo). A function that reads a customer, opens an order for that customer, charges a card and raises now charges and refunds the card twice.
+Such a decline repeats one read or load, and takes one repair if that has changed.

@@ -12,17 +12,14 @@ If the read lists undone calls, or the undo keeps a fee, the second answer alway
 
 ## Fix
 
-None. The gateway cannot tell the trace of its own undo from another program's entry, so to excuse the difference could confirm a reason that was never true.
+The case with a fee has ended with its own error since the check [makes no call again](decline-commits-on-its-own-undo.md), and one read with a version number takes one repair. It is open if a later answer is new in each run too, or a question quotes the call.
+There the gateway cannot tell the trace of its own undo from another program's entry, so to excuse the difference could confirm a reason that was never true.
 Meanwhile, make the checks that can end a workflow before its first reversible call.
 
 ## Tests
 
-`TestADeclineIsValidatedThoughItsOwnUndosChangeItsAnswers` in `internal/gateway`, which is expected to fail.
+`TestADeclineIsValidatedThoughItsOwnUndosChangeItsAnswers` and `TestAWorkflowEndsWithItsOwnErrorAfterANoThoughOneOfTwoReadsHasAVersion`, in `internal/gateway`, which are expected to fail.
 
 ## Cost
 
 None.
-
-## The attempt to break it
-
-This bug is open, and has become easier to meet. A workflow that reads a customer with a version number, opens an order, charges a card and raises ended with its own error after one charge before commit af53f2b0. It now ends with OVERLOADED after 25 charges and 25 refunds, counting the Python SDK's retries.

@@ -16,6 +16,8 @@ If anything else needs a repair, the function is told of these answers too.
 
 Once an earlier call has got another id, a later yes may also become a no, since the repeated call names an id that is gone. An entry on an account may not.
 
+That has since been replaced by a check that [makes no call again](decline-commits-on-its-own-undo.md).
+
 ## Tests
 
 `TestADeclineEndsThoughItsReadLiesUnderACallWithAFreshRequestID` and `TestADeclineEndsThoughALaterCallIsRefusedOnceAnEarlierIDIsGone` in `internal/gateway`, and the trial `shapes` of the outside check.

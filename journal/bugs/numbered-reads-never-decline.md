@@ -15,7 +15,7 @@ Since [stale-refusal-reason](stale-refusal-reason.md) was fixed, a repeated read
 ## Fix
 
 One answer need not come twice. If all the others came before it and again after it, they were all true at its moment. So from level 3 a later pass spares a read that was made since the last pass began,
-if the run had all its other answers before that (`askedLast` in `gateway/recheck.go`). No words are left out of any comparison.
+if the run had all its other answers before that (`planPass` in `gateway/recheck.go`). No words are left out of any comparison.
 
 With two such answers, nothing shows that both answers were ever true together. To leave out the words that look like ids was tried for refused calls, and [hid real changes](repeat-in-place-hides-changes.md).
 That workflow still ends with `OVERLOADED`. The error quotes its reason, and says to keep request ids and the time out of those answers, or to return the reason as a result, which commits.

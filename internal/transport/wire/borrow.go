@@ -114,7 +114,7 @@ func (s *Seal) Calls() iter.Seq[uint64] {
 func (s *Seal) OnlyAccounts() *Seal {
 	only := &Seal{
 		ConfigurationVersion: s.ConfigurationVersion, Decline: s.Decline, Tools: s.Tools, BudgetMs: s.BudgetMs,
-		PendingCalls: s.PendingCalls, Refusals: s.Refusals, Dropped: s.Dropped, ListsDropped: s.ListsDropped,
+		PendingCalls: s.PendingCalls, Refusals: s.Refusals, Dropped: s.Dropped, ListsDropped: s.ListsDropped, OnlyChecks: s.OnlyChecks,
 	}
 	for _, a := range s.Records {
 		if a.Account {
