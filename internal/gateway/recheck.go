@@ -216,7 +216,7 @@ func (t *Attempt) makeAnew(ctx context.Context, c *Call) (tag, error) {
 	return tag(answer.GetTag()), err
 }
 
-// reloadOldBalances asks the ledger again about each balance that a declining run has seen before a record or a call that
+// reloadOldBalances asks the service again about each balance that a declining run has seen before a record or a call that
 // stands. It reports whether it did, and the run must be reviewed. A run with more such answers is left to submitWithBalances.
 //
 // A balance that has moved is not asked for a third time, or no workflow could decline on an account that is always busy.

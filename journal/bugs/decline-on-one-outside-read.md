@@ -28,7 +28,7 @@ In each case the answer is the run's last that other programs can change:
 | has differed once already | each further repair makes the run's new calls again, and a busy balance or a clock would differ every time |
 | is a refusal, and an earlier record changed and changed back around it | to repeat it would try each refused card twice |
 
-The first two have no fix that keeps such functions able to decline. The last two are a choice of the smaller harm. Learn the later fact from a read with `resources`, which is always compared.
+Six of the finder's nine cases now end rightly. The other three put a fee on the read before they pause, which is the first row. The first two rows have no fix that keeps such functions able to decline. The last two are a choice of the smaller harm. Learn the later fact from a read with `resources`, which is always compared.
 
 ## Tests
 

@@ -3325,6 +3325,7 @@ type Seal struct {
 	BuriedReads    []*BuriedRead `protobuf:"bytes,410,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`            // of a submitted workflow that needs approval
 	WantsClaims    bool          `protobuf:"varint,240,opt,name=wants_claims,json=wantsClaims,proto3" json:"wants_claims,omitempty"`           // a decline that is not to be accepted yet, but given a repair's claims: see gateway/recheck.go
 	BeforeBalances bool          `protobuf:"varint,2900,opt,name=before_balances,json=beforeBalances,proto3" json:"before_balances,omitempty"` // a decline whose decider goes first, and whose balances are confirmed afterwards: see txn/decline.go
+	OnlyChecks     bool          `protobuf:"varint,2910,opt,name=only_checks,json=onlyChecks,proto3" json:"only_checks,omitempty"`             // a decline that is validated, but not accepted: see gateway/recheck.go
 	ValidAt        uint64        `protobuf:"varint,2901,opt,name=valid_at,json=validAt,proto3" json:"valid_at,omitempty"`                      // when the log found the first of those two seals valid
 	// With lists_dropped, the pending calls that its gateway knows of and that are in neither pending_calls nor refusals.
 	Dropped       []uint64 `protobuf:"varint,2810,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
@@ -3506,6 +3507,13 @@ func (x *Seal) GetWantsClaims() bool {
 func (x *Seal) GetBeforeBalances() bool {
 	if x != nil {
 		return x.BeforeBalances
+	}
+	return false
+}
+
+func (x *Seal) GetOnlyChecks() bool {
+	if x != nil {
+		return x.OnlyChecks
 	}
 	return false
 }
@@ -4041,6 +4049,7 @@ type Stale struct {
 	HadClaims        bool                   `protobuf:"varint,240,opt,name=had_claims,json=hadClaims,proto3" json:"had_claims,omitempty"`                         // for a seal that wants claims: those of its last repair had not run out
 	OnlyBalancesLeft bool                   `protobuf:"varint,2900,opt,name=only_balances_left,json=onlyBalancesLeft,proto3" json:"only_balances_left,omitempty"` // for a seal with before_balances: all its other answers still hold
 	ValidAt          uint64                 `protobuf:"varint,2901,opt,name=valid_at,json=validAt,proto3" json:"valid_at,omitempty"`                              // with only_balances_left, for the second seal
+	Checked          bool                   `protobuf:"varint,2910,opt,name=checked,proto3" json:"checked,omitempty"`                                             // for a seal that only checks: it was valid
 	BalancesMoved    bool                   `protobuf:"varint,2902,opt,name=balances_moved,json=balancesMoved,proto3" json:"balances_moved,omitempty"`            // for the second seal: another program has made an entry since valid_at
 	OpaqueReads      []uint32               `protobuf:"varint,1,rep,packed,name=opaque_reads,json=opaqueReads,proto3" json:"opaque_reads,omitempty"`              // which must be repeated
 	Searches         []uint32               `protobuf:"varint,600,rep,packed,name=searches,proto3" json:"searches,omitempty"`                                     // likewise
@@ -4102,6 +4111,13 @@ func (x *Stale) GetValidAt() uint64 {
 		return x.ValidAt
 	}
 	return 0
+}
+
+func (x *Stale) GetChecked() bool {
+	if x != nil {
+		return x.Checked
+	}
+	return false
 }
 
 func (x *Stale) GetBalancesMoved() bool {
@@ -8535,7 +8551,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"\b_ceiling\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xbc\a\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xde\a\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
@@ -8558,7 +8574,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\fread_digests\x18\xe7\x01 \x03(\fR\vreadDigests\x12;\n" +
 	"\fburied_reads\x18\x9a\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\x12\"\n" +
 	"\fwants_claims\x18\xf0\x01 \x01(\bR\vwantsClaims\x12(\n" +
-	"\x0fbefore_balances\x18\xd4\x16 \x01(\bR\x0ebeforeBalances\x12\x1a\n" +
+	"\x0fbefore_balances\x18\xd4\x16 \x01(\bR\x0ebeforeBalances\x12 \n" +
+	"\vonly_checks\x18\xde\x16 \x01(\bR\n" +
+	"onlyChecks\x12\x1a\n" +
 	"\bvalid_at\x18\xd5\x16 \x01(\x04R\avalidAt\x12\x19\n" +
 	"\adropped\x18\xfa\x15 \x03(\x04R\adropped\x12$\n" +
 	"\rlists_dropped\x18\xfb\x15 \x01(\bR\flistsDroppedB\x0f\n" +
@@ -8622,12 +8640,13 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\adecided\x18\t \x01(\bR\adecided\x12\x1d\n" +
 	"\trefusable\x18\x82\x01 \x01(\bR\trefusable\x12#\n" +
 	"\firreversible\x18\x83\x01 \x01(\bR\firreversible\x12\x12\n" +
-	"\x04hold\x18[ \x01(\x04R\x04hold\"\xee\x02\n" +
+	"\x04hold\x18[ \x01(\x04R\x04hold\"\x89\x03\n" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +
 	"had_claims\x18\xf0\x01 \x01(\bR\thadClaims\x12-\n" +
 	"\x12only_balances_left\x18\xd4\x16 \x01(\bR\x10onlyBalancesLeft\x12\x1a\n" +
-	"\bvalid_at\x18\xd5\x16 \x01(\x04R\avalidAt\x12&\n" +
+	"\bvalid_at\x18\xd5\x16 \x01(\x04R\avalidAt\x12\x19\n" +
+	"\achecked\x18\xde\x16 \x01(\bR\achecked\x12&\n" +
 	"\x0ebalances_moved\x18\xd6\x16 \x01(\bR\rbalancesMoved\x12!\n" +
 	"\fopaque_reads\x18\x01 \x03(\rR\vopaqueReads\x12\x1b\n" +
 	"\bsearches\x18\xd8\x04 \x03(\rR\bsearches\x12\x12\n" +

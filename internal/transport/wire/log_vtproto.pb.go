@@ -3587,6 +3587,20 @@ func (m *Seal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyChecks {
+		i--
+		if m.OnlyChecks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb5
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ValidAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValidAt))
 		i--
@@ -4432,6 +4446,20 @@ func (m *Stale) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Checked {
+		i--
+		if m.Checked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb5
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.BalancesMoved {
 		i--
@@ -10441,6 +10469,9 @@ func (m *Seal) SizeVT() (n int) {
 	if m.ValidAt != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.ValidAt))
 	}
+	if m.OnlyChecks {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10703,6 +10734,9 @@ func (m *Stale) SizeVT() (n int) {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.ValidAt))
 	}
 	if m.BalancesMoved {
+		n += 4
+	}
+	if m.Checked {
 		n += 4
 	}
 	n += len(m.unknownFields)
@@ -20885,6 +20919,26 @@ func (m *Seal) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2910:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyChecks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyChecks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22655,6 +22709,26 @@ func (m *Stale) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BalancesMoved = bool(v != 0)
+		case 2910:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Checked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
