@@ -3699,7 +3699,7 @@ type AbortRequest struct {
 	Workflow string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
 	Attempt  uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"` // need not have been begun on this gateway
 	Reason   string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	Grant    uint64                 `protobuf:"varint,400,opt,name=grant,proto3" json:"grant,omitempty"` // as in BeginRequest
+	Grant    uint64                 `protobuf:"varint,400,opt,name=grant,proto3" json:"grant,omitempty"` // as in BeginRequest. Without it, the abort of a submitted workflow's attempt fails that workflow for good
 	// The attempt has begun no model step. Otherwise a step may have named a secret that the run quotes,
 	// so while the history has `redact` set, it withholds a stream's run that ends with no commit.
 	Stepless      bool `protobuf:"varint,700,opt,name=stepless,proto3" json:"stepless,omitempty"`

@@ -335,7 +335,7 @@ func (d *session) abort(r *api.AbortRequest) (*api.Outcome, error) {
 	r.Workflow = d.caller.Workflow(r.Workflow)
 	key := attemptKey{r.Workflow, r.Attempt}
 	t := d.find(key)
-	if t == nil || r.Grant != 0 && r.Grant != t.grant {
+	if t == nil || r.Grant != t.grant { // to lend it the attempt's grant would pass an operator's abort off as the worker's
 		return d.gateway.Abort(d.ctx, r)
 	}
 	defer d.remove(key, t)

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"sluice/api"
@@ -118,8 +120,8 @@ func (o *Operator) openAttempts(ctx context.Context, id string) (*api.ListWorkfl
 	return o.admin.ListWorkflows(ctx, &api.ListWorkflowsRequest{Workflow: id, Limit: maxPage})
 }
 
-// Abort aborts every open attempt of a workflow. It fails if there is none, or if the
-// workflow commits first.
+// Abort aborts every open attempt of a workflow, and fails its submission if it has one. It is an error if there is
+// no attempt, or if the workflow commits first.
 func (o *Operator) Abort(ctx context.Context, id, reason string) error {
 	list, err := o.openAttempts(ctx, id)
 	if err != nil {
@@ -140,7 +142,15 @@ func (o *Operator) Abort(ctx context.Context, id, reason string) error {
 			return fmt.Errorf("%q committed before it could be aborted", id)
 		}
 	}
-	return nil
+	// An attempt that was listed may have ended by itself since, and then its submission would start another.
+	s, err := o.sluice.Steer(ctx, &api.SteerRequest{Workflow: id, Action: api.SteerRequest_CANCEL, Reason: reason})
+	switch {
+	case status.Code(err) == codes.NotFound: // it was not submitted
+		return nil
+	case s.GetState() == api.Submission_COMMITTED:
+		return fmt.Errorf("%q committed before it could be aborted", id)
+	}
+	return err
 }
 
 // Tools lists the tools that workflows may call.

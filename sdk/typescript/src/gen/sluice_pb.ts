@@ -1729,7 +1729,7 @@ export type AbortRequest = Message<"sluice.v1.AbortRequest"> & {
   reason: string;
 
   /**
-   * as in BeginRequest
+   * as in BeginRequest. Without it, the abort of a submitted workflow's attempt fails that workflow for good
    *
    * @generated from field: uint64 grant = 400;
    */
