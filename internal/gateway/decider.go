@@ -31,7 +31,7 @@ const (
 // verdicts is what an attempt has learned from the verdicts that sent it back.
 type verdicts struct {
 	stale, busy int
-	blocked     time.Duration                 // how long it has waited after verdicts that found one of its steps busy
+	blocked     time.Duration                 // how long it has waited after busy verdicts, but not for its share of the lane
 	misguessed  int                           // the stale verdicts and the reviews that only showed what the run's own writes had stored, as far as is known
 	unrepeated  int                           // the rehearsals whose value a verdict did not find again, though the records were as the run had seen them
 	findings    map[[sha256.Size]byte]finding // by Attempt.history
@@ -414,13 +414,18 @@ func (t *Attempt) asStored(c *Call, predicted []byte) []byte {
 
 // awaitUnlocked waits here, and not in the lane, for another program to give up its lock. c is the call that met
 // the lock, or nil. The relay can watch only a record's own row, so the waits for a statement or a trigger are bounded by their sum.
+// A slow workflow that waits for its share of the lane is in a queue that moves, and only its deadline bounds that.
 func (t *Attempt) awaitUnlocked(ctx context.Context, v *wire.Verdict, c *Call, steps []*Call) error {
 	if len(steps) == 0 {
 		return nil
 	}
 	service := steps[0].Tool.Service
-	if c != nil && t.verdicts.blocked >= service.RetryTimeout {
-		message := fmt.Sprintf("service %s: %s has been kept waiting for longer than retry_timeout: %s", service.Name, c.Tool.Name, v.Reason)
+	if !v.AwaitsShare && t.verdicts.blocked >= service.RetryTimeout {
+		waiter := "the commit"
+		if c != nil {
+			waiter = c.Tool.Name
+		}
+		message := fmt.Sprintf("service %s: %s has been kept waiting for longer than retry_timeout: %s", service.Name, waiter, v.Reason)
 		return &api.Error{Code: api.Error_SERVICE_FAILED, Message: message, Retryable: true}
 	}
 	t.verdicts.busy++
@@ -431,7 +436,7 @@ func (t *Attempt) awaitUnlocked(ctx context.Context, v *wire.Verdict, c *Call, s
 	var err *api.Error
 	began := t.gateway.Clock.Now()
 	t.unlocked(func() { err = t.gateway.Relay.AwaitUnlocked(ctx, service, resource, t.verdicts.busy) })
-	if c != nil {
+	if !v.AwaitsShare {
 		t.verdicts.blocked += t.gateway.Clock.Now().Sub(began)
 	}
 	switch {

@@ -72,3 +72,19 @@ func TestAWaitForALockThatCannotBeWatchedEndsAtTheRetryTimeout(t *testing.T) {
 		r.want("it has waited, but not for long", time.Since(began) >= time.Second && time.Since(began) < 5*time.Second, true)
 	})
 }
+
+func TestOnlyAWaitForAShareOfTheLaneOutlastsTheRetryTimeout(t *testing.T) {
+	for _, awaitsShare := range []bool{false, true} {
+		onRig(t, "", func(r *rig) {
+			service := r.gateway.Catalog().Services["company"]
+			service.Decides, service.RetryTimeout = true, time.Second
+			r.verdict = &wire.Verdict{Kind: wire.Verdict_BUSY, Reason: "no step is to blame", AwaitsShare: awaitsShare}
+			a := r.begin("a")
+			a.call("put", "x", 1)
+			ctx, cancel := context.WithTimeout(r.Context(), 5*time.Second)
+			defer cancel()
+			response, err := a.attempt.Commit(ctx, &api.CommitRequest{Run: 1, Calls: new(uint32(1))})
+			r.want("it has given up", describe(response.GetOutcome(), err) == "ABORTED SERVICE_FAILED", !awaitsShare)
+		})
+	}
+}

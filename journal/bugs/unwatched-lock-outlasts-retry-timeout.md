@@ -11,11 +11,12 @@ The limit applied to one watch of a record's row. A statement has no row to watc
 ## Fix
 
 The gateway adds up an attempt's waits after the verdicts that find one of its steps busy. Once those reach `retry_timeout`, the next such verdict aborts it with a retryable `SERVICE_FAILED`, as for a record.
-A verdict that names no step is still bounded only by the deadline. That is one for the slow workflows' share of the lane, or for a lock that a deferred constraint meets first.
+At first that left out verdicts that name no step, as for a lock that a deferred constraint meets. Those now count too.
+Only a verdict for the slow workflows' share of the lane does not, and it says so in a new field. That queue moves, so the deadline bounds it.
 
 ## Tests
 
-`TestAWaitForALockThatCannotBeWatchedEndsAtTheRetryTimeout`.
+`TestAWaitForALockThatCannotBeWatchedEndsAtTheRetryTimeout` and `TestOnlyAWaitForAShareOfTheLaneOutlastsTheRetryTimeout`.
 
 ## Cost
 

@@ -127,5 +127,6 @@ func (l *longAttempts) restAfter(excess time.Duration) {
 }
 
 func busyWithSlowIntents() *wire.Verdict {
-	return &wire.Verdict{Kind: wire.Verdict_BUSY, Reason: "its statements are slow, and other slow workflows have used up their share of the lane"}
+	return &wire.Verdict{Kind: wire.Verdict_BUSY, AwaitsShare: true,
+		Reason: "its statements are slow, and other slow workflows have used up their share of the lane"}
 }
