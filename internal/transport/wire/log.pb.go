@@ -5175,9 +5175,10 @@ type Verdict struct {
 	// If accepted, the records that it wrote, as they were stored. If stale, the records that it
 	// used, as they are without it. Any may be left out, and gateways then load them again.
 	Rows          []*Row `protobuf:"bytes,4,rep,name=rows,proto3" json:"rows,omitempty"`
-	Step          uint32 `protobuf:"varint,5,opt,name=step,proto3" json:"step,omitempty"`             // the step that was stale, refused or busy, counted from 1; 0 if that is not known
-	Found         []byte `protobuf:"bytes,6,opt,name=found,proto3" json:"found,omitempty"`            // what a stale step found in its record, after the earlier steps
-	Retryable     bool   `protobuf:"varint,210,opt,name=retryable,proto3" json:"retryable,omitempty"` // it was refused for failures that the network or the server may have caused
+	Step          uint32 `protobuf:"varint,5,opt,name=step,proto3" json:"step,omitempty"`                                    // the step that was stale, refused or busy, counted from 1; 0 if that is not known
+	Found         []byte `protobuf:"bytes,6,opt,name=found,proto3" json:"found,omitempty"`                                   // what a stale step found in its record, after the earlier steps
+	Retryable     bool   `protobuf:"varint,210,opt,name=retryable,proto3" json:"retryable,omitempty"`                        // it was refused for failures that the network or the server may have caused
+	AwaitsShare   bool   `protobuf:"varint,870,opt,name=awaits_share,json=awaitsShare,proto3" json:"awaits_share,omitempty"` // it is busy only because slow intents have used up their share of the lane
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5257,6 +5258,13 @@ func (x *Verdict) GetFound() []byte {
 func (x *Verdict) GetRetryable() bool {
 	if x != nil {
 		return x.Retryable
+	}
+	return false
+}
+
+func (x *Verdict) GetAwaitsShare() bool {
+	if x != nil {
+		return x.AwaitsShare
 	}
 	return false
 }
@@ -8731,7 +8739,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06before\x18\x03 \x01(\fR\x06before\x12\x14\n" +
 	"\x05exact\x18\x04 \x01(\bR\x05exact\x12\x18\n" +
 	"\apayload\x18\x05 \x01(\fR\apayload\x12+\n" +
-	"\x06result\x18\x06 \x01(\v2\x13.sluice.wire.ResultR\x06result\"\xad\x02\n" +
+	"\x06result\x18\x06 \x01(\v2\x13.sluice.wire.ResultR\x06result\"\xd1\x02\n" +
 	"\aVerdict\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Verdict.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
@@ -8739,7 +8747,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04rows\x18\x04 \x03(\v2\x10.sluice.wire.RowR\x04rows\x12\x12\n" +
 	"\x04step\x18\x05 \x01(\rR\x04step\x12\x14\n" +
 	"\x05found\x18\x06 \x01(\fR\x05found\x12\x1d\n" +
-	"\tretryable\x18\xd2\x01 \x01(\bR\tretryable\"T\n" +
+	"\tretryable\x18\xd2\x01 \x01(\bR\tretryable\x12\"\n" +
+	"\fawaits_share\x18\xe6\x06 \x01(\bR\vawaitsShare\"T\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\f\n" +
 	"\bACCEPTED\x10\x01\x12\t\n" +
