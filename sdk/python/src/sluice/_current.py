@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 from contextvars import ContextVar
 from typing import Any, TypeVar
 
+from ._races import watch_tasks
 from ._tx import AsyncTx, BaseTx
 
 X = TypeVar("X", bound=BaseTx)
@@ -43,6 +44,7 @@ def enter(tx: X, function: Callable[[X], Any]) -> Any:
 
 async def _await_in(tx: BaseTx, job: Awaitable[Any]) -> Any:
     _current.set(tx)  # in the context of the run's own task
+    watch_tasks(tx._run, tx._changed)
     return await job
 
 

@@ -84,6 +84,7 @@ class Run:
         self.enclosing_calls: dict[str, object] = {}  # the `framework_calls` within which it was started
         self.tasks: set[asyncio.Task[Any]] = set()  # those that have made a call or a step
         self.changing_tasks: set[asyncio.Task[Any]] = set()  # those that have changed something through an app
+        self.losers: dict[asyncio.Task[Any], Callable[[], bool]] = {}  # and whether each has changed anything
         self.starting_thread = 0  # which called its function, as did this task, if any:
         self.starting_task: asyncio.Task[Any] | None = None
         self.documents: dict[str, Any] = {}  # by resource, the JSON of each record that its functions have seen
@@ -136,6 +137,17 @@ class Run:
             if task.cancelled() and task in self.changing_tasks:
                 return f"the task {task.get_name()} had changed something, and was cancelled before its end"
         return self.agents.unfinished() if self.agents else None
+
+    def lost_race(self) -> SluiceError | None:
+        """Finds a task that has changed something, and that nothing has wanted since a wait gave up on it."""
+        for task, has_changed in list(self.losers.items()):
+            if has_changed():
+                message = (
+                    f"the task {task.get_name()} lost a race, and its changes would take effect all the same. "
+                    "To limit a call's time, use asyncio.timeout. If the task is meant to take effect, await it too"
+                )
+                return SluiceError(message, Code.INVALID)
+        return None
 
     def has_made(self, tool: str, arguments_json: str, before: int | None = None) -> bool:
         """Reports whether the same call has taken effect in this run, or still may."""

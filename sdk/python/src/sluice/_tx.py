@@ -10,6 +10,7 @@ from ._assignment import PLAIN, StepCodec, digest
 from ._attempt import AttemptState
 from ._errors import AbortedError, CallError, Code, RefusedError, SluiceError, from_wire
 from ._json import decode, encode
+from ._races import note_call
 from ._run import Entry, MadeCall, repeat_error
 from ._step_record import StepRecord, differs
 from ._style import Awaiting, Blocking, Job, Style, finish
@@ -27,8 +28,13 @@ started_calls: ContextVar[list[Entry] | None] = ContextVar("sluice.started_calls
 
 def note_commit_action(what: str) -> None:
     """Counts something that the commit will set off as a change of this code's, though it is no call."""
+    _note_started(Entry(MadeCall(-1, f"({what})", "")))
+
+
+def _note_started(entry: Entry) -> None:
+    note_call(entry)
     if (calls := started_calls.get()) is not None:
-        calls.append(Entry(MadeCall(-1, f"({what})", "")))
+        calls.append(entry)
 
 
 class BaseCall:
@@ -208,8 +214,7 @@ class BaseTx:
                 self._run.unchecked.append((entry, declared, how_to_repeat))
             if entry.answer is None and not self._state.take_shortcut(entry):
                 self._state.advance()
-        if (calls := started_calls.get()) is not None:
-            calls.append(entry)
+        _note_started(entry)
         return entry
 
     def _refuse_repeat(self, tool: str, arguments_json: str, how_to_repeat: str) -> None:

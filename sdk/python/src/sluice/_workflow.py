@@ -224,8 +224,8 @@ class Workflow:
             elif work := state.run.unfinished():
                 message = f"the function returned while {work}: wait for every call and step, or raise"
                 state.cancel(SluiceError(message, Code.INVALID))
-            elif repeated := state.run.late_repeat():
-                state.cancel(repeated)
+            elif doubled := state.run.late_repeat() or state.run.lost_race():
+                state.cancel(doubled)
             elif input_changed:
                 message = "the workflow's input was changed, and a repair would start from that: change a copy"
                 state.cancel(SluiceError(message, Code.INVALID))
