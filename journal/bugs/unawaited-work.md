@@ -13,7 +13,7 @@ These two executions show the SDK the same events until the commit:
 
 ## Fix
 
-None is possible. Refusing a run that leaves any promise pending would refuse each one that uses a pool of connections, or a timer that lost a race. Work that has begun a call, or that comes to one before the workflow returns, does abort the attempt. The safe way is to await all that a workflow starts.
+None is possible. Work that has begun a call, or that comes to one before the workflow returns, does abort the attempt. The safe way is to await all that a workflow starts.
 
 ## Tests
 
@@ -22,6 +22,16 @@ None is possible. Refusing a run that leaves any promise pending would refuse ea
 ## Cost
 
 None.
+
+## Attempts that failed
+
+The only sign of execution 1 is a promise that is pending at the return. A prototype counted those with V8's promise hooks, against a real cluster.
+The lost credit left 2. A correct workflow whose timer had lost a race also left 2, and one that had read a `streamText` of the AI SDK to its end left 23.
+So refusing such a run would refuse every agent that streams, for promises that its author never sees. Waiting for them would hang it, and a wait with a limit misses a credit that comes later.
+
+The API could let an author mark work as safe to leave behind. But execution 2 has no such mark today, and a library's promises, tasks and goroutines never will.
+
+**No fix is left to try.** The executions differ only in what happens after the commit.
 
 ## Who found it
 

@@ -25,11 +25,17 @@ None is possible while a call finds its workflow through its context. Watching f
 
 None.
 
-## The attempt to break it
+## Attempts that failed
 
-The proof was read, and holds. Another rule was considered: abort a workflow whose context settles a promise that another workflow made. But every shared mutex, semaphore or cache does that, also when its jobs are bound, so it would refuse correct programs with no safe way.
+One rule would abort a workflow whose context settles a promise that another workflow made. But every shared mutex, semaphore or cache does that, also when its jobs are bound, so it would refuse correct programs with no safe way.
 
-A third rule would require each change to lie on the chain of promises that leads to the function's return, as the job in execution 1 does not. But an event, a stream or a timer breaks that chain in correct programs too, such as one that awaits a worker's "done" event. It was not built.
+Another would require each change to lie on the chain of promises that leads to the function's return. A prototype followed that chain with V8's promise hooks, against a real cluster, and failed in both directions.
+It caught execution 1. But when A queued a second job behind B's, B's write was on A's chain, and passed. And it flagged a correct `Promise.all` of two writes, since only the last to end leads to the return.
+
+Knowing who made a closure would not be enough either. B can push a plain item onto an array that A's loop empties, and no hook sees which workflow wrote to an array.
+
+**No fix is left to try** while a call may leave out its workflow. A handle in every call would close the bug, and `Client.run` with `tx.call` is that API already.
+Requiring it would refuse execution 2, and every other program that calls an app's function.
 
 ## Who found it
 

@@ -27,9 +27,20 @@ The safe way is to put the value in the input, or to make it a step of its own.
 
 None.
 
-## The attempt to break it
+## Attempts that failed
 
-The proof was read, and holds. A random id that has been in an earlier call's arguments is in the step's key already. Watching the sources of randomness and of time would catch the rest, but both executions use them, as every HTTP client does. Each model turn would then be paid for again.
+A random id that has been in an earlier call's arguments is in the step's key already. Watching the sources of randomness and of time would catch the rest, but both executions use them, as every HTTP client does. Each model turn would then be paid for again.
+
+Reusing only pure steps removes the bug, and was tried in TypeScript against a real cluster. Each step before a stale read was paid for twice.
+A submitted workflow that drafts a text and asks a person about it got another draft after each answer, and was parked after eight.
+Its author would have to mark the step pure, which misses a stale answer as well as a random id.
+
+Two other rules were worked through, and not built:
+
+- Reuse a step only if its function is the same object, or captures nothing. Nearly every step in Go and TypeScript is a closure over a model's client or a prompt, so this is the last attempt again.
+- Distrust a run's steps if it makes other calls than the last run did from the same answers. But the id may first appear in a write that follows the stale read, where the calls differ anyway.
+
+**No fix is left to try** while execution 2 must be paid for once.
 
 ## Who found it
 
