@@ -5,6 +5,7 @@ package pgdriver_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
@@ -21,6 +22,27 @@ func TestAPlainIntentCostsFewStatements(t *testing.T) {
 	if _, after := l.driver.LaneTraffic(); after-before > 50*6 {
 		t.Errorf("50 adds took %d statements", after-before)
 	}
+}
+
+// Only long transactions let the lane catch up, so a refusal that cannot be due to the shared clock must not end one.
+func TestRefusalsDoNotCutABacklogIntoShortTransactions(t *testing.T) {
+	decidesAtOnce := func(change string, want int) func(*lab) {
+		return func(l *lab) {
+			l.start(stockSchema+change, stockConfig)
+			l.one("accepted", l.add("stock/a", 1))
+			batch := l.batch(steps{l.add("stock/a", 1)}, steps{l.add("stock/b", 100)}, steps{l.add("stock/a", 1)})
+			verdicts, _ := l.request(l.driver, soon(), batch)
+			l.wantVerdicts(verdicts, strings.Join([]string{"accepted", "refused", "accepted"}[:want], " "))
+		}
+	}
+	runAll(t, map[string]func(*lab){
+		"a check":                          decidesAtOnce("", 3),
+		"a time that nothing depends on":   decidesAtOnce("ALTER TABLE stock ADD at timestamptz DEFAULT now()", 3),
+		"but a check that reads the clock": decidesAtOnce("ALTER TABLE stock ADD CHECK (CURRENT_TIMESTAMP IS NOT NULL)", 1),
+		"or a unique time":                 decidesAtOnce("ALTER TABLE stock ADD at timestamptz UNIQUE", 1),
+		"or a unique number made from it": decidesAtOnce(`ALTER TABLE stock ADD at float UNIQUE;
+			ALTER TABLE stock ALTER at SET DEFAULT date_part('epoch', now() AT TIME ZONE 'UTC')`, 1),
+	})
 }
 
 const enterSQL = "set_config('app.tenant', 'acme', false) || pg_advisory_lock_shared(7)::text <> ''"

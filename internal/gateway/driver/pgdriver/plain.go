@@ -35,9 +35,28 @@ const plainSQL = `(c.relkind = 'r' AND NOT c.relispartition AND NOT c.relrowsecu
 		regexp_matches(tree, 'funcid ([0-9]+)', 'g') id JOIN pg_proc p ON p.oid = id[1]::oid
 		WHERE provolatile <> 'i' AND p.oid <> 'pg_catalog.now'::regproc))`
 
+// clockPattern finds what may read the clock in a plain table's expression: now(), CURRENT_TIMESTAMP and its like, or a cast of 'now'.
+const clockPattern = `('funcid ' || 'pg_catalog.now'::regproc::oid::text || ' |SQLVALUEFUNCTION|COERCEVIAIO')`
+
+// clockedSQL is true if the time of a transaction could make the plain table c refuse a row. That takes a check which reads
+// the clock, or anything that depends on a column which may hold the time: by its default, or because its type takes 'now' for a value.
+const clockedSQL = `(EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND conbin::text ~ ` + clockPattern + `)
+	OR EXISTS (SELECT FROM pg_attribute a JOIN pg_type t ON t.oid = atttypid
+		LEFT JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum
+		JOIN pg_depend ON refclassid = c.tableoid AND refobjid = attrelid AND refobjsubid = attnum AND objid IS DISTINCT FROM d.oid
+		WHERE attrelid = c.oid AND (typcategory IN ('D', 'A', 'R') OR adbin::text ~ ` + clockPattern + `)))`
+
 // isPlain reports whether all the attempt's steps are on records of plain tables.
 func (a *attempt) isPlain() bool {
 	return !slices.ContainsFunc(a.uses, func(u *usage) bool { return u == nil || !u.Plain })
 }
 
 func (a *attempt) mayRunUserCode() bool { return a.foregone == nil && !a.isPlain() }
+
+// mayMindSharing reports whether an attempt could fail only because it shares its transaction with earlier ones.
+//
+// Each of those failures ends a transaction. If every refusal did, a backlog would be taken in short
+// transactions, just when the lane needs long ones to catch up.
+func (a *attempt) mayMindSharing() bool {
+	return !a.isPlain() || slices.ContainsFunc(a.uses, func(u *usage) bool { return u.Clocked })
+}

@@ -58,6 +58,7 @@ const describeSQL = `SELECT json_build_object(
 	'RowSecurity', c.relrowsecurity,
 	'Triggers', ` + triggersSQL + `,
 	'Plain', ` + plainSQL + `,
+	'Clocked', ` + clockedSQL + `,
 	'MayLockRows', has_any_column_privilege(c.oid, 'UPDATE'),
 	'MayLockTable', has_table_privilege(c.oid, 'UPDATE, DELETE'),
 	'MayDelete', has_table_privilege(c.oid, 'DELETE'),
@@ -91,7 +92,7 @@ type table struct {
 	Ordinary, Unique                     bool
 	Unlogged                             string // the table itself or one of its partitions, if a crash would empty it
 	Rules, RowSecurity, Triggers         bool
-	Plain                                bool // see plain.go
+	Plain, Clocked                       bool // see plain.go
 	MayLockRows, MayLockTable, MayDelete bool
 	Alias                                string // another collection that has some of the same rows
 	All                                  []*column

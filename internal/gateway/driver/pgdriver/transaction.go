@@ -411,7 +411,7 @@ func (t *transaction) fail(a *attempt, step int, err error) error {
 		a.long = true
 	case cause == causeTransient && !a.failedBefore && !ranOutOfTime(err):
 		a.failedBefore = true
-	case cause == causeIntent && t.hasAccepted():
+	case cause == causeIntent && t.hasAccepted() && a.mayMindSharing():
 		// The intents of a transaction share its now() and its id. So a history whose key is (k, now()) turns down the second
 		// that updates k, although it would take the two in either order.
 		t.rollBack()
