@@ -37,11 +37,10 @@ func (d *Driver) loadOnce(ctx context.Context, records *catalog.Records, key str
 				return err
 			}
 			var found stored
-			read := func() error { return exchangeAndReset(ctx, conn, r.read(noLock, &found)) }
-			if t.readRunsCode() {
-				err = d.withoutLockTimeout(ctx, conn, read)
+			if read := r.read(noLock, &found); t.readRunsCode() {
+				err = d.withoutLockTimeout(ctx, conn, func() error { return exchangeAndReset(ctx, conn, read) })
 			} else {
-				err = read()
+				err = exchangeAndRollBack(ctx, conn, read)
 			}
 			if err != nil {
 				return err

@@ -54,6 +54,8 @@ var pooledParameters = []string{"application_name", "client_encoding", "search_p
 // durableSQL makes the current transaction's COMMIT wait for the disk, whatever the server's default is.
 const durableSQL = `SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off'`
 
+const unlockAllSQL = "SELECT pg_advisory_unlock_all()"
+
 // resetSession returns the statements that remove what the user's code may have left in a session. Workflows share
 // sessions and transactions, so one that sets app.tenant or its role would otherwise set them for the next one too.
 // DISCARD ALL does the same, but not within a transaction, and it drops the prepared statements.
@@ -61,7 +63,7 @@ const durableSQL = `SELECT set_config('synchronous_commit', 'on', true) WHERE cu
 func resetSession(conn *pgconn.PgConn) []query {
 	return []query{
 		{sql: "RESET SESSION AUTHORIZATION"}, {sql: "RESET ROLE"}, {sql: "RESET ALL"}, preparedOn(conn).settings, {sql: "CLOSE ALL"},
-		{sql: "DISCARD TEMP"}, {sql: "DISCARD SEQUENCES"}, {sql: "SELECT pg_advisory_unlock_all()"},
+		{sql: "DISCARD TEMP"}, {sql: "DISCARD SEQUENCES"}, {sql: unlockAllSQL},
 	}
 }
 
@@ -223,6 +225,17 @@ func (d *Driver) borrowBy(ctx context.Context, acquire func(context.Context) (*p
 // exchangeAndReset runs queries and resets the session in one round trip, and so spares borrow another.
 func exchangeAndReset(ctx context.Context, conn *pgconn.PgConn, queries ...query) error {
 	_, err := exchange(ctx, conn, slices.Concat(queries, resetSession(conn))...)
+	preparedOn(conn).isReset = err == nil
+	return err
+}
+
+// exchangeAndRollBack is exchangeAndReset for a read that runs none of the user's code, unless its table has changed since it was described.
+// A rollback undoes all that such code could leave but advisory locks and sequences' last values, and costs the server far less than a reset.
+func exchangeAndRollBack(ctx context.Context, conn *pgconn.PgConn, read query) error {
+	_, err := exchange(ctx, conn, query{sql: "BEGIN"}, read, query{sql: "ROLLBACK"}, query{sql: "DISCARD SEQUENCES"}, query{sql: unlockAllSQL})
+	if err != nil && !conn.IsClosed() {
+		_, _ = exchange(ctx, conn, query{sql: "ROLLBACK"}) // or else the pool drops the connection
+	}
 	preparedOn(conn).isReset = err == nil
 	return err
 }

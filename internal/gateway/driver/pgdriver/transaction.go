@@ -39,6 +39,7 @@ type transaction struct {
 	notifiers    *notifiers // see notify.go
 	typeChecks   []query    // before and after its intents, if those run the user's code (types.go)
 	undefined    string     // the names of the settings that it watches, with spaces between them (settings.go)
+	plain        bool       // all its intents are, so none needs a reset (plain.go)
 	// lockLimit is set while the user's code may run, and says how long that may wait for a lock (cancel.go).
 	lockLimit func() time.Duration
 
@@ -138,6 +139,9 @@ func (t *transaction) rollBack() {
 func (t *transaction) reset(accepted bool) []query {
 	limits := t.limits() // the first of which returns a row
 	limits[0].onRow = func([]pgconn.FieldDescription, [][]byte) { t.notifiers.endAttempt(accepted) }
+	if t.plain {
+		return limits
+	}
 	return append(resetSession(t.conn), limits...)
 }
 
@@ -225,6 +229,7 @@ func (t *transaction) decide(ctx context.Context, attempts []*attempt) error {
 		t.lockLimit = t.driver.locks.laneLimit
 		defer func() { t.lockLimit = nil }() // a cancellation would end the COMMIT's wait for a standby
 	}
+	t.plain = !slices.ContainsFunc(attempts, func(a *attempt) bool { return !a.isPlain() })
 	t.pending = slices.Concat(t.pending, t.typeChecks, []query{{sql: "SAVEPOINT intent"}}, t.limits())
 	if err := t.guess(ctx, attempts); err != nil {
 		return err
