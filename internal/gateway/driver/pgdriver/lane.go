@@ -122,6 +122,10 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 			if session, err = d.openSession(ctx, batch); err != nil {
 				return nil, d.failed(driver.Retry, err)
 			}
+		} else if errors.Is(err, errSettingDefined) {
+			if session, err = d.replaceSession(ctx, session, batch); err != nil {
+				return nil, d.failed(driver.Retry, err)
+			}
 		} else if !errors.Is(err, errRedo) {
 			session.close()
 			if answer.Kind == driver.Done {
@@ -169,7 +173,7 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 		attempts[0].foregone = suspicion.verdict
 	}
 	if slices.ContainsFunc(attempts, (*attempt).mayRunUserCode) {
-		if err := t.watchSettings(ctx, mayAge); err != nil {
+		if attempts, err = t.watchSettings(ctx, attempts); err != nil {
 			return nil, driver.Answer{}, err
 		}
 		if mayAge {
@@ -428,6 +432,19 @@ func (d *Driver) openSession(ctx context.Context, batch *driver.Batch) (*laneSes
 		return nil, err
 	}
 	return s, nil
+}
+
+// replaceSession follows errSettingDefined. The new session goes on counting, or an intent
+// that both defines a setting and alters its table would be applied for ever.
+func (d *Driver) replaceSession(ctx context.Context, old *laneSession, batch *driver.Batch) (*laneSession, error) {
+	if err := retire(ctx, old.conn); err != nil {
+		return nil, err
+	}
+	s, err := d.openSession(ctx, batch)
+	if err == nil {
+		s.redescribed, s.fingerprints = old.redescribed, old.fingerprints
+	}
+	return s, err
 }
 
 func (d *Driver) returnSession(s *laneSession) {

@@ -3,13 +3,18 @@
 package pgdriver_test
 
 import (
+	"cmp"
+	"context"
 	"io"
 	"maps"
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"sluice/internal/gateway/driver"
@@ -81,6 +86,66 @@ func (l *lab) pooler(strict bool) string {
 			server.Close()
 		}()
 		_, _ = io.Copy(client, server)
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go serve(client)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+// reusingPooler returns the address of a proxy that, like PgBouncer in session mode, resets the server session that
+// a client has left and gives it to the next. Unless version is "", it claims that the server has that version.
+func (l *lab) reusingPooler(version string) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	l.must(err)
+	l.Cleanup(func() { listener.Close() })
+	ctx, url := l.Context(), l.url
+	idle := make(chan *pgconn.PgConn, 100)
+	take := func() (*pgconn.PgConn, error) {
+		select {
+		case server := <-idle:
+			return server, nil
+		case <-time.After(20 * time.Millisecond): // in which the client that has just left is seen to
+			return pgconn.Connect(ctx, url)
+		}
+	}
+	serve := func(conn net.Conn) {
+		defer conn.Close()
+		client := pgproto3.NewBackend(conn, conn)
+		message, _ := client.ReceiveStartupMessage()
+		if _, ok := message.(*pgproto3.StartupMessage); !ok {
+			return
+		}
+		server, err := take()
+		if err != nil {
+			return
+		}
+		context.AfterFunc(ctx, func() { server.Conn().Close() })
+		client.Send(&pgproto3.AuthenticationOk{})
+		client.Send(&pgproto3.ParameterStatus{Name: "server_version", Value: cmp.Or(version, server.ParameterStatus("server_version"))})
+		client.Send(&pgproto3.ReadyForQuery{TxStatus: 'I'})
+		_ = client.Flush() // the driver notices any failure, here and below
+		var answers sync.WaitGroup
+		answers.Go(func() {
+			_, _ = io.Copy(conn, server.Conn())
+			conn.Close()
+		})
+		for {
+			message, err := client.Receive()
+			if _, leaves := message.(*pgproto3.Terminate); leaves || err != nil {
+				break
+			}
+			encoded, _ := message.Encode(nil)
+			_, _ = server.Conn().Write(encoded)
+		}
+		_ = server.Conn().SetReadDeadline(time.Now())
+		answers.Wait()
+		_ = server.Conn().SetReadDeadline(time.Time{})
+		if server.Exec(ctx, "DISCARD ALL").Close() == nil {
+			idle <- server
+		}
 	}
 	go func() {
 		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {

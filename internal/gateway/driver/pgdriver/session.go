@@ -113,7 +113,10 @@ type prepared struct {
 	pid        string // of its server process, which a pooler does not pass on
 	// catchesCancels is catchesCancelsSQL when the session was opened. A change to a function ages the session.
 	catchesCancels bool
-	definedAtFirst []string // see settings.go
+	// See settings.go.
+	definedAtFirst []string
+	ranUserCode    bool
+	secondHand     bool // a pooler has given it a server process that the driver has used before
 
 	roundTrips, executed int // for the benchmark
 }

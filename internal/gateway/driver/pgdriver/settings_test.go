@@ -3,10 +3,8 @@
 package pgdriver_test
 
 import (
+	"strings"
 	"testing"
-
-	"sluice/internal/gateway/driver/pgdriver/pgtest"
-	"sluice/internal/lab/knownbug"
 )
 
 const authorSQL = "coalesce(current_setting('app.author', true), 'system')"
@@ -42,12 +40,7 @@ func TestASettingIsUndefinedAgainForTheNextWorkflow(t *testing.T) {
 			l.db.Run(l, "ALTER TABLE notes ALTER author SET DEFAULT "+authorSQL)
 			authorsAreSystem(l)
 		},
-		"a statement in the pool": func(l *lab) {
-			l.connections = 1
-			l.start("", statement("set", "read", "SELECT set_config('app.author', 'ada', true)", ""), statement("who", "read", "SELECT "+authorSQL, ""))
-			l.read("set")
-			l.wantIn(string(l.read("who").Result.Value), "system")
-		},
+		"a statement in the pool": inThePool(authorSQL),
 	})
 }
 
@@ -73,22 +66,85 @@ func TestASettingIsUndefinedAgainHoweverItsReadIsSpelled(t *testing.T) {
 }
 
 func TestASettingThatReadsTheSameWhenEmptyCostsNoSession(t *testing.T) {
-	const author = "coalesce(nullif(current_setting('app.author', true), ''), 'system')"
-	runAll(t, map[string]func(*lab){"in a default and a trigger": func(l *lab) {
-		l.start(notesSchema(author)+trigger("sign", "BEFORE INSERT ON notes", "new.author = "+author), notesConfig)
-		const laneSQL = "SELECT max(backend_start) FROM pg_stat_activity WHERE datname = current_database() AND application_name LIKE 'sluice lane%'"
-		l.eventually(l.call("nothing", "{}"))
-		opened := l.db.Text(l, laneSQL)
-		authorsAreSystem(l)
-		l.want(laneSQL, opened)
-	}})
+	keepsSession := func(read string, config ...string) func(*lab) {
+		return func(l *lab) {
+			author := "coalesce(" + read + ", 'system')"
+			l.start(notesSchema(author)+trigger("sign", "BEFORE INSERT ON notes", "new.author = "+author), config...)
+			const laneSQL = "SELECT max(backend_start) FROM pg_stat_activity WHERE datname = current_database() AND application_name LIKE 'sluice lane%'"
+			l.eventually(l.call("nothing", "{}"))
+			opened := l.db.Text(l, laneSQL)
+			authorsAreSystem(l)
+			l.want(laneSQL, opened)
+		}
+	}
+	runAll(t, map[string]func(*lab){
+		"in a default and a trigger": keepsSession("nullif(current_setting('app.author', true), '')", notesConfig),
+		"with a computed name":       keepsSession("nullif(current_setting(lower('APP.' || 'AUTHOR'), true), '')", notesConfig),
+		"or one that nobody sets":    keepsSession("current_setting('app.other', true)", notesConfig),
+		"or a computed one, if nothing is set": keepsSession("current_setting('app.' || 'author', true)",
+			collection("notes", "author"), statement("act", "bufferable", "UPDATE notes SET author = notes.author", "")),
+	})
 }
 
+const computedAuthorSQL = "coalesce(current_setting(lower('APP.' || 'AUTHOR'), true), 'system')"
+
 func TestASettingWhoseNameIsComputedIsUndefinedAgain(t *testing.T) {
-	if knownbug.Open(t, "setting-stays-empty") {
-		return
+	readBy := func(schema string, config ...string) func(*lab) {
+		return func(l *lab) {
+			l.start(schema, config...)
+			authorsAreSystem(l)
+		}
 	}
-	l := newLab(t, pgtest.Start(t))
-	l.start(notesSchema("coalesce(current_setting(lower('APP.AUTHOR'), true), 'system')"), notesConfig)
-	authorsAreSystem(l)
+	setBy := func(definition string) func(*lab) {
+		return readBy(notesSchema(computedAuthorSQL)+"CREATE FUNCTION act() RETURNS text "+definition,
+			collection("notes", "author"), statement("act", "bufferable", "SELECT act()", ""))
+	}
+	runAll(t, map[string]func(*lab){
+		"in a default": readBy(notesSchema("coalesce(current_setting(lower('APP.AUTHOR'), true), 'system')"), notesConfig),
+		"in a trigger": readBy(notesSchema("NULL")+trigger("sign", "BEFORE INSERT ON notes",
+			"new.author = coalesce(current_setting('app.' || 'author', true), 'system')"), notesConfig),
+		"set by SET":                 setBy("LANGUAGE plpgsql AS $$ BEGIN SET LOCAL app.author = ada; RETURN ''; END $$"),
+		"set by a string":            setBy("LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SET %s = ada', 'app.author'); RETURN ''; END $$"),
+		"set by a function's clause": setBy("SET app.author = ada RETURN ''"),
+		"set by a SQL body":          setBy("RETURN set_config('app.author', 'ada', true)"),
+		"in the pool":                inThePool(computedAuthorSQL),
+	})
+}
+
+func TestASettingIsUndefinedAgainBehindAPooler(t *testing.T) {
+	checks := map[string]func(*lab){}
+	for name, read := range map[string]string{"by name": authorSQL, "computed": computedAuthorSQL} {
+		for version, claimed := range map[string]string{"": "", ", before version 15": "14.9", ", before version 14": "13.9"} {
+			checks[name+version] = func(l *lab) {
+				l.url = strings.Replace(l.url, l.db.Address, l.reusingPooler(claimed), 1)
+				l.start(notesSchema(read), notesConfig)
+				authorsAreSystem(l)
+			}
+		}
+		checks[name+", after another gateway"] = func(l *lab) {
+			l.url = strings.Replace(l.url, l.db.Address, l.reusingPooler(""), 1)
+			l.start(notesSchema(read), notesConfig)
+			l.eventually(l.call("act", "{}"))
+			l.driver.Close()
+			l.open()
+			l.eventually(l.put("notes/a", `{}`))
+			l.want("SELECT author FROM notes", "system")
+		}
+		checks[name+", in the pool"] = func(l *lab) {
+			l.url = strings.Replace(l.url, l.db.Address, l.reusingPooler(""), 1)
+			inThePool(read)(l)
+		}
+	}
+	runAll(t, checks)
+}
+
+func inThePool(read string) func(*lab) {
+	return func(l *lab) {
+		l.connections = 1
+		l.start("", statement("set", "read", "SELECT set_config('app.author', 'ada', true)", ""), statement("who", "read", "SELECT "+read, ""))
+		for range 2 {
+			l.read("set")
+			l.wantIn(string(l.read("who").Result.Value), "system")
+		}
+	}
 }

@@ -36,12 +36,15 @@ var errAgedSession = errors.New("the database's types have changed since the ses
 
 // noteTypes is the first thing that a session does.
 func (d *Driver) noteTypes(ctx context.Context, conn *pgconn.PgConn) error {
-	var catches string
+	var catches, marked string
 	var settings readSettings
 	state := preparedOn(conn)
 	_, err := exchange(ctx, conn, query{sql: "SELECT " + typesSQL + ", pg_backend_pid(), " + catchesCancelsSQL, onRow: scan(&state.types, &state.pid, &catches)},
-		d.settingReaders.list(conn, &settings))
-	state.catchesCancels, state.definedAtFirst = catches == "t", settings.defined
+		d.settingReaders.list(conn, &settings), query{sql: markProcessSQL, onRow: scan(&marked)})
+	state.catchesCancels, state.secondHand, state.ranUserCode = catches == "t", marked == "t", marked == "t"
+	if !state.secondHand {
+		state.definedAtFirst = settings.defined
+	}
 	return err
 }
 
@@ -70,8 +73,12 @@ func (d *Driver) acquire(ctx context.Context) (*pgxpool.Conn, error) {
 			conn.Release()
 			return nil, err
 		case !settings.areAsOpened(session):
-			_ = session.Close(ctx) // the socket is closed in any case
+			if err := retire(ctx, session); err != nil {
+				conn.Release()
+				return nil, err
+			}
 		case replaced == maxReplaced || types == preparedOn(session).types:
+			preparedOn(session).ranUserCode = true
 			return conn, nil
 		default:
 			replaced++
