@@ -11,7 +11,7 @@ The intents of one SQL transaction share its `now()` and its id. An error that c
 ## Fix
 
 A step's error makes a final refusal only if the transaction has accepted no intent before it. Otherwise the transaction commits what it has, and the next one judges the intent first.
-That holds for plain tables too, whose defaults may use `now()`. Only the driver changes, so the fix applies at every level.
+That holds for plain tables too, unless [nothing in them depends on the time](postgres-backlog.md#a-backlog-that-did-not-drain). Only the driver changes, so the fix applies at every level.
 
 ## Tests
 

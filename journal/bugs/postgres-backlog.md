@@ -28,7 +28,7 @@ The table's fingerprint covers all of that, so a transaction that took a changed
 
 ## At full load
 
-**The load is not held reliably.** These are all the runs of `postgres.toml` since the fix, on one 32-core machine that also ran the workers, the stubs and the database.
+**That fix did not hold the load reliably.** These are all the runs of `postgres.toml` between it and [the second](#a-backlog-that-did-not-drain), on one 32-core machine that also ran the workers, the stubs and the database.
 No run that was checked had a violation. Times are in milliseconds.
 
 | commit | seed | length | added wait, median | p99 | failed |
@@ -39,19 +39,43 @@ No run that was checked had a violation. Times are in milliseconds.
 
 Tests used about three cores during a part of the second run. In the last two runs the cluster fell to about 2,200 commits a second within 20 s, and refused thousands of attempts.
 Nine more runs, at commits before and after 85a07953, were stopped after 20 to 25 s, and each was still committing about 2,900 a second. One more at 85a07953 was stopped after a few seconds.
-So no commit was found to blame, and the cause is not known. The lane may now be so near its ceiling that one stall tips it over, since several fixes have added statements to it.
-A p99 under a second in each of three whole runs has not been shown.
+
+## A backlog that did not drain
+
+The lane catches up by taking more intents in each transaction. Since [neighbour-refuses](neighbour-refuses.md), every refusal that followed an acceptance ended its transaction.
+The workload's refusals rise to 1% as its bins fill, so in a backlog a transaction took about 45 intents and not 60, and each refused one was applied twice.
+Since d253b01 every rollback and every load also reset its session, which took more of the lane's time and more than doubled the CPU time of a load.
+
+That left the lane's ceiling barely above the load, so one stall kept its queue full for over `repair_queue`. New seals were then refused, and their second attempts took CPU from the lane, whose ceiling fell below the load.
+And while the lane is full, a popular row gets 2 to 9 overwrites a second where it needs 34, since each waits for all of the lane's 256 intents.
+
+- A refusal now ends its transaction only if the shared clock could have caused it. On a plain table that takes a check which reads the clock, or a constraint or an index on a column that may hold the time.
+- A transaction whose intents are all plain does not reset its session after a rollback. The fingerprint still covers a table that has stopped being plain.
+- A load that runs none of the user's code is rolled back, which is as safe as a reset and costs less.
+
+Nine cores cannot carry the whole workload. So it was run without its ledger, carrier and mail, with a quarter of its orders and workers, and with bins that start nearly full, so that 1.4% of the workflows were refused.
+The rate was 2,300 a second, and PostgreSQL was stopped for 1 s in the thirteenth second. These are single runs on a busy machine.
+
+| | commits a second from 15 to 20 s, 25 s and 30 s | attempts aborted by 30 s | added wait, median | p99 |
+| --- | --- | --- | --- | --- |
+| before | 1,608, 1,938, 1,326 | 21,060 | 2,676 ms | 14,423 ms |
+| after | 2,917, 2,281, 2,249 | 3,181, of which about 2,000 are the workload's own | 28 ms | 2,284 ms |
+
+`BenchmarkLane` with batches of 60 had fallen a third below 3b041d9, and is now 9 to 16% below it. At 2,800 a second with no stall, the same cut-down workload has a p99 of 3 s on nine cores, against 0.1 s at 3b041d9 and 14 s before this fix.
+A p99 under a second in each of three whole runs has not been shown yet.
 
 ## Tests
 
 `TestADeclineKeepsNoClaimOnARecordWhileItsLedgerAnswers` shows the cause, and `TestADeclineThatItsDeciderAcceptsIsRepairedIfItsBalanceHasChanged` that the ledger's answer still counts.
 `TestPostgresBacklog` runs the workload at full load. It measures a wait on a whole idle machine, so it belongs to `make test-full-load`, and not to CI.
 
-`TestAPlainIntentCostsFewStatements` counts the lane's statements, and `TestATableThatStopsBeingPlain` gives a table code while the lane runs. The script `row_queue_holds_up_nobody_else` pins the rule for bystanders.
+`TestAPlainIntentCostsFewStatements` counts the lane's statements, and `TestATableThatStopsBeingPlain` gives a table code while the lane runs. `TestRefusalsDoNotCutABacklogIntoShortTransactions` and `TestPlainWorkCostsNoReset` show the second fix.
+The script `row_queue_holds_up_nobody_else` pins the rule for bystanders.
 
 ## Cost
 
 Such a decline takes one more command in the log, and there are two new fields in the protocol. A new check, default or statistics object on a table makes one of the lane's transactions start again.
+Most loads now count as rollbacks in `pg_stat_database`. Where a table is not plain, or has a constraint or an index on a time, a refusal still ends its transaction.
 
 ## The attempt to break it
 

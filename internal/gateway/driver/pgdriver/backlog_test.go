@@ -45,6 +45,30 @@ func TestRefusalsDoNotCutABacklogIntoShortTransactions(t *testing.T) {
 	})
 }
 
+func TestPlainWorkCostsNoReset(t *testing.T) {
+	runAll(t, map[string]func(*lab){
+		"after a refusal": func(l *lab) {
+			l.start(stockSchema, stockConfig)
+			l.one("accepted", l.add("stock/a", -1))
+			_, before := l.driver.LaneTraffic()
+			l.finish(l.batch(slices.Repeat([]steps{{l.add("stock/a", 100)}}, 50)...))
+			if _, after := l.driver.LaneTraffic(); after-before > 50*6 {
+				l.Fatalf("50 refusals took %d statements", after-before)
+			}
+		},
+		"and a load leaves nothing if its table has just been given a policy": func(l *lab) {
+			l.connections = 1
+			l.startAsUser(enterSchema, collection("plain", "n"),
+				statement("tenant", "read", "SELECT coalesce(nullif(current_setting('app.tenant', true), ''), 'none')", ""))
+			l.wantRecord("plain/old", `{"n":1}`)
+			l.db.Run(l, "ALTER TABLE plain ENABLE ROW LEVEL SECURITY; CREATE POLICY entering ON plain USING ("+enterSQL+")")
+			l.wantRecord("plain/old", `{"n":1}`)
+			l.want("SELECT count(*) FROM pg_locks JOIN pg_database d ON d.oid = database WHERE locktype = 'advisory' AND datname = current_database()", "0")
+			l.wantIn(string(l.read("tenant").Result.Value), "none")
+		},
+	})
+}
+
 const enterSQL = "set_config('app.tenant', 'acme', false) || pg_advisory_lock_shared(7)::text <> ''"
 
 // Each change gives a plain table a way to run code, after the driver has described it.

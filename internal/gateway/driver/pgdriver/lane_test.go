@@ -33,6 +33,7 @@ func TestLane(t *testing.T) {
 		"a locked row stalls the lane once":                        lockedRow,
 		"a locked table stalls the lane once":                      lockedTable,
 		"a lock that no probe can see is backed off from":          lockedParent,
+		"an earlier probe does not answer a later waiter":          lockedAfterItsProbe,
 		"the lane gives way in a deadlock":                         deadlock,
 		"a row that was read stays locked until the commit":        readLocks,
 		"so does one that a first attempt has read":                quickReadLocks,
@@ -324,6 +325,22 @@ func lockedParent(l *lab) {
 	l.one("accepted", l.put("lines/2", `{"item":"b"}`))
 	l.must(other.Rollback(l.Context()))
 	l.eventually(blocked)
+}
+
+// The row's watch finds it free, and backs off for a second because of its parent. The row is locked during that time.
+func lockedAfterItsProbe(l *lab) {
+	l.start(stockSchema+"CREATE TABLE lines (k text PRIMARY KEY, item text REFERENCES stock); INSERT INTO lines VALUES (1, 'b')", collection("lines", "item"))
+	l.outsider("SELECT FROM stock WHERE k = 'a' FOR UPDATE")
+	waits := 0
+	l.await(func() bool {
+		waits += timeouts(l.decide("busy", steps{l.put("lines/1", `{"item":"a"}`)}))
+		return waits == 7
+	})
+	l.awaitUnlocked("lines/2", soon()) // which gives the row's probe its time
+	l.outsider("SELECT FROM lines FOR UPDATE")
+	if l.awaitUnlocked("lines/1", time.Now().Add(time.Second)) != driver.Retry {
+		l.Fatal("the row is locked")
+	}
 }
 
 // A statement takes the second lock, since a long attempt would lock a record before it reached the gate.

@@ -59,6 +59,7 @@ type watch struct {
 	// blocking says that a lock has been met. A probe that a waiter asked for has met none at first.
 	blocking bool
 	backoff  time.Duration
+	probed   time.Time // when the probe began that found no lock. It stays zero if the watch is abandoned
 	wanted   time.Time // the probe stops once nobody has asked about the lock for a while after this
 }
 
@@ -148,7 +149,11 @@ func (d *Driver) watch(name lockName, records *catalog.Records, blocking bool) *
 func (d *Driver) runWatch(name lockName, records *catalog.Records, w *watch) {
 	l := &d.locks
 	seen := false
-	for records != nil && d.background.Err() == nil && d.probe(name, records) {
+	for {
+		if began := time.Now(); records == nil || d.background.Err() != nil || !d.probe(name, records) {
+			w.probed = began
+			break
+		}
 		seen = true
 		l.mu.Lock()
 		w.blocking, w.backoff = true, 0
@@ -230,14 +235,18 @@ func (d *Driver) AwaitUnlocked(ctx context.Context, deadline time.Time, records 
 	defer cancel()
 	// The table comes first, so that while it is locked its waiters share one probe whatever their rows.
 	for _, name := range []lockName{tableName(records), {collection: records.Name, key: key}} {
-		d.locks.mu.Lock()
-		w := d.watch(name, records, false)
-		w.wantUntil(deadline)
-		d.locks.mu.Unlock()
-		select {
-		case <-w.unlocked:
-		case <-ctx.Done():
-			return driver.Answer{Kind: driver.Retry, Reason: "another program still holds a lock on " + records.Name + "/" + key}
+		// A watch that was under way may have been abandoned, or have had its last probe before the lock was taken.
+		for asked, probed := time.Now(), (time.Time{}); probed.Before(asked); {
+			d.locks.mu.Lock()
+			w := d.watch(name, records, false)
+			w.wantUntil(deadline)
+			d.locks.mu.Unlock()
+			select {
+			case <-w.unlocked:
+				probed = w.probed
+			case <-ctx.Done():
+				return driver.Answer{Kind: driver.Retry, Reason: "another program still holds a lock on " + records.Name + "/" + key}
+			}
 		}
 	}
 	return driver.Answer{Kind: driver.Done}
