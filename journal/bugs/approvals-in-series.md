@@ -16,7 +16,8 @@ One cause has been removed: see [unanswered-take-all-turns](unanswered-take-all-
 
 None was found for the rest. The trace shows a queue that always moves. An expired request must abort its attempt, and a yes belongs to one attempt, so a late yes cannot be used.
 The next attempt must make its calls again before it can ask. To keep its turn while the person thinks would block the others: see [approved-on-a-busy-record](approved-on-a-busy-record.md), where that was tried.
-A person who may be late any number of times can outlast any limit. The remedy is an `approval` that is longer than the person needs.
+A person who may be late any number of times can outlast any limit. A second look at a late run found 28 expired requests and 12 lost deadlocks, and a queue that kept moving. 9 of 16 runs were late.
+Two runs look the same until a request expires: in one the yes is about to come, and in the other it never does. So nothing can keep the turn for the first without blocking the others in the second. The remedy is an `approval` that is longer than the person needs.
 
 ## Tests
 

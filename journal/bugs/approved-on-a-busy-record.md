@@ -4,7 +4,7 @@
 
 **Open.** A mail quotes a record that is written during every wait. Each yes is for a value that has gone. Since [approval-starves](approval-starves.md) was fixed, the workflow ends with an error that names a way out, but it does not commit.
 
-The simulator meets it too, about once in 30,000 fresh seeds. In seed 4261579978012 an approved call's arguments follow from a record that a stream of rivals keeps changing, and the workflow does not settle.
+The simulator meets it too, about once in 30,000 fresh seeds. In seed 4261579978012 an approved call's arguments follow from a record that a stream of rivals keeps changing, and the workflow does not settle. Its trace shows nothing else: each yes is followed at once by a repair, which reads another value.
 
 ## Cause
 
@@ -16,9 +16,14 @@ If a rival asks to write the record during every wait, either the rival waits fo
 None is possible while all three stand. A build was tried in which an attempt keeps its repair's claims when it asks a second time. The test below passes with it.
 But the rival then waits for the person, and the simulator fails at seed 7 with "claims [cell/t/a/1] while it waits for a person". So it was not kept.
 
+To let an earlier yes count again would help where the effects take only a few forms. But only the latest yes may count, and a record that only grows never gives the same effects twice, so that was not built.
+
 ## Tests
 
 `TestAWorkflowThatIsApprovedEveryTimeCommitsOnABusyRecord` in `internal/gateway`, which is expected to fail.
+
+A seed of the simulator that meets this bug still fails, at the same limit. If only such workflows are late, each after two attempts with four yeses, the run then goes on without its rivals.
+If it settles and passes every other check, its failure names this bug. The tests of fresh seeds expect such a failure, and no others do. `TestARunThatIsOutrunFailsAndSaysSo` shows one.
 
 ## Cost
 
