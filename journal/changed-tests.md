@@ -77,3 +77,8 @@ When the check of a decline [stopped making calls again](bugs/decline-commits-on
 - `TestADeclineWithAFreshRequestIDIsRepairedIfItsRefusalIsLifted` and `TestADeclineDoesNotRestOnWordsThatALaterPassFindsChanged` relied on that repair for their second run, and now get it from a changed read. `TestADeclineEndsThoughALaterCallIsRefusedOnceAnEarlierIDIsGone` makes its change in the first run.
 - `TestNoRunCommitsOnARefusalThatItsDeclinesCheckHasCaused` has another program change the read, since the function no longer meets the refusal without that.
 - The body of `TestAPersonWhoSaysNoIsNotAskedAgainThoughOneOfTwoReadsHasAVersion` is now `TestAWorkflowEndsWithItsOwnErrorAfterANoThoughOneOfTwoReadsHasAVersion`, and is still expected to fail. The old name checks what it says.
+
+## The list of unset fields
+
+The fix of [made-default-arrives-set](bugs/made-default-arrives-set.md) adds a member to the arguments that `Signature.dump` returns. `test_unset_fields_are_sent_if_only_they_tell_a_union_apart` now expects it,
+and `test_the_tag_of_a_union_and_the_name_of_a_resource_are_sent_though_unset` compares the arguments without it. `TestAnOlderWorkerIsNotGivenTheListOfUnsetFields` sets the worker's new flag in place of `completes`.

@@ -12,6 +12,7 @@ import (
 	"sluice/api"
 	"sluice/internal/catalog/placeholder"
 	"sluice/internal/catalog/template"
+	"sluice/internal/catalog/unset"
 	"sluice/internal/transport/wire"
 )
 
@@ -63,7 +64,11 @@ func (t *Tool) bind(arguments string) (_ *Call, err error) {
 	if string(compact) != arguments {
 		arguments = string(compact)
 	}
-	if err := t.schema.validate(arguments); err != nil {
+	described := arguments
+	if t.Request != nil && t.Request.Hosted {
+		described = unset.Without(arguments)
+	}
+	if err := t.schema.validate(described); err != nil {
 		return nil, fmt.Errorf("the arguments fail its schema: %w", err)
 	}
 	call := &Call{Tool: t, Arguments: compact}

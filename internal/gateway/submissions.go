@@ -9,8 +9,11 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/proto"
+
 	"sluice/api"
 	"sluice/internal/catalog/placeholder"
+	"sluice/internal/catalog/unset"
 	"sluice/internal/gateway/relay"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/outcome"
@@ -234,10 +237,17 @@ func (g *Gateway) Take(ctx context.Context, r *api.Take, owner string) ([]*api.A
 			return nil, err
 		}
 	}
-	take := &wire.Take{Request: r, Owner: owner, TimeoutUs: g.Catalog().Runtime.Timeout.Microseconds()}
+	logged := proto.CloneOf(r)
+	logged.ReadsUnset = false // which is this gateway's business, and is unknown to replicas of the last release
+	take := &wire.Take{Request: logged, Owner: owner, TimeoutUs: g.Catalog().Runtime.Timeout.Microseconds()}
 	reply, err := g.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Take{Take: take}})
 	if reply.GetError() != nil {
 		return nil, reply.Error
+	}
+	if !r.ReadsUnset {
+		for _, a := range reply.GetAssignments() {
+			a.InputJson = unset.Without(a.InputJson)
+		}
 	}
 	return reply.GetAssignments(), err
 }

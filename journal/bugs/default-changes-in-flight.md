@@ -10,7 +10,7 @@ Since the fix of [unset-fields-become-set](unset-fields-become-set.md), an argum
 
 ## Fix
 
-Only a default that holds nothing is left out: `None`, an empty collection, or a model made of those. Any other value is sent, as it was before. What remains is [empty-default-changes](empty-default-changes.md).
+Only a default that holds nothing is left out: `None`, an empty collection, or a model made of those. Any other value is sent, as it was before. What remained was [empty-default-changes](empty-default-changes.md).
 
 ## Tests
 
@@ -18,7 +18,7 @@ Only a default that holds nothing is left out: `None`, an empty collection, or a
 
 ## Cost
 
-This undoes a part of that fix. An unset field with a default such as `True` or `"USD"` arrives as set again, which is listed in [made-default-arrives-set](made-default-arrives-set.md). `test_an_argument_has_only_the_fields_that_were_set` therefore has an empty list where it had `True`.
+This undoes a part of that fix. An unset field with a default such as `True` or `"USD"` arrived as set again, until the fix of [made-default-arrives-set](made-default-arrives-set.md). `test_an_argument_has_only_the_fields_that_were_set` therefore has an empty list where it had `True`.
 
 ## The attempt to break it
 

@@ -1,17 +1,22 @@
-# empty-default-changes: an unset field whose default is empty takes the worker's default
+# empty-default-changes: an unset field whose default is empty took the worker's default
 
 ## How it showed
 
-This is what remains of [default-changes-in-flight](default-changes-in-flight.md), and the author of that fix found it. **It is open.** A caller's Pydantic model has an unset field whose default is `None` or empty. If the process that runs the function or the workflow has another default for it, the function gets that one. Set the field, or keep its default until no call or workflow of the earlier release is left.
+This is what remained of [default-changes-in-flight](default-changes-in-flight.md), and the author of that fix found it. A caller's Pydantic argument had an unset field whose default was `None` or empty. If the process that ran the function or the workflow had another default for it, the function got that one.
 
 ## Cause
 
-The field is left out of the JSON, so that it is loaded as unset. Like a parameter that a call leaves out, it gets its default where it is loaded.
+The field is left out of the JSON, and so got its default where it was loaded.
 
-## What was tried
+## Fix
 
-Sending the field brings back [unset-fields-become-set](unset-fields-become-set.md), which is worse: every patch erases data, with no change of release. Fixing both needs the list of unset fields beside the JSON, as [made-default-arrives-set](made-default-arrives-set.md) explains.
+The list of unset fields has the values of those that are left out: see [made-default-arrives-set](made-default-arrives-set.md). A Python worker that finds another value in such a field loads the arguments again with the caller's, and the field stays unset.
+If the caller's value no longer fits the worker's type, the arguments are refused. A worker in another language, or of the last release, is not given the list, and applies its own default as it does to any member that is left out.
 
 ## Tests
 
-`TestEmptyDefaultChanges` in internal/lab/repro, which is expected to fail.
+`TestEmptyDefaultChanges` in internal/lab/repro, and `test_an_empty_default_is_the_senders_too` in sdk/python/tests/test_value_meaning.py.
+
+## Cost
+
+That of the list.

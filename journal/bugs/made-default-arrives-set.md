@@ -2,23 +2,35 @@
 
 ## How it showed
 
-This is what remains of [unset-fields-become-set](unset-fields-become-set.md), whose author found it. **It is open.** A function that applies `model_dump(exclude_unset=True)` sees a field that nobody gave, with the value that the sender's object had, in these cases:
+This is what remained of [unset-fields-become-set](unset-fields-become-set.md), whose author found it. A function that applied `model_dump(exclude_unset=True)` saw a field that nobody gave, if its default was such as `True` or `default_factory=uuid4`.
 
-- In an argument or an input, the field's default is neither `None` nor empty, as with `active: bool = True` or `default_factory=uuid4`, or has been changed in place, or the field is a union's tag or names a resource.
-- In a result, its default is not `None`.
-- Only its unset fields tell the model from another class of its union.
-- The model is a record, or is given to the client's own methods, such as `tx.call`, which know no type.
+It is fixed for the arguments of functions and workflows. **It is still open** in these cases, in which you should pass `patch.model_dump(exclude_unset=True)` itself:
 
-Pass `patch.model_dump(exclude_unset=True)` itself in those cases.
+- The model is a record.
+- It is a result, and the field's default is not `None`, or only its unset fields tell it from another class of its union, or it is an irreversible function's.
+- It is given to the client's own methods, such as `tx.call`, which know no type.
 
 ## Cause
 
-The value must be in the JSON, since its reader [may have another default](default-changes-in-flight.md). Nothing in that JSON says that it was not set.
+The value must be in the JSON, since its reader [may have another default](default-changes-in-flight.md). Nothing in that JSON said that it was not set.
 
-## What was tried
+## Fix
 
-A reversible call's logged arguments and a step's result list such fields in a member of their own, because only the SDK reads those. A caller's arguments must pass the function's schema, which allows no further member and is a part of its contract. Results and records are read by models and by other languages. Refusing such values would refuse nearly every model that has a default. A fix needs a field beside the JSON, in the API and in the log.
+The caller adds the member `$unset` beside its arguments or its input, as a worker already did for a reversible call (F7). It names each unset field, and has the value of each that the JSON omits. The rest of the JSON is as before.
+The gateway checks the schema without that member, logs it, and gives it only to a worker that has asked for it. So workers in Go and TypeScript, and those of the last release, are given what they were before.
+
+## What remains, and why
+
+A record is one document, which programs in any language read and write back. A list inside it would be a member that they all see, and would go stale when one of them sets a field that it names. A list beside it needs a second value in each row and each store.
+A result need not be an object, and its readers include models, placeholders and plain HTTP, none of which says what it can read. Its list needs a field of its own in the answer, the outcome and the log. Neither has been built. Refusing such values would refuse nearly every model that has a default.
 
 ## Tests
 
-`TestMadeDefaultArrivesSet` and `TestFixedDefaultArrivesSet` in internal/lab/repro, which are expected to fail.
+`TestMadeDefaultArrivesSet` and `TestFixedDefaultArrivesSet` in internal/lab/repro, `test_an_unset_field_arrives_unset_and_with_the_senders_value` and the three tests after it in sdk/python/tests/test_value_meaning.py, and `TestOnlyAWorkerThatReadsUnsetFieldsIsGivenTheirList` in internal/gateway.
+`TestDefaultOfAResultOrARecordArrivesSet` in internal/lab/repro is expected to fail.
+
+## Cost
+
+The API has three more fields, and the list is sent only from level 3. It counts towards `max_arguments`, and shows in the history and in approvals. A value with unset fields is dumped once more by its sender, and by its worker.
+The list is a part of a submitted input. So an id is `ID_REUSED` if it is submitted again with other fields set, or from another language, or across `sluice upgrade finish`.
+A field that was changed in place, and a union's tag, now arrive as unset if they were so in the caller.

@@ -10,7 +10,7 @@ Since the fix of [unset-fields-become-set](unset-fields-become-set.md), a revers
 
 ## Fix
 
-The gateway takes that member out of each invocation for a worker that has not registered with `completes`. The arguments still have all their defaults.
+The gateway takes that member out of each invocation for a worker that has not registered with `reads_unset`. The arguments still have all their defaults.
 
 ## Tests
 

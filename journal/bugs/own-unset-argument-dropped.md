@@ -10,7 +10,7 @@ Since the fix of [unset-fields-become-set](unset-fields-become-set.md), a Python
 
 ## Fix
 
-It drops the member only if that has the shape of Python's list, whose entries are pairs of lists.
+The gateway now drops the member for it, and only if that has the shape of Python's list, whose entries are pairs of lists.
 
 ## Tests
 

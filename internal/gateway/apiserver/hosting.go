@@ -60,6 +60,7 @@ func (st *stream) register(host *workerdriver.Host, r *api.Register) error {
 		return nil
 	}
 	host.Completes(r.Completes)
+	host.ReadsUnset(r.ReadsUnset)
 	// Another worker may replace a contract between its declaration and its offer. Then this one is the newcomer.
 	for {
 		if err := st.declare(r); err != nil {

@@ -203,9 +203,6 @@ func TestUnfinishedAgent(t *testing.T) {
 }
 
 func TestEmptyDefaultChanges(t *testing.T) {
-	if knownbug.Open(t, "empty-default-changes") {
-		return
-	}
 	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py empty_default_changes")
 }
 
@@ -217,24 +214,22 @@ func TestStepPicksFromAfar(t *testing.T) {
 }
 
 func TestFixedDefaultArrivesSet(t *testing.T) {
-	if knownbug.Open(t, "made-default-arrives-set") {
-		return
-	}
 	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py fixed_default_arrives_set")
 }
 
 func TestEmptyStringArrivesSet(t *testing.T) {
-	if knownbug.Open(t, "empty-string-arrives-set") {
-		return
-	}
 	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py empty_string_arrives_set")
 }
 
 func TestMadeDefaultArrivesSet(t *testing.T) {
+	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py made_default_arrives_set")
+}
+
+func TestDefaultOfAResultOrARecordArrivesSet(t *testing.T) {
 	if knownbug.Open(t, "made-default-arrives-set") {
 		return
 	}
-	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py made_default_arrives_set")
+	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py default_of_a_result_arrives_set default_of_a_record_arrives_set")
 }
 
 func TestNestedMemberDropped(t *testing.T) {

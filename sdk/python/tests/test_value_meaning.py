@@ -19,6 +19,7 @@ import sluice
 from sluice._assignment import Assignment, _key
 from sluice._json import decode, encode
 from sluice._signature import Codec, Signature
+from sluice._unset import split_unset
 
 # ruff: noqa: F811
 
@@ -76,6 +77,73 @@ def test_an_argument_has_only_the_fields_that_were_set(members):
     assert seen == [members] * 5
 
 
+class Change(pydantic.BaseModel):
+    phone: str
+    email: str = None  # which does not fit its own type
+    note: str = ""
+    active: bool = True
+    id: str = pydantic.Field(default_factory=unique)
+
+
+@pytest.mark.parametrize("members", [{"phone": "2"}, {"phone": "2", "note": "", "active": True}])
+def test_an_unset_field_arrives_unset_and_with_the_senders_value(members):
+    app, seen, change = new_app(), [], Change(**members)
+
+    def apply(changes: dict[int, Change]) -> None:
+        seen.append((changes[7], given(changes[7])))
+
+    read = app.read(name=unique())(apply)
+    held = app.irreversible(name=unique(), **HELD)(apply)
+    now = app.reversible(name=unique(), undo=lambda _, changes: apply(changes), dedupe="key", resources=[])(apply)
+    submitted = app.workflow(name=unique())(apply)
+    with app:
+        app.run(lambda: (read({7: change}), held({7: change}), submitted.submit({7: change}).id))
+        submitted.start({7: change}).result(MAX_WAIT_SECONDS)
+        with pytest.raises(ZeroDivisionError):
+            app.run(lambda: (now({7: change}), 1 / 0))
+        until(lambda: len(seen) == 6)
+    assert seen == [(change, members)] * 6
+
+
+def test_the_defaults_that_are_filled_in_for_an_undo_are_not_set():
+    def apply(line: Line) -> None:
+        pass
+
+    signature = Signature(apply)
+    filled = signature.with_defaults(signature.dump([{}], {})[0])
+    (line,) = signature.load(encode(filled)).args
+    assert (line.id, given(line)) == (filled["line"]["id"], {})
+
+
+@pytest.mark.parametrize("holder", [list, frozenset])
+def test_an_empty_default_is_the_senders_too(holder):
+    def signature(hint, default):
+        fields = {"currency": (hint, default), "share": (int, ...)}
+        kind = pydantic.create_model("Payout", __config__={"frozen": True}, **fields)
+
+        def pay(payouts: holder[kind]) -> None:
+            pass
+
+        return kind, Signature(pay)
+
+    (payout, sender), (_, worker), (_, stricter) = map(signature, [str | None, str | None, str], [None, "EUR", "EUR"])
+    text = encode(sender.dump([holder([payout(share=1), payout(share=2, currency="USD")])], {})[0])
+    for arguments in text, encode(worker.with_defaults(decode(text), whole=True)):
+        first, second = sorted(worker.load(arguments).args[0], key=lambda each: each.share)
+        assert (first.currency, given(first), second.currency) == (None, {"share": 1}, "USD")
+    assert stricter.misfit(text) and not worker.misfit(text)
+
+
+def test_a_workflow_without_types_is_not_given_the_list_of_unset_fields():
+    app, name = new_app(), unique()
+
+    @app.workflow(name=name)
+    def apply(change: Change) -> Any: ...
+
+    with app, app.client.serve({name: lambda tx, input: list(input)}):
+        assert apply.start(Change(phone="2")).result(MAX_WAIT_SECONDS) == ["change"]
+
+
 class Parcel(pydantic.BaseModel):
     kind: Literal["parcel"] = "parcel"
 
@@ -90,7 +158,8 @@ def test_the_tag_of_a_union_and_the_name_of_a_resource_are_sent_though_unset():
     def send(load: Parcel | Pallet) -> None:
         pass
 
-    assert Signature(send, ["site"]).dump([Pallet()], {}) == ({"load": {"kind": "pallet", "site": None}}, None)
+    arguments, misfit = Signature(send, ["site"]).dump([Pallet()], {})
+    assert (split_unset(arguments)[0], misfit) == ({"load": {"kind": "pallet", "site": None}}, None)
 
 
 def test_a_default_that_says_something_is_the_senders():
@@ -119,7 +188,7 @@ def test_unset_fields_are_sent_if_only_they_tell_a_union_apart():
         return wish
 
     signature = Signature(book)
-    assert signature.dump([Waitlisted()], {}) == ({"wish": {"place": None}}, None)
+    assert signature.dump([Waitlisted()], {}) == ({"wish": {"place": None}, "$unset": [[["wish"], ["place"]]]}, None)
     assert signature.result.round_trip(Waitlisted())[1] == Waitlisted()
     assert signature.result.dump_for_an_undo(Waitlisted()) == '{"place":null}'
 

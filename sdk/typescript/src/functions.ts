@@ -115,7 +115,6 @@ export function addFunction(app: App, tier: Tier, name: string, schema: Schema<a
 
   const givenOf = (invocation: pb.Invocation): unknown => {
     const args = decode(invocation.argumentsJson);
-    if (Array.isArray(args.$unset?.[0]?.[0])) delete args.$unset; // a worker in Python has added it. One of another shape is the function's own
     return isObject ? args : args.input;
   };
 

@@ -2,15 +2,14 @@ package workerdriver
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"sluice/api"
 	"sluice/internal/catalog"
+	"sluice/internal/catalog/unset"
 )
 
 const (
@@ -18,8 +17,6 @@ const (
 	maxSlots     = 1 << 14
 	// avoidFor is how long reads avoid a worker in which one has hung, unless that worker answers one meanwhile.
 	avoidFor = time.Minute
-	// unsetMember is what a worker may add to a call's arguments when it fills in their defaults.
-	unsetMember = "$unset"
 )
 
 // These mean that no worker was given the call.
@@ -46,7 +43,8 @@ type Host struct {
 	lastID  uint64
 	silent  int // ticks
 
-	completes bool // its worker answers Invocation.complete
+	completes  bool // its worker answers Invocation.complete
+	readsUnset bool // its worker is given the list of unset fields
 }
 
 // slots counts one worker's invocations of one function. Jobs and calls are counted apart, so that
@@ -152,6 +150,13 @@ func (h *Host) Completes(can bool) {
 	h.completes = can
 }
 
+// ReadsUnset says whether the worker is given the list of unset fields that a call may have.
+func (h *Host) ReadsUnset(does bool) {
+	h.workers.mu.Lock()
+	defer h.workers.mu.Unlock()
+	h.readsUnset = does
+}
+
 // skipsCompletion gives back the slot of a completion that its worker cannot answer.
 func (h *Host) skipsCompletion(r *request) bool {
 	h.workers.mu.Lock()
@@ -162,25 +167,22 @@ func (h *Host) skipsCompletion(r *request) bool {
 	return !h.completes
 }
 
-// understood returns an invocation as the worker can take it. One that cannot fill in defaults is older than the
-// list of unset fields which comes with them, and would refuse that member: the undo of a newer worker's call would be parked.
+// understood returns an invocation as the worker can take it. One of the last release would refuse the list of unset
+// fields, so the undo of a newer worker's call would be parked. One in another language could take it for an argument.
 func (h *Host) understood(invocation *api.Invocation) *api.Invocation {
 	h.workers.mu.Lock()
-	completes := h.completes
+	readsUnset := h.readsUnset
 	h.workers.mu.Unlock()
-	if completes || !strings.Contains(invocation.ArgumentsJson, unsetMember) {
+	if readsUnset {
 		return invocation
 	}
-	var members map[string]json.RawMessage
-	var unset [][][]any // a member of another shape is the function's own
-	if json.Unmarshal([]byte(invocation.ArgumentsJson), &members) != nil || json.Unmarshal(members[unsetMember], &unset) != nil || len(unset) == 0 {
+	arguments := unset.Without(invocation.ArgumentsJson)
+	if arguments == invocation.ArgumentsJson {
 		return invocation
 	}
-	delete(members, unsetMember)
-	arguments, _ := json.Marshal(members) // they have just been parsed
-	older := proto.Clone(invocation).(*api.Invocation)
-	older.ArgumentsJson = string(arguments)
-	return older
+	bare := proto.Clone(invocation).(*api.Invocation)
+	bare.ArgumentsJson = arguments
+	return bare
 }
 
 func (h *Host) isOutdated(tools *catalog.Catalog) bool {

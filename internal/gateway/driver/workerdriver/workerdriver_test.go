@@ -244,11 +244,11 @@ func TestAWorkerThatCannotFillInDefaultsIsNotAsked(t *testing.T) {
 func TestAnOlderWorkerIsNotGivenTheListOfUnsetFields(t *testing.T) {
 	const filled, own = `{"$unset":[[["seat"],["meal"]]],"seat":{"row":12345678901234567890}}`, `{"$unset":{"meal":1}}`
 	for _, c := range []struct {
-		completes    bool
+		reads        bool
 		logged, want string
 	}{{false, filled, `{"seat":{"row":12345678901234567890}}`}, {true, filled, filled}, {false, own, own}} {
 		play(t, func(t *testing.T, r *rig) {
-			r.host.Completes(c.completes)
+			r.host.ReadsUnset(c.reads)
 			undo := &api.Invocation{Name: "post", Undo: true, ArgumentsJson: c.logged}
 			go r.run(t.Context(), &request{function: function{r.tool.Service.Name, r.tool.Service.Contract}, invocation: undo})
 			if given := <-r.invoked; given.ArgumentsJson != c.want || given.Id != undo.Id || undo.ArgumentsJson != c.logged {

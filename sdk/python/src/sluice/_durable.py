@@ -22,6 +22,7 @@ from ._submissions import Delay, Moment, Status, Submissions
 from ._tasks import note_change
 from ._tx import BaseTx
 from ._types import Options, Result
+from ._unset import as_carried
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -206,13 +207,15 @@ class Workflow(Generic[P, T]):
                 message = f"{self.name} would start even if this workflow aborts: use submit inside a workflow"
                 raise SluiceError(message, Code.INVALID)
             note_change(tx, self.name)
+            input = as_carried(input, tx._state.link.carries_unset)
             return Handle(tx.submit(self.name, input, delay=self._delay, at=self._at), self, tx)
         if (outer := current_invocation.get(None)) and self._id is None:
             message = f"{outer.name} would submit {self.name} each time that it is run: give an id, such as its key"
             raise SluiceError(message, Code.INVALID)
         if not alone:
             raise outside_a_workflow(f"{self.name} was submitted", "use start in place of submit")
-        submissions = Submissions(self._app.client._link, style)
+        link = self._app.client._link
+        submissions, input = Submissions(link, style), as_carried(input, link.carries_unset)
         return Handle(
             await submissions.submit(self.name, input, self._id, self._delay, self._at, self._first_tried), self
         )

@@ -29,6 +29,7 @@ from ._tasks import note_change, note_task, on_own_thread
 from ._tx import BaseCall, BaseTx
 from ._types import Placeholder
 from ._unit import current_unit
+from ._unset import as_carried
 from ._values import difference, has_made_default, replaces_null
 
 F = TypeVar("F", bound=Callable[..., Any])
@@ -216,7 +217,8 @@ class HostedTool:
             note_change(tx, self.name)
             if (unit := current_unit.get()) and unit.tx is tx:
                 unit.use()  # so that the call does not outlast the writes that it goes with
-        entry = tx._start(self.name, self._arguments(args, kwargs), self._repeat, "declare it with repeat=True")
+        arguments = as_carried(self._arguments(args, kwargs), tx._state.link.carries_unset)
+        entry = tx._start(self.name, arguments, self._repeat, "declare it with repeat=True")
         value = await BaseCall(tx._state, entry)._result(style)
         if isinstance(value, Placeholder):
             return value

@@ -154,7 +154,9 @@ class Host:
     def _register(self, stream: Stream) -> None:
         self._stream, self._answered, stream.on_invocation = stream, False, partial(self._invoke, stream)
         self._registration += 1
-        register = pb.Register(declarations=self._declarations, slots=self._slots, first=self._first, completes=True)
+        register = pb.Register(
+            declarations=self._declarations, slots=self._slots, first=self._first, completes=True, reads_unset=True
+        )
         stream.send(pb.Request(register=register), partial(self._registered, stream, self._registration))
 
     def _registered(self, stream: Stream, registration: int, response: pb.Response) -> None:

@@ -96,8 +96,10 @@ def _tidy(value: Any, dumped: Any, omit: Omit | None) -> Any:
     if isinstance(dumped, list):
         if not isinstance(value, list | tuple | deque | set | frozenset) or len(value) != len(dumped):
             return dumped  # a serializer has given it another shape
-        items = [_tidy(item, dumped_item, omit) for item, dumped_item in zip(value, dumped, strict=True)]
-        return sorted(items, key=encode) if isinstance(value, set | frozenset) else items
+        pairs = list(zip(value, dumped, strict=True))
+        if isinstance(value, set | frozenset):
+            pairs.sort(key=lambda pair: encode(_tidy(pair[0], pair[1], None)))
+        return [_tidy(item, dumped_item, omit) for item, dumped_item in pairs]
     if isinstance(value, Mapping) and len(value) == len(dumped):
         names = value if value.keys() == dumped.keys() else dumped
         return {name: _tidy(member, dumped[name], omit) for name, member in zip(names, value.values(), strict=True)}

@@ -54,6 +54,7 @@ class Link:
         # resumes, and none uses up an incarnation on a gateway that has no leader.
         self.stream: Stream | None = None
         self.lease = 0
+        self.carries_unset = False  # as the last heartbeat was told
         self.opened = 0  # how many Begins in a row have opened an attempt
         self.details = False  # the cluster has recorded some attempt's details
         self.begins_unawaited = False  # the last of those was answered before its function needed that
@@ -235,6 +236,7 @@ class Link:
             return
         self._clock_us = max(self._clock_us, response.lease.clock_us)
         stream.backlogged = response.lease.backlogged
+        self.carries_unset = response.lease.carries_unset
         self._cluster = self._cluster or response.lease.cluster
         if renewed and self.stream is not stream:
             self._heartbeat(stream)  # the one just answered was dated before the outage

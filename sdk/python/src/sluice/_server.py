@@ -19,6 +19,7 @@ from ._stream import Stream
 from ._style import Awaiting, Blocking, Job, Style, finish
 from ._tx import AsyncTx, BaseTx, Tx
 from ._types import Options, Result
+from ._unset import split_unset
 
 DEFAULT_SLOTS = 100
 HAND_BACK_SECONDS = 2
@@ -39,7 +40,7 @@ class Offer:
 
     @classmethod
     def of(cls, function: Callable[[Any, Any], Any]) -> Self:
-        return cls(lambda tx, text: function(tx, decode(text)), inspect.iscoroutinefunction(function))
+        return cls(lambda tx, text: function(tx, split_unset(decode(text))[0]), inspect.iscoroutinefunction(function))
 
 
 class Server:
@@ -119,7 +120,8 @@ class Server:
         if stream is None or not lease or self._taking == (stream, lease) or (wants_none and self._announced):
             return
         self._taking, self._takes = (stream, lease), self._takes + 1
-        take = pb.Take(lease=lease, names=self._offers, slots=self._slots if self._announced else 0, after=self._heard)
+        slots = self._slots if self._announced else 0
+        take = pb.Take(lease=lease, names=self._offers, slots=slots, after=self._heard, reads_unset=True)
         stream.send(pb.Request(take=take), partial(self._handle_take, self._takes))
 
     def tick(self) -> None:

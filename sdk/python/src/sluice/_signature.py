@@ -18,10 +18,10 @@ import typing_extensions  # Pydantic needs its TypedDict before Python 3.12
 from ._assignment import is_plain
 from ._json import Omit, decode, dump_by_name, encode
 from ._parts import mark_unset, parts, unset_fields
+from ._unset import UNSET, put_back, split_unset, with_unset
 from ._values import as_declared, difference, has_empty_default, is_none, rounded_number, with_defaults
 
 _PLACEHOLDER = "{{sluice:"  # a parameter that holds one cannot be checked, since its value is not known yet
-UNSET = "$unset"  # the member of a reversible call's logged arguments that lists the fields which were filled in
 
 HOW_TO_KEEP = (
     "use plain JSON, or a type that restores it. The members of a union need a Literal field to tell them apart, "
@@ -128,6 +128,8 @@ def plain(value: Any, *, by_name: bool = False, omit: Omit | None = None) -> Any
     if isinstance(value, list | tuple):
         return [convert(item) for item in value]
     if isinstance(value, set | frozenset):
+        if omit:  # its order is that of the whole JSON, so that the two can be compared
+            return [convert(item) for item in sorted(value, key=lambda item: encode(plain(item, by_name=by_name)))]
         return sorted(map(convert, value), key=encode)  # so that every process spells it alike
     if isinstance(value, Mapping):
         members = {_key(key): convert(member) for key, member in value.items()}
@@ -174,7 +176,7 @@ class Signature:
     def dump(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> tuple[dict[str, Any], str | None]:
         """Names a call's arguments, and says why one does not fit its type, if so. Raises as `Codec.round_trip` does.
 
-        Those that the call leaves out get their defaults where the function runs.
+        Those that the call leaves out get their defaults where the function runs. The result lists the unset fields.
         """
         arguments, misfit = dict(self._signature.bind(*args, **kwargs).arguments), None
         for name, value in arguments.items():
@@ -183,14 +185,18 @@ class Signature:
             except DoesNotFit as error:
                 if _PLACEHOLDER not in self.parameters[name].dump(value):
                     misfit = f"{name}: {error}"
-        return {name: self.parameters[name].shortened(value) for name, value in arguments.items()}, misfit
+        sent = {name: self.parameters[name].shortened(value) for name, value in arguments.items()}
+        return _with_unset(sent, arguments), misfit
 
     def misfit(self, text: str) -> str | None:
         """Says why the function could not be given some arguments, whatever their placeholders stand for."""
-        for name, value in decode(text).items():
+        arguments, _, omitted = split_unset(decode(text))
+        for name, value in arguments.items():
             try:
                 if _PLACEHOLDER not in (spelled := encode(value, ordered=True)):
-                    self.parameters[name].load(spelled)
+                    loaded = self.parameters[name].load(spelled)
+                    if omitted and put_back({name: value}, omitted, _whole({name: loaded})):
+                        self.parameters[name].load(encode(value, ordered=True))
             except Exception as error:
                 return f"{name}: {error}"
         return None
@@ -198,8 +204,7 @@ class Signature:
     def with_defaults(self, arguments: dict[str, Any], *, whole: bool = False) -> dict[str, Any]:
         """Fills in the defaults, so that a call and its undo get the same ones, even if they are made at random.
 
-        With `whole` that includes the fixed ones of a model's fields, and the result says which fields were not set.
-        No schema allows that member, so only a worker can add it.
+        With `whole` that includes the empty ones of a model's fields. The result lists the unset fields.
         """
         with contextlib.suppress(TypeError, ValueError):  # a default need not be JSON
             loaded = self.load(encode(arguments)).arguments
@@ -209,20 +214,39 @@ class Signature:
                     filled = with_defaults(arguments[name], complete) if name in arguments else complete
                     if not difference(value, self.parameters[name].load(encode(filled)), name, plain):
                         arguments = {**arguments, name: filled}
-            if whole and (unset := unset_fields(loaded)):
-                arguments = {**arguments, UNSET: unset}
+            arguments = _with_unset(split_unset(arguments)[0], loaded)
         return arguments
 
     def load(self, text: str) -> inspect.BoundArguments:
         """Raises a `ValueError` if the JSON does not fit the parameters."""
-        unset = []
-        if UNSET in text and isinstance(arguments := decode(text), dict):
-            unset = arguments.pop(UNSET, [])
-            text = encode(arguments, ordered=True)
-        bound = inspect.BoundArguments(self._signature, self._arguments.load(text))
-        mark_unset(bound.arguments, unset)
+        bound = inspect.BoundArguments(self._signature, self._load(text))
         bound.apply_defaults()
         return bound
+
+    def _load(self, text: str) -> Any:
+        if UNSET not in text:
+            return self._arguments.load(text)
+        arguments, unset, omitted = split_unset(decode(text))
+        loaded = self._arguments.load(encode(arguments, ordered=True))
+        mark_unset(loaded, unset)
+        if omitted and put_back(arguments, omitted, _whole(loaded)):  # this process has another default
+            unset += unset_fields(loaded)
+            loaded = self._arguments.load(encode(arguments, ordered=True))
+            mark_unset(loaded, unset)
+        return loaded
+
+
+def _with_unset(sent: dict[str, Any], values: dict[str, Any]) -> dict[str, Any]:
+    return with_unset(sent, values, _whole(values)) if unset_fields(values) else sent
+
+
+def _whole(values: dict[str, Any]) -> dict[str, Any]:
+    """Returns the JSON of those values that have any, with no field omitted."""
+    whole = {}
+    for name, value in values.items():
+        with contextlib.suppress(TypeError, ValueError):
+            whole[name] = plain(value, by_name=True)
+    return whole
 
 
 def _tags_in(schema: dict[str, Any]) -> Iterator[str]:

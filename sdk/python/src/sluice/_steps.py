@@ -14,9 +14,10 @@ from ._current import current_tx
 from ._errors import Code, SluiceError
 from ._json import Verbatim, decode, encode
 from ._parts import mark_unset, types_in, unset_fields
-from ._signature import UNSET, Codec, plain
+from ._signature import Codec, plain
 from ._style import Awaiting, Blocking, finish
 from ._tx import AsyncTx
+from ._unset import UNSET
 from ._values import difference
 
 P = ParamSpec("P")

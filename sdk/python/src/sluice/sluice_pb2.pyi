@@ -157,32 +157,36 @@ class Heartbeat(_message.Message):
     def __init__(self, lease: _Optional[int] = ..., worker: _Optional[str] = ..., clock_us: _Optional[int] = ..., cluster: _Optional[str] = ...) -> None: ...
 
 class Lease(_message.Message):
-    __slots__ = ("id", "clock_us", "worker", "backlogged", "busy", "cluster")
+    __slots__ = ("id", "clock_us", "worker", "backlogged", "busy", "carries_unset", "cluster")
     ID_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
     WORKER_FIELD_NUMBER: _ClassVar[int]
     BACKLOGGED_FIELD_NUMBER: _ClassVar[int]
     BUSY_FIELD_NUMBER: _ClassVar[int]
+    CARRIES_UNSET_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     id: int
     clock_us: int
     worker: str
     backlogged: bool
     busy: bool
+    carries_unset: bool
     cluster: str
-    def __init__(self, id: _Optional[int] = ..., clock_us: _Optional[int] = ..., worker: _Optional[str] = ..., backlogged: bool = ..., busy: bool = ..., cluster: _Optional[str] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., clock_us: _Optional[int] = ..., worker: _Optional[str] = ..., backlogged: bool = ..., busy: bool = ..., carries_unset: bool = ..., cluster: _Optional[str] = ...) -> None: ...
 
 class Register(_message.Message):
-    __slots__ = ("declarations", "slots", "first", "completes")
+    __slots__ = ("declarations", "slots", "first", "completes", "reads_unset")
     DECLARATIONS_FIELD_NUMBER: _ClassVar[int]
     SLOTS_FIELD_NUMBER: _ClassVar[int]
     FIRST_FIELD_NUMBER: _ClassVar[int]
     COMPLETES_FIELD_NUMBER: _ClassVar[int]
+    READS_UNSET_FIELD_NUMBER: _ClassVar[int]
     declarations: _containers.RepeatedCompositeFieldContainer[Declaration]
     slots: int
     first: bool
     completes: bool
-    def __init__(self, declarations: _Optional[_Iterable[_Union[Declaration, _Mapping]]] = ..., slots: _Optional[int] = ..., first: bool = ..., completes: bool = ...) -> None: ...
+    reads_unset: bool
+    def __init__(self, declarations: _Optional[_Iterable[_Union[Declaration, _Mapping]]] = ..., slots: _Optional[int] = ..., first: bool = ..., completes: bool = ..., reads_unset: bool = ...) -> None: ...
 
 class Declaration(_message.Message):
     __slots__ = ("tool", "collection")
@@ -663,16 +667,18 @@ class SteerRequest(_message.Message):
     def __init__(self, workflow: _Optional[str] = ..., action: _Optional[_Union[SteerRequest.Action, str]] = ..., key: _Optional[bytes] = ..., answer_json: _Optional[str] = ..., reason: _Optional[str] = ...) -> None: ...
 
 class Take(_message.Message):
-    __slots__ = ("lease", "names", "slots", "after")
+    __slots__ = ("lease", "names", "slots", "after", "reads_unset")
     LEASE_FIELD_NUMBER: _ClassVar[int]
     NAMES_FIELD_NUMBER: _ClassVar[int]
     SLOTS_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
+    READS_UNSET_FIELD_NUMBER: _ClassVar[int]
     lease: int
     names: _containers.RepeatedScalarFieldContainer[str]
     slots: int
     after: int
-    def __init__(self, lease: _Optional[int] = ..., names: _Optional[_Iterable[str]] = ..., slots: _Optional[int] = ..., after: _Optional[int] = ...) -> None: ...
+    reads_unset: bool
+    def __init__(self, lease: _Optional[int] = ..., names: _Optional[_Iterable[str]] = ..., slots: _Optional[int] = ..., after: _Optional[int] = ..., reads_unset: bool = ...) -> None: ...
 
 class Assignments(_message.Message):
     __slots__ = ("assignments",)

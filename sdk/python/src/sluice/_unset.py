@@ -1,0 +1,85 @@
+"""The member that goes beside a call's arguments, or a submitted input, and says which fields nobody gave.
+
+A function must get both a field's value and whether it was set. If the field is left out of the JSON, the function gets
+its own default, which may be another. If it is sent, `model_dump(exclude_unset=True)` has it. So the JSON is what any
+reader needs, and this list has the rest. `Lease.carries_unset` in api/sluice.proto gives its form.
+"""
+
+from collections.abc import Iterator
+from typing import Any
+
+from ._parts import Path, Unset, unset_fields
+
+UNSET = "$unset"
+
+Omitted = list[tuple[list[str | int], dict[str, Any]]]
+"""The place of each object in some JSON that lacks empty members, with those members."""
+
+
+def with_unset(sent: dict[str, Any], values: dict[str, Any], whole: dict[str, Any]) -> dict[str, Any]:
+    """Adds the list to the JSON that is `sent` for some values. `whole` is their JSON with no field omitted."""
+    unset, omitted = {tuple(path): names for path, names in unset_fields(values)}, dict(_omitted(sent, whole, ()))
+    entries = []
+    for path in unset | omitted:
+        names = [name for name in unset.get(path, ()) if name not in omitted.get(path, ())]
+        entries.append([list(path), names, omitted[path]] if path in omitted else [list(path), names])
+    return sent | {UNSET: sorted(entries, key=lambda entry: str(entry[0]))} if entries else sent
+
+
+def split_unset(document: Any) -> tuple[Any, Unset, Omitted]:
+    """Returns some JSON without its list, and the two parts of that. A member of another shape is not the list."""
+    entries = document.get(UNSET) if isinstance(document, dict) else None
+    if not (entries and isinstance(entries, list) and all(map(_is_entry, entries))):
+        return document, [], []
+    bare = {name: member for name, member in document.items() if name != UNSET}
+    return bare, [(entry[0], entry[1]) for entry in entries], [(entry[0], entry[2]) for entry in entries if entry[2:]]
+
+
+def as_carried(sent: dict[str, Any], carries_unset: bool) -> Any:
+    """Drops the list while the cluster is being upgraded, since a gateway of the last release would refuse it."""
+    return sent if carries_unset else split_unset(sent)[0]
+
+
+def put_back(sent: Any, omitted: Omitted, whole: Any) -> bool:
+    """Adds to some JSON each omitted member that has another value in `whole`, and reports whether there was one.
+
+    `whole` is the JSON of what was loaded. The other members stay out, since a default need not fit its own type.
+    """
+    changed = False
+    for path, members in omitted:
+        ours, theirs = _object_at(sent, path), _object_at(whole, path)
+        for name, member in members.items() if ours is not None and theirs is not None else ():
+            if name not in ours and theirs.get(name, member) != member and _is_empty(member):
+                ours[name], changed = member, True
+    return changed
+
+
+def _omitted(sent: Any, whole: Any, path: Path) -> Iterator[tuple[Path, dict[str, Any]]]:
+    if isinstance(sent, dict) and isinstance(whole, dict):
+        if path and (lacks := {name: each for name, each in whole.items() if name not in sent and _is_empty(each)}):
+            yield path, lacks
+        for name, member in sent.items():
+            yield from _omitted(member, whole.get(name), (*path, name))
+    elif isinstance(sent, list) and isinstance(whole, list):
+        for index, (item, whole_item) in enumerate(zip(sent, whole, strict=False)):
+            yield from _omitted(item, whole_item, (*path, index))
+
+
+def _is_empty(member: Any) -> bool:
+    """Nothing else is put back, since no schema has checked the list."""
+    return member is None or member == [] or (isinstance(member, dict) and all(map(_is_empty, member.values())))
+
+
+def _is_entry(entry: Any) -> bool:
+    if not isinstance(entry, list) or list(map(type, entry)) not in ([list, list], [list, list, dict]):
+        return False
+    return all(isinstance(step, str | int) for step in entry[0] + entry[1])
+
+
+def _object_at(document: Any, path: list[str | int]) -> Any:
+    try:
+        for step in path:
+            document = document[step]
+    except (LookupError, TypeError):
+        return None
+    return document if isinstance(document, dict) else None
