@@ -21,7 +21,7 @@ The tests of a call that did nothing in `test_pydantic_ai.py` and `test_agent_en
 
 ## Cost
 
-A hook that rewrites a refusal must now keep its words. An agent that makes a change in the same turn as a handoff with `remove_all_tools` now aborts.
+A hook that rewrites a refusal must now keep its words, or since [untold-model-aborts](untold-model-aborts.md) its last sentence. An agent that makes a change in the same turn as a handoff with `remove_all_tools` now aborts.
 
 ## The attempt to break it
 

@@ -2,16 +2,31 @@
 
 ## How it showed
 
-This is what remains of [step-picks-from-closure](step-picks-from-closure.md), and the author of that fix found it. **It is open.** A Python step returns an object that it has reached through a global, an attribute of a plain class, or another function's closure. The first run gets that very object, and a later run a copy, so a change to it is lost. Give the step what it picks from as its input, or have it return a key.
+This is what remained of [step-picks-from-closure](step-picks-from-closure.md), and the author of that fix found it. A Python step returned an object that it had reached through a global, an attribute of a plain class, or another function's closure. The first run got that very object, and a later run a copy, so a change to it was lost.
+
+That is fixed. **It is still open** for an object that lies behind an object or the code of a library, such as a `UserList` or an ORM's session, or behind 10,000 nearer values. Give the step what it picks from as its input, or have it return a key.
 
 ## Cause
 
-Sluice looks for the object only in the step's input, its function's records, and the plain data that its own function holds.
+Sluice looked for the object only in the step's input, its function's records, and the plain data that its own function holds.
 
-## What was tried
+## Fix
 
-The search was widened to the step's closure. Following every reference would walk through the whole process at each step. Copying in the first run too, as TypeScript and Go do, would silently lose the writes of programs that work today.
+Before a step's code runs, the SDK surveys what that code can reach by name: closures, the globals that it names, the attributes and methods of the program's own classes, context variables and thread-local values.
+If a part of the result was in such a place, and still is, the place is recorded. A later run gets its own object if an equal one is there. An instance of a plain class is compared by its attributes.
+
+The survey comes before the step, since an object that the step has only left behind must not count. A model's client may keep its last answer, and a later run would find another workflow's there.
+
+## What remains, and why
+
+Following libraries' references would walk through the whole process at each step. Copying in the first run too, as TypeScript and Go do, would silently lose the writes of programs that work today.
+A count of references could show that something else holds the result, but a future or a log holds most answers of a model, and those steps would never be reused.
 
 ## Tests
 
-`TestStepPicksFromAfar` in internal/lab/repro, which is expected to fail.
+`TestStepPicksFromAfar` in internal/lab/repro, and `test_a_reused_step_gives_the_object_that_it_reached_through_other_code` and the test after it in sdk/python/tests/test_value_meaning.py.
+`TestStepPicksThroughALibrary` in internal/lab/repro is expected to fail.
+
+## Cost
+
+Each step that runs is surveyed once. That took 0.05 ms for a function that calls a model through a helper, and 22 ms for one that names a global table of 100,000 rows.

@@ -10,7 +10,7 @@ In the fix of [reused-step-is-another-value](reused-step-is-another-value.md), s
 
 ## Fix
 
-They are also looked for in the lists, dicts, dataclasses and models that the step's own function holds: its closure, its defaults, and the object of a method. A later run gets its own object if an equal one is in the same place. If not, it gets a copy as before, since a step that fills a cache and returns the entry would otherwise never be reused. Globals, and the attributes of plain classes, are not searched: see [step-picks-from-afar](step-picks-from-afar.md).
+They are also looked for in the lists, dicts, dataclasses and models that the step's own function holds: its closure, its defaults, and the object of a method. A later run gets its own object if an equal one is in the same place. If not, it gets a copy as before, since a step that fills a cache and returns the entry would otherwise never be reused. Globals, and the attributes of plain classes, were not searched: see [step-picks-from-afar](step-picks-from-afar.md).
 
 ## Tests
 

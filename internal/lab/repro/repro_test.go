@@ -178,9 +178,6 @@ func TestStreamInTheWorkflowsContext(t *testing.T) {
 }
 
 func TestUntoldModelAborts(t *testing.T) {
-	if knownbug.Open(t, "untold-model-aborts") {
-		return
-	}
 	play(t, "$SCRIPTS/run.sh $SLUICE py_agents.py refusal_is_redacted malformed_call_has_no_id")
 }
 
@@ -207,10 +204,14 @@ func TestEmptyDefaultChanges(t *testing.T) {
 }
 
 func TestStepPicksFromAfar(t *testing.T) {
+	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py step_picks_from_afar")
+}
+
+func TestStepPicksThroughALibrary(t *testing.T) {
 	if knownbug.Open(t, "step-picks-from-afar") {
 		return
 	}
-	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py step_picks_from_afar")
+	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py step_picks_through_a_library")
 }
 
 func TestFixedDefaultArrivesSet(t *testing.T) {

@@ -11,7 +11,14 @@ import pytest
 from agents.extensions.handoff_filters import remove_all_tools
 from agents.testing import ScriptedModel, assistant_message, function_call
 from langchain.agents import create_agent
-from langchain.agents.middleware import ToolCallLimitMiddleware, ToolRetryMiddleware, wrap_model_call, wrap_tool_call
+from langchain.agents.middleware import (
+    PIIMiddleware,
+    ToolCallLimitMiddleware,
+    ToolRetryMiddleware,
+    after_agent,
+    wrap_model_call,
+    wrap_tool_call,
+)
 from langchain_core.messages import AIMessage, ToolMessage
 from langchain_core.tools import ToolException, tool
 from langgraph.checkpoint.memory import InMemorySaver
@@ -178,6 +185,32 @@ def test_a_graph_commits_only_if_its_model_was_told_of_a_call_that_did_nothing(r
         with pytest.raises(sluice.AbortedError, match="did not finish"):
             run(graph)
         assert order.settled() == UNDONE
+
+
+def test_a_refusal_whose_reason_is_redacted_counts_as_shown(run, middleware, order):
+    redact = PIIMiddleware("tool", detector="reserve", apply_to_tool_results=True)
+    model = chat_model([[("charge", order.text()), ("reserve", order.key(qty=11))], "Done."])
+    state = run(create_agent(model, middleware=[redact, middleware]))
+    assert "REDACTED" in state["messages"][-2].text
+    assert order.settled() == (10, ["charge()"])
+
+
+def test_a_model_is_told_of_a_malformed_call_that_has_no_id_also_in_a_repair(run, middleware, order):
+    turn, runs = malformed("reserve"), []
+    turn.invalid_tool_calls[0]["id"] = None
+    turn.tool_calls.append({"name": "charge", "args": order.text(), "id": "1", "type": "tool_call"})
+
+    @after_agent
+    def interfere(state, runtime):
+        if not runs:
+            contextvars.Context().run(order.overwrite, 7)
+        runs.append([message.text for message in state["messages"]])
+
+    model = chat_model([turn, [("get", order.key())], "Done.", "Done again."])  # a repair asks only for the last
+    run(create_agent(model, middleware=[middleware, interfere]))
+    assert [sum("malformed" in text for text in texts) for texts in runs] == [1, 1]
+    assert runs[1][-1] == "Done again."
+    assert order.settled() == (7, ["charge()"])
 
 
 @pytest.mark.parametrize("trouble", ["malformed", "malformed, with the charge's id", "dropped"])

@@ -1,5 +1,6 @@
 """What JSON does not say of a value is kept too: its unset fields, its order, its zone, and the objects it shares."""
 
+import contextvars
 import dataclasses
 import datetime
 import threading
@@ -10,7 +11,9 @@ from typing import Annotated, Any, Literal
 
 import pydantic
 import pytest
+import typing_extensions
 from conftest import MAX_WAIT_SECONDS, until
+from pydantic.alias_generators import to_camel
 from test_agent_functions import app  # noqa: F401
 from test_functions import new_app
 from test_values import unique, write_and_read
@@ -362,6 +365,117 @@ def test_a_reused_step_gives_the_object_that_it_picked_from_its_closure():
 
     assert resumed(app, workflow) == [True, ["noted"]]
     assert len(picks) == 1
+
+
+class Fleet:
+    __slots__ = ("team",)
+
+    def __init__(self, team):
+        self.team = team
+
+    def first(self):
+        return self.team[0]
+
+
+depot = threading.local()
+fleets: contextvars.ContextVar[Fleet] = contextvars.ContextVar("fleets")
+
+
+def first_of_the_fleet():
+    return fleets.get().first()
+
+
+@pytest.mark.parametrize("make", [lambda: {"name": "ann"}, lambda: Choice("ann")])
+def test_a_reused_step_gives_the_object_that_it_reached_through_other_code(app, make):
+    counts, runs = app.records(unique(), int), []
+
+    @app.transactional
+    def count():
+        counts["trips"] = counts.get("trips", 0) + 1
+
+    def trip():
+        tx, fleet = sluice._current.current_tx(), Fleet([make()])
+        fleets.set(fleet)
+        depot.team = fleet.team
+        ways = [fleet.first, lambda: depot.team[0], lambda: first_of_the_fleet(), lambda: Choice(fleet.team[0])]
+        picked = [
+            tx.step("pick", index, lambda way=way: (picks.append(way), way())[1]) for index, way in enumerate(ways)
+        ]
+        count()
+        runs.append(1)
+        if len(runs) == 1:
+            other = threading.Thread(target=app.run, args=[count])
+            other.start()
+            other.join()
+        return [each is fleet.team[0] for each in [*picked[:3], picked[3].driver]]
+
+    picks.clear()
+    result = app.run(trip)
+    assert (result.value, result.repairs, len(picks)) == ([True] * 4, 1, 4)
+
+
+def test_a_reused_step_is_not_given_what_another_workflow_has_left_in_its_place():
+    app, model = new_app(), Choice(None)
+
+    def ask():
+        model.driver = {"items": []}
+        return model.driver
+
+    @app.workflow(name=unique())
+    def workflow() -> bool:
+        answer = sluice._current.current_tx().step("ask", None, ask)
+        is_shared = answer is model.driver
+        ask()  # as another workflow would
+        sluice.pause("go on?")
+        return is_shared
+
+    assert not resumed(app, workflow)
+
+
+class Stop(typing_extensions.TypedDict, total=False):
+    zip_code: Annotated[str, pydantic.Field(alias="zipCode")]
+
+
+@dataclasses.dataclass
+class Truck:
+    axle_count: Annotated[int, pydantic.Field(alias="axles")] = 2
+
+
+class Rate(pydantic.BaseModel, frozen=True):
+    currency: str = pydantic.Field("USD", validation_alias=pydantic.AliasChoices("ccy", pydantic.AliasPath("in", 0)))
+
+
+class Shipment(pydantic.BaseModel, alias_generator=to_camel):
+    is_insured: bool = False
+    last_stop: Stop = {}
+    trucks: dict[int, Truck] = {}
+    rates: frozenset[Rate] = frozenset()
+
+
+def test_a_field_that_is_given_by_its_alias_does_not_get_its_default():
+    app, name, seen = new_app(), unique(), []
+    aliased = {"isInsured": True, "lastStop": {"zipCode": "7"}, "trucks": {"1": {"axles": 5}}}
+    aliased["rates"] = [{"ccy": "EUR"}, {"in": ["NOK"]}]
+
+    def ship(shipment: Shipment) -> None:
+        seen.append(shipment)
+
+    book = app.reversible(name=name, undo=lambda _, shipment: ship(shipment), dedupe="key", resources=[])(ship)
+    with app:
+        call(app, name, shipment=aliased)
+        with pytest.raises(ZeroDivisionError):
+            app.run(lambda: (book(aliased), 1 / 0))
+        until(lambda: len(seen) == 3)
+    assert seen == [Shipment(**aliased)] * 3
+
+
+def test_the_name_of_a_field_counts_before_any_alias():
+    class Swapped(pydantic.BaseModel):
+        origin: str | None = pydantic.Field(None, alias="to")
+        to: str | None = pydantic.Field(None, alias="origin")
+
+    assert not Codec(Shipment).load('{"is_insured":false,"isInsured":true}').is_insured
+    assert given(Codec(Swapped).load('{"to":"Oslo"}')) == {"to": "Oslo"}
 
 
 class Item(pydantic.BaseModel):

@@ -9,7 +9,7 @@ import { AsyncLocalStorage } from "node:async_hooks";
 import { isDeepStrictEqual } from "node:util";
 import { asSchema, jsonSchema, type LanguageModel, parsePartialJson, type Tool, type ToolExecutionOptions, type ToolSet } from "ai";
 import { Agents, type ToolUse } from "./agents.js";
-import { abortTool, recordModel } from "./ai_model.js";
+import { abortTool, nothingChanged, recordModel } from "./ai_model.js";
 import type { Client } from "./client.js";
 import { trackRuns } from "./current.js";
 import { AbortedError, BadKey, CallError, describe, Refused, RefusedError, SluiceError } from "./errors.js";
@@ -264,7 +264,7 @@ function asJson(value: any): unknown {
 function refusalOf(agents: Agents, error: unknown): Refusal {
   // Nothing that a model can mend, so the workflow is tried again.
   if (error instanceof CallError && error.cause.retryable && !error.cause.raised) agents.run.abort(error);
-  const message = `${describe(error)}. The call changed nothing.`;
+  const message = `${describe(error)}. ${nothingChanged}`;
   if (error instanceof RefusedError) return new Refusal(message, error.status || undefined, error.body ?? undefined);
   if (error instanceof Refused) return new Refusal(message, undefined, error.data ?? undefined);
   if (error instanceof CallError || error instanceof BadKey) return new Refusal(message);

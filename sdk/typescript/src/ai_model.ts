@@ -6,6 +6,8 @@ import { digest } from "./assignment.js";
 import { describe } from "./errors.js";
 
 export const abortTool = "abort_workflow";
+/** Ends the message of each refusal. A result that keeps it tells the model enough, even if the reason has been redacted. */
+export const nothingChanged = "The call changed nothing.";
 
 type Model = ReturnType<typeof wrapLanguageModel>;
 type Request = Parameters<Model["doGenerate"]>[0];
@@ -47,7 +49,7 @@ class Exchange {
       if (use?.turn.open && agents.changed(use) && !isDeepStrictEqual(gist(output), gist(use.output))) {
         agents.refuse(`the result of ${use.tool} was replaced, so the model cannot know what it changed. Pass such a result on as it is`);
       }
-      if (use?.turn.open && use.refused && !quotes(output, use.output)) {
+      if (use?.turn.open && use.refused && !quotes(output, use.output) && !quotes(output, { value: nothingChanged })) {
         agents.refuse(`the refusal of ${use.tool} was replaced, so the model cannot know that it did nothing. Pass a refusal on in its own words`);
       }
       if (use) this.#shown.push(use);

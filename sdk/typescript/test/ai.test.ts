@@ -324,6 +324,9 @@ test("a refusal must reach the model in its own words", async () => {
   await hidden.undoes(/refusal of reserve was replaced/, () => ship(hidden, () => "ok"));
   await app.run(() => ship(told, (text) => `Mind this: ${text}`));
   await told.settlesAs("charge()");
+  const redacted = new Order();
+  await app.run(() => ship(redacted, (text) => text.replace("reserve", "[REDACTED]")));
+  await redacted.settlesAs("charge()");
 });
 
 test("a person is asked about the arguments that the tool will be given", async (t) => {

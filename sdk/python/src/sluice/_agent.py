@@ -51,6 +51,8 @@ _CALL_ENDINGS = {"tool_calls", "tool_call", "tool_use", "function_call"}
 # How long a call waits for the one that the model wrote before it, which the framework may never make.
 ORDER_SECONDS = 1
 
+NOTHING_CHANGED = "The call changed nothing."  # ends the message of each refusal
+
 HOW_TO_REPEAT = 'invoke the tool with the config {"configurable": {"sluice_repeat": True}}'
 
 
@@ -352,14 +354,18 @@ class AgentRun:
         `latest` has the ids of the results that follow the model's last message. Those are new even if older ones
         have been trimmed away. Any other is new only if there are more with its id than when the call was made.
 
-        A refusal counts as shown only in its own words. Those may be quoted, as in a nested agent's answer.
+        A refusal counts as shown only in its own words. Those may be quoted, as in a nested agent's answer. In the
+        call's own result the reason may have been redacted, as long as that still says that nothing has changed.
         """
 
         def is_shown(call: OpenCall) -> bool:
             same_id = [content for id, content in results if id == call.id and not call.id_reused]
             own = same_id[min(call.older_results, len(same_id) - latest.count(call.id)) :]
+            twins = sum(other.id == call.id and other.turn is call.turn for other in self._open)
             if call.refusal is None:
-                return len(own) >= sum(other.id == call.id and other.turn is call.turn for other in self._open)
+                return len(own) >= twins
+            if sum(_quotes(text, NOTHING_CHANGED) for text in own) >= twins:
+                return True
             return any(_quotes(text, call.refusal) for text in own or [*others, *(content for _, content in results)])
 
         with self.all.lock:
@@ -535,7 +541,7 @@ class AgentRun:
         self._refusal_counts[id] += 1
         for call in self.open_calls(id):
             call.refusal = str(error)
-        told: dict[str, Any] = {"error": f"{error}. The call changed nothing."}
+        told: dict[str, Any] = {"error": f"{error}. {NOTHING_CHANGED}"}
         if isinstance(error, RefusedError):
             told |= {"status": error.status, "body": error.body}
         elif isinstance(error, Refused):

@@ -33,13 +33,14 @@ from langgraph.types import Command
 
 from ._agent import AgentRun, OpenCall, Turn, is_own_ending, running
 from ._agent_steps import Step
-from ._assignment import StepCodec
+from ._assignment import StepCodec, digest
 from ._current import LANGGRAPH
 from ._langchain_arguments import repeats_a_name
 from ._run import Entry
 from ._tx import BaseTx
 
 ENDING_FIELDS = ("finish_reason", "stop_reason", "stopReason", "done_reason", "status")
+MADE_ID_LENGTH = 9  # which is the only one that Mistral takes
 
 catalog_call: ContextVar[str] = ContextVar("sluice.call_id", default="")
 """The id of the call of a catalog's tool that is being made, if it has one."""
@@ -151,6 +152,8 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         self._model_failure = None
         message = getattr(response.generations[0][0], "message", None)
         if isinstance(message, AIMessage):
+            prompt = self._prompted.pop(run_id, [])
+            _name_malformed_calls(message, prompt)
             self._responses.pop(message.id, None)
             self._responses[message.id] = message.model_copy()
             self._requesters |= {call["id"]: run_id for call in message.tool_calls}
@@ -159,7 +162,6 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             calls = [(call["id"] or "", call["name"]) for call in message.tool_calls]
             malformed = [(call["id"] or "", call["name"] or "a tool") for call in message.invalid_tool_calls]
             self._malformed = self._malformed.difference(id for id, _ in calls).union(id for id, _ in malformed)
-            prompt = self._prompted.pop(run_id, [])
             results = [shown.tool_call_id for shown in prompt if isinstance(shown, ToolMessage)]
             self.note_response(calls + malformed, _call_ids(prompt), results, run_id)
 
@@ -285,6 +287,16 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             if call["id"] in results and results[call["id"]].status == "error":
                 return f"the call of {call['name']} in its last turn failed"
         return None
+
+
+def _name_malformed_calls(response: AIMessage, prompt: Sequence[BaseMessage]) -> None:
+    """Gives an id to each malformed call that has none, since `create_agent` tells a model only of those that have one.
+
+    The id follows from the prompt, so that a repair's later requests are the same.
+    """
+    for index, call in enumerate(response.invalid_tool_calls):
+        if not call["id"]:
+            call["id"] = digest(str(index), *(message.text for message in prompt)).hex()[:MADE_ID_LENGTH]
 
 
 def _results_in(output: Any) -> list[ToolMessage]:

@@ -1,4 +1,4 @@
-"""The objects that a step's result shares with its arguments, its closure, or the records of a transactional function.
+"""The objects that a step's result shares with its arguments, its surroundings, or a transactional function's records.
 
 A model picks one of the free drivers, and the function marks that driver as busy. If a repair were given a copy, the
 mark would go to the copy, and the workflow would commit with the driver still free.
@@ -16,10 +16,12 @@ from ._assignment import StepCodec
 from ._json import decode, encode
 from ._parts import Path, has_fields, members, parts
 from ._signature import plain
+from ._surroundings import Surroundings, attributes, variables_of
 from ._values import difference
 
 _MARK, _RESULT = '{"$shared":', ',"$result":'
 _CAPTURED = "captured"  # begins the path of an object that the step's function holds
+_AROUND = "around"  # begins the path of one that it reaches in any other way: see `Surroundings`
 _SCALARS = (str, int, float, bool, type(None))
 
 
@@ -29,28 +31,39 @@ class Kept(NamedTuple):
     value: Any
     links: list[tuple[Path, Path]]  # each shared object's place in the result, and among the run's objects
 
-    def originals(self, objects: Any, captured: dict[str, Any]) -> dict[int, Any] | None:
+    def originals(self, objects: Any, captured: dict[str, Any], around: Surroundings) -> dict[int, Any] | None:
         """Returns this run's object for the id of each copy, or None if one of them is missing or has changed.
 
-        A captured object that is missing or has changed stays a copy. The step may have made it so, as by filling a
-        cache, and would then never be reused.
+        One that is neither an argument nor a record stays a copy then. The step may have made it so, as by filling a
+        cache, and would never be reused.
         """
         if not self.links:
             return {}
-        copies, live, originals = dict(parts(self.value)), dict(parts(objects)), {}
+        copies, live, originals = dict(around.parts(self.value)), dict(parts(objects)), {}
         if any(theirs[0] == _CAPTURED for _, theirs in self.links):
             live.update(_captured_parts(captured))
+        live.update((theirs, around.at(theirs[1:])) for _, theirs in self.links if theirs[0] == _AROUND)
         for ours, theirs in self.links:
-            if ours in copies and theirs in live and _is_unchanged(live[theirs], copies[ours]):
+            if ours in copies and theirs in live and _is_unchanged(live[theirs], copies[ours], around):
                 originals[id(copies[ours])] = live[theirs]
-            elif theirs[0] != _CAPTURED:
+            elif theirs[0] not in (_CAPTURED, _AROUND):
                 return None
         return originals
 
 
-def _is_unchanged(live: Any, copied: Any) -> bool:
+def _is_unchanged(live: Any, copied: Any, around: Surroundings) -> bool:
+    compared: set[tuple[int, int]] = set()  # since a driver may hold its fleet, which holds that driver
+
+    def has_same_attributes(ours: Any, theirs: Any) -> bool:
+        if type(ours) is not type(theirs) or not around.is_plain_object(ours):
+            return False
+        if (id(ours), id(theirs)) in compared:
+            return True
+        compared.add((id(ours), id(theirs)))
+        return not difference(attributes(ours), attributes(theirs), "", plain, has_same_attributes)
+
     try:
-        return not difference(live, copied, "", plain)
+        return not difference(live, copied, "", plain, has_same_attributes)
     except Exception:  # it holds itself, or a part of it has no plain equality
         return False
 
@@ -61,13 +74,7 @@ def captured_by(function: Any) -> dict[str, Any]:
         return captured_by(function.func) | {"(arguments)": [function.args, function.keywords]}
     if inspect.ismethod(function):
         return captured_by(function.__func__) | {"(self)": function.__self__}
-    if not inspect.isfunction(function):
-        return {}
-    captured: dict[str, Any] = {"(defaults)": [function.__defaults__, function.__kwdefaults__]}
-    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
-        with contextlib.suppress(ValueError):  # the variable has no value yet
-            captured[name] = cell.cell_contents
-    return captured
+    return variables_of(function) if inspect.isfunction(function) else {}
 
 
 def _captured_parts(captured: dict[str, Any]) -> Iterator[tuple[Path, Any]]:
@@ -83,11 +90,21 @@ def _captured_parts(captured: dict[str, Any]) -> Iterator[tuple[Path, Any]]:
                 waiting.extend(((*path, step), each) for step, each in members(part) if type(each) not in _SCALARS)
 
 
-def links_of(result: Any, objects: Any, captured: dict[str, Any]) -> list[tuple[Path, Path]]:
-    mutable = [(path, part) for path, part in parts(result) if _is_mutable(part)]
+def links_of(
+    result: Any, objects: Any, captured: dict[str, Any], around: Surroundings, before: dict[int, tuple[Path, Any]]
+) -> list[tuple[Path, Path]]:
+    """`before` is a survey from before the step. An object counts only if it was in its place then, and still is.
+
+    A model's client may keep its last answer. A later run would find another workflow's there, and change it.
+    """
+    mutable = [(path, part) for path, part in around.parts(result) if _is_mutable(part) or id(part) in before]
     if not mutable:
         return []
-    return list((_links(mutable, _captured_parts(captured)) | _links(mutable, parts(objects))).items())
+    around.forget()
+    surveyed = [before[id(part)] for _, part in mutable if id(part) in before]
+    unmoved = (((_AROUND, *path), part) for path, part in surveyed if around.at(path) is part)
+    links = _links(mutable, unmoved) | _links(mutable, _captured_parts(captured)) | _links(mutable, parts(objects))
+    return list(links.items())
 
 
 def _links(mutable: list[tuple[Path, Any]], theirs: Iterator[tuple[Path, Any]]) -> dict[Path, Path]:

@@ -15,6 +15,7 @@ import pydantic
 import pydantic_core
 import typing_extensions  # Pydantic needs its TypedDict before Python 3.12
 
+from ._aliases import Aliases
 from ._assignment import is_plain
 from ._json import Omit, decode, dump_by_name, encode
 from ._parts import mark_unset, parts, unset_fields
@@ -46,6 +47,7 @@ class Codec:
                 f"{what} cannot be sent as JSON, since its type is {kind!r}: "
                 "use a dataclass, a Pydantic model, or dicts, lists, strings and numbers"
             ) from error
+        self._aliases = Aliases(self._adapter.core_schema)
 
     def dump(self, value: Any, *, whole: bool = False) -> str:
         """Raises a `TypeError` or a `ValueError` if JSON would lose a part of the value. `whole` omits no field."""
@@ -73,6 +75,9 @@ class Codec:
     def load(self, text: str) -> Any:
         """Raises a `ValueError` if the JSON does not fit the type."""
         loaded = self._adapter.validate_python(decode(text), by_alias=False, by_name=True)
+        while self._aliases and self._aliases.add_names(loaded, document := decode(text)):
+            text = encode(document, ordered=True)
+            loaded = self._adapter.validate_python(document, by_alias=False, by_name=True)
         if (number := rounded_number(text, loaded)) is not None:
             raise ValueError(f"a float would round {number}: declare it as a Decimal")
         return loaded

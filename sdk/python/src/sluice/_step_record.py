@@ -16,9 +16,11 @@ from ._given import Mark, tool_call_id
 from ._history import NotedStep, shown
 from ._json import encode
 from ._link import log
+from ._parts import Path
 from ._run import Run
 from ._shared import Kept, captured_by, copy_of, links_of, with_links
 from ._style import Style
+from ._surroundings import Surroundings
 
 # How long a recorded step waits for the rest of its group. Any that come later are paid for again.
 GROUP_PATIENCE_SECONDS = 0.5
@@ -111,7 +113,8 @@ class StepRecord:
     ):
         self._state, self._run, self._codec, self.pure = state, run, with_links(codec), pure
         self._objects = [arguments, records_in_use.get()()]  # which its result may share
-        self._captured = captured_by(function)
+        self._captured, self._around = captured_by(function), Surroundings(function)
+        self._before: dict[int, tuple[Path, Any]] = {}  # what surrounded it when its code began
         self._identity = name, (input if pure else f"{input} {tool_call_id.get()}")
         self._has_inner_step = self._unrepeatable = False
         self._streams = _named_streams(run)
@@ -183,7 +186,7 @@ class StepRecord:
     def _find_originals(self) -> dict[int, Any]:
         """Returns this run's objects that the recorded result shares. If the run lacks one, the step must run."""
         result = self.found or (self.follower and self.follower[1])
-        originals = result[0].originals(self._objects, self._captured) if result else {}
+        originals = result[0].originals(self._objects, self._captured, self._around) if result else {}
         if originals is None:
             self.found = self.follower = None
         return originals or {}
@@ -279,7 +282,8 @@ class StepRecord:
 
     def store(self, value: Any, keep: bool = True, retried: bool = False) -> None:
         """Takes a new result. With `retried`, one that follows failed tries is found at the first try next time."""
-        seconds, links = time.monotonic() - self._start, links_of(value, self._objects, self._captured)
+        seconds = time.monotonic() - self._start
+        links, self._before = links_of(value, self._objects, self._captured, self._around, self._before), {}
         copied, hides_shared_object = copy_of(value, self._objects) if keep else (None, False)
         if hides_shared_object:
             name = self._identity[0]
@@ -314,7 +318,7 @@ class StepRecord:
 
     async def run(self, body: Callable[[], Awaitable[Any]], input_changed: Callable[[], bool]) -> Any:
         """Runs the step's code. Its result is recorded only if a later run can do without all that happened in it."""
-        run, activity = self._run, record_activity.get()
+        run, activity, self._before = self._run, record_activity.get(), self._around.survey()
         before, self._start = (run.effects(), activity()), time.monotonic()
         outer = _enclosing.set(self)
         run.step_records.add(self)

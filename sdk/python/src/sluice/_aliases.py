@@ -1,0 +1,96 @@
+"""A field that is given by its alias.
+
+Sluice's schemas and JSON have the fields' own names, since an alias for reading need not be the one for writing.
+Pydantic would ignore a member that has the alias, and the field would silently get its default.
+"""
+
+from collections import deque
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import pydantic
+
+from ._parts import has_fields, members
+
+Alias = list[str | int]  # a path, which is usually one name
+
+
+class Aliases:
+    """Those of all the classes within one type."""
+
+    def __init__(self, core_schema: Any):
+        self._classes: dict[type, dict[str, list[Alias]]] = {}  # for each, all its fields by name
+        self._collect(core_schema, dict)
+
+    def __bool__(self) -> bool:
+        return bool(self._classes)
+
+    def _collect(self, schema: Any, owner: type) -> None:
+        if isinstance(schema, list | tuple):
+            for each in schema:
+                self._collect(each, owner)
+        elif isinstance(schema, dict):
+            owner = schema["cls"] if isinstance(schema.get("cls"), type) else owner
+            if schema.get("type") not in ("model-fields", "typed-dict", "dataclass-args"):
+                self._collect([each for key, each in schema.items() if key not in ("metadata", "default")], owner)
+                return
+            fields = schema["fields"]
+            fields = fields if isinstance(fields, dict) else {field["name"]: field for field in fields}
+            aliases = {name: _paths(field.get("validation_alias")) for name, field in fields.items()}
+            if any(aliases.values()):
+                self._classes[owner] = aliases
+            self._collect(list(fields.values()), owner)
+
+    def add_names(self, loaded: Any, given: Any) -> bool:
+        """Gives some JSON, under its own name, each field that loading it has missed. Reports whether there was one."""
+        if not isinstance(given, dict | list):
+            return False
+        if isinstance(loaded, pydantic.RootModel):
+            return self.add_names(loaded.root, given)
+        added = [self.add_names(part, json) for part, json in _pairs(loaded, given)]
+        if isinstance(given, list):
+            return any(added)
+        for fields in self._fields_of(loaded):
+            for name in fields.keys() - given.keys() - getattr(loaded, "model_fields_set", set()):
+                found = [value for alias in fields[name] if alias[0] not in fields for value in _at(given, alias)]
+                if found:
+                    given[name] = found[0]
+                    added.append(True)
+        return any(added)
+
+    def _fields_of(self, loaded: Any) -> list[dict[str, list[Alias]]]:
+        if type(loaded) is dict:  # a TypedDict's value does not say which class it has
+            return [each for kind, each in self._classes.items() if issubclass(kind, dict) and {*loaded} <= {*each}]
+        return [self._classes[type(loaded)]] if type(loaded) in self._classes else []
+
+
+def _paths(alias: Any) -> list[Alias]:
+    if not alias:
+        return []
+    return [[alias]] if isinstance(alias, str) else alias if isinstance(alias[0], list) else [alias]
+
+
+def _at(document: Any, alias: Alias) -> list[Any]:
+    """Returns the one value that is there, or none."""
+    try:
+        for step in alias:
+            if isinstance(document, str):
+                return []
+            document = document[step]
+    except (LookupError, TypeError):
+        return []
+    return [document]
+
+
+def _pairs(loaded: Any, given: Any) -> Iterable[tuple[Any, Any]]:
+    """Pairs the parts of a value with the JSON from which they were loaded."""
+    if isinstance(given, list):
+        if isinstance(loaded, set | frozenset):  # which has lost the order, so one item of each kind stands for all
+            kinds = {(type(item), *getattr(item, "model_fields_set", ())): item for item in loaded}
+            return [(item, json) for item in kinds.values() for json in given]
+        return zip(loaded, given, strict=False) if isinstance(loaded, list | tuple | deque) else ()
+    if isinstance(loaded, Mapping) and len(loaded) == len(given) and not any(isinstance(key, str) for key in loaded):
+        return zip(loaded.values(), given.values(), strict=True)
+    if isinstance(loaded, Mapping):
+        return [(member, given.get(key)) for key, member in loaded.items()]
+    return [(member, given.get(name)) for name, member in members(loaded)] if has_fields(loaded) else ()
