@@ -64,11 +64,7 @@ func (t *Tool) bind(arguments string) (_ *Call, err error) {
 	if string(compact) != arguments {
 		arguments = string(compact)
 	}
-	described := arguments
-	if t.Request != nil && t.Request.Hosted {
-		described = unset.Without(arguments)
-	}
-	if err := t.schema.validate(described); err != nil {
+	if err := t.validate(arguments); err != nil {
 		return nil, fmt.Errorf("the arguments fail its schema: %w", err)
 	}
 	call := &Call{Tool: t, Arguments: compact}
@@ -86,6 +82,14 @@ func (t *Tool) bind(arguments string) (_ *Call, err error) {
 		return nil, err
 	}
 	return call, errors.Join(t.Request.check(values), t.Undo.check(values))
+}
+
+// validate checks arguments against the schema, which says nothing of a function's list of unset fields (F7).
+func (t *Tool) validate(arguments string) error {
+	if t.Request != nil && t.Request.Hosted {
+		arguments = unset.Without(arguments)
+	}
+	return t.schema.validate(arguments)
 }
 
 // compactObject refuses duplicate names, invalid UTF-8 and lone surrogates, on

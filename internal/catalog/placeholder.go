@@ -61,7 +61,7 @@ func (t *Tool) fill(text string, references []*wire.Reference, keepTypes bool) (
 	}
 	// A placeholder in a member's name could repeat another name.
 	if filled, err = compactObject(string(append(filled, text[done:]...))); err == nil {
-		err = t.schema.validate(string(filled))
+		err = t.validate(string(filled))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("with its placeholders filled, the arguments fail the tool's schema: %w", err)

@@ -7,7 +7,7 @@ import (
 )
 
 func TestOnlyAWorkerThatReadsUnsetFieldsIsGivenTheirList(t *testing.T) {
-	const input = `{"$unset":[[["patch"],["active"]]],"patch":{"active":true}}`
+	const input = `{"$unset":[[[["patch"]],["active"]]],"patch":{"active":true}}`
 	for reads, want := range map[bool]string{true: input, false: `{"patch":{"active":true}}`} {
 		onRig(t, "", func(r *rig) {
 			lease, err := r.gateway.Grant(r.Context(), "worker", "")

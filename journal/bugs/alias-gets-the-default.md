@@ -3,7 +3,7 @@
 ## How it showed
 
 A Python function took a model with `alias_generator=to_camel`. Its caller gave `{"isInsured": true}`, and the function ran with `is_insured=False`. The same happened to a dict that a Python caller passed for the model, and to a record that another program had written so.
-It was an unconfirmed lead from a review, and the author of this fix confirmed it with the test below.
+It began as an unconfirmed lead, and the author of this fix confirmed it with the test below.
 
 ## Cause
 

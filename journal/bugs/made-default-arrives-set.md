@@ -9,6 +9,7 @@ It is fixed for the arguments of functions and workflows. **It is still open** i
 - The model is a record.
 - It is a result, and the field's default is not `None`, or only its unset fields tell it from another class of its union, or it is an irreversible function's.
 - It is given to the client's own methods, such as `tx.call`, which know no type.
+- It is an item of a set, and JSON changes its `repr`, as that of a time's zone.
 
 ## Cause
 
@@ -26,11 +27,11 @@ A result need not be an object, and its readers include models, placeholders and
 
 ## Tests
 
-`TestMadeDefaultArrivesSet` and `TestFixedDefaultArrivesSet` in internal/lab/repro, `test_an_unset_field_arrives_unset_and_with_the_senders_value` and the three tests after it in sdk/python/tests/test_value_meaning.py, and `TestOnlyAWorkerThatReadsUnsetFieldsIsGivenTheirList` in internal/gateway.
+`TestMadeDefaultArrivesSet` and `TestFixedDefaultArrivesSet` in internal/lab/repro, `test_an_unset_field_arrives_unset_and_with_the_senders_value` and the four tests after it in sdk/python/tests/test_value_meaning.py, and `TestOnlyAWorkerThatReadsUnsetFieldsIsGivenTheirList` in internal/gateway.
 `TestDefaultOfAResultOrARecordArrivesSet` in internal/lab/repro is expected to fail.
 
 ## Cost
 
-The API has three more fields, and the list is sent only from level 3. It counts towards `max_arguments`, and shows in the history and in approvals. A value with unset fields is dumped once more by its sender, and by its worker.
+The API has three more fields, and the list is sent only from level 3. It counts towards `max_arguments`, by about 12 bytes for each model in a list, and shows in approvals, and in a history that has no `redact`. With `redact`, any member named `$unset` is hidden, since the paths may have a redacted mapping's keys. A value with unset fields is dumped once more by its sender, and by its worker.
 The list is a part of a submitted input. So an id is `ID_REUSED` if it is submitted again with other fields set, or from another language, or across `sluice upgrade finish`.
 A field that was changed in place, and a union's tag, now arrive as unset if they were so in the caller.

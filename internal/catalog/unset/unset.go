@@ -12,17 +12,18 @@ import (
 	"github.com/tidwall/gjson"
 )
 
-const member = "$unset"
+// Member is the name of the list.
+const Member = "$unset"
 
 // Without returns valid JSON without its list. The other members keep their order and their spelling.
 func Without(text string) string {
-	if !strings.Contains(text, member) {
+	if !strings.Contains(text, Member) {
 		return text
 	}
 	var others []string
 	found := false
 	for name, value := range gjson.Parse(text).ForEach {
-		if name.Str == member && isList(value) {
+		if name.Str == Member && isList(value) {
 			found = true
 		} else {
 			others = append(others, name.Raw+":"+value.Raw)

@@ -11,6 +11,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/catalog"
+	"sluice/internal/catalog/unset"
 	"sluice/internal/transport/wire"
 )
 
@@ -191,6 +192,9 @@ func (r *redactor) hideMembers(value any, embedding int) any {
 			if r.Redact != nil && r.Redact.MatchString(name) {
 				mapLeaves(member, r.noteSecret, func(name string) string { return name })
 				value[name] = redacted
+			} else if r.Redact != nil && name == unset.Member {
+				r.hideMembers(member, embedding) // one that is the function's own may have secrets
+				value[name] = redacted           // the list's paths may have the keys of a mapping that is redacted
 			} else {
 				value[name] = r.hideMembers(member, embedding)
 			}

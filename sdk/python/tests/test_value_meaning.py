@@ -108,6 +108,20 @@ def test_an_unset_field_arrives_unset_and_with_the_senders_value(members):
     assert seen == [(change, members)] * 6
 
 
+def test_unset_fields_stay_unset_beside_a_placeholder():
+    app, seen = new_app(), []
+
+    @app.irreversible(name=unique(), **HELD)
+    def apply(change: Change) -> str:
+        seen.append(given(change))
+        return "3"
+
+    with app:
+        app.run(lambda: apply(Change(phone=apply(Change(phone="2")))))
+        until(lambda: len(seen) == 2)
+    assert seen == [{"phone": "2"}, {"phone": "3"}]
+
+
 def test_the_defaults_that_are_filled_in_for_an_undo_are_not_set():
     def apply(line: Line) -> None:
         pass
@@ -191,7 +205,7 @@ def test_unset_fields_are_sent_if_only_they_tell_a_union_apart():
         return wish
 
     signature = Signature(book)
-    assert signature.dump([Waitlisted()], {}) == ({"wish": {"place": None}, "$unset": [[["wish"], ["place"]]]}, None)
+    assert signature.dump([Waitlisted()], {}) == ({"wish": {"place": None}, "$unset": [[[["wish"]], ["place"]]]}, None)
     assert signature.result.round_trip(Waitlisted())[1] == Waitlisted()
     assert signature.result.dump_for_an_undo(Waitlisted()) == '{"place":null}'
 

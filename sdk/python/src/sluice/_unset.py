@@ -19,11 +19,12 @@ Omitted = list[tuple[list[str | int], dict[str, Any]]]
 def with_unset(sent: dict[str, Any], values: dict[str, Any], whole: dict[str, Any]) -> dict[str, Any]:
     """Adds the list to the JSON that is `sent` for some values. `whole` is their JSON with no field omitted."""
     unset, omitted = {tuple(path): names for path, names in unset_fields(values)}, dict(_omitted(sent, whole, ()))
-    entries = []
-    for path in unset | omitted:
+    entries: dict[str, list[Any]] = {}  # the items of a list mostly share one
+    for path in sorted(unset | omitted, key=str):
         names = [name for name in unset.get(path, ()) if name not in omitted.get(path, ())]
-        entries.append([list(path), names, omitted[path]] if path in omitted else [list(path), names])
-    return sent | {UNSET: sorted(entries, key=lambda entry: str(entry[0]))} if entries else sent
+        fields = [names, omitted[path]] if path in omitted else [names]
+        entries.setdefault(str(fields), [[], *fields])[0].append(list(path))
+    return sent | {UNSET: list(entries.values())} if entries else sent
 
 
 def split_unset(document: Any) -> tuple[Any, Unset, Omitted]:
@@ -32,7 +33,8 @@ def split_unset(document: Any) -> tuple[Any, Unset, Omitted]:
     if not (entries and isinstance(entries, list) and all(map(_is_entry, entries))):
         return document, [], []
     bare = {name: member for name, member in document.items() if name != UNSET}
-    return bare, [(entry[0], entry[1]) for entry in entries], [(entry[0], entry[2]) for entry in entries if entry[2:]]
+    unset = [(path, entry[1]) for entry in entries for path in entry[0]]
+    return bare, unset, [(path, entry[2]) for entry in entries if entry[2:] for path in entry[0]]
 
 
 def as_carried(sent: dict[str, Any], carries_unset: bool) -> Any:
@@ -73,7 +75,8 @@ def _is_empty(member: Any) -> bool:
 def _is_entry(entry: Any) -> bool:
     if not isinstance(entry, list) or list(map(type, entry)) not in ([list, list], [list, list, dict]):
         return False
-    return all(isinstance(step, str | int) for step in entry[0] + entry[1])
+    lists = [*entry[0], entry[1]]
+    return all(isinstance(each, list) and all(isinstance(step, str | int) for step in each) for each in lists)
 
 
 def _object_at(document: Any, path: list[str | int]) -> Any:

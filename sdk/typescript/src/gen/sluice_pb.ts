@@ -539,8 +539,8 @@ export type Lease = Message<"sluice.v1.Lease"> & {
 
   /**
    * From level 3, a hosted function's arguments and a submitted workflow's input may have a member "$unset", which says
-   * what their JSON cannot: which fields nobody gave. It is a list of [path, names] or [path, names, omitted]. The
-   * object at the path has the members `names` only by default. It lacks those of `omitted`, which are empty defaults.
+   * what their JSON cannot: which fields nobody gave. It is a list of [paths, names] or [paths, names, omitted]. The
+   * object at each path has the members `names` only by default. It lacks those of `omitted`, which are empty defaults.
    * No schema is asked about that member, and only a worker that says reads_unset is given it.
    *
    * @generated from field: bool carries_unset = 6;
