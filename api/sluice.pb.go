@@ -1870,7 +1870,12 @@ type Lease struct {
 	Backlogged bool                   `protobuf:"varint,4,opt,name=backlogged,proto3" json:"backlogged,omitempty"` // some service refuses new effects, so take no Shortcut
 	// The gateway is overloaded, so give it twice as long to answer a heartbeat.
 	// Workers that left it would resume their attempts, which is more work still.
-	Busy          bool   `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
+	Busy bool `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
+	// From level 3, a hosted function's arguments and a submitted workflow's input may have a member "$unset", which says
+	// what their JSON cannot: which fields nobody gave. It is a list of [paths, names] or [paths, names, omitted]. The
+	// object at each path has the members `names` only by default. It lacks those of `omitted`, which are empty defaults.
+	// No schema is asked about that member, and only a worker that says reads_unset is given it.
+	CarriesUnset  bool   `protobuf:"varint,6,opt,name=carries_unset,json=carriesUnset,proto3" json:"carries_unset,omitempty"`
 	Cluster       string `protobuf:"bytes,240,opt,name=cluster,proto3" json:"cluster,omitempty"` // set on a new lease: the cluster's name, in quotes so that it is never empty
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1941,6 +1946,13 @@ func (x *Lease) GetBusy() bool {
 	return false
 }
 
+func (x *Lease) GetCarriesUnset() bool {
+	if x != nil {
+		return x.CarriesUnset
+	}
+	return false
+}
+
 func (x *Lease) GetCluster() string {
 	if x != nil {
 		return x.Cluster
@@ -1960,8 +1972,9 @@ type Register struct {
 	// How many held calls, or undos, of each function the worker will run at once. As many again may come from other
 	// workers' calls. Its own workflows' reads and reversible calls are not limited.
 	Slots         uint32 `protobuf:"varint,2,opt,name=slots,proto3" json:"slots,omitempty"`
-	First         bool   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`         // the worker has just started, so its descriptions replace the cluster's
-	Completes     bool   `protobuf:"varint,4,opt,name=completes,proto3" json:"completes,omitempty"` // it answers Invocation.complete
+	First         bool   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`                             // the worker has just started, so its descriptions replace the cluster's
+	Completes     bool   `protobuf:"varint,4,opt,name=completes,proto3" json:"completes,omitempty"`                     // it answers Invocation.complete
+	ReadsUnset    bool   `protobuf:"varint,5,opt,name=reads_unset,json=readsUnset,proto3" json:"reads_unset,omitempty"` // see Lease.carries_unset
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2020,6 +2033,13 @@ func (x *Register) GetFirst() bool {
 func (x *Register) GetCompletes() bool {
 	if x != nil {
 		return x.Completes
+	}
+	return false
+}
+
+func (x *Register) GetReadsUnset() bool {
+	if x != nil {
+		return x.ReadsUnset
 	}
 	return false
 }
@@ -2356,7 +2376,7 @@ type Invocation struct {
 	Workflow      string                 `protobuf:"bytes,7,opt,name=workflow,proto3" json:"workflow,omitempty"`                       // the cluster's id of the workflow that made the call. Empty for a read
 	Ticket        []byte                 `protobuf:"bytes,8,opt,name=ticket,proto3" json:"ticket,omitempty"`                           // opaque; empty for a read
 	// Run nothing, and return the arguments with their defaults filled in, or null if they have them all.
-	// They may gain a member "$unset", which a worker that does not know it must ignore.
+	// They may gain a member "$unset": see Lease.carries_unset.
 	// For an irreversible function, return null, or REFUSED if the function could not be given the arguments.
 	// It is asked only of a worker that has registered with completes.
 	Complete      bool `protobuf:"varint,9,opt,name=complete,proto3" json:"complete,omitempty"`
@@ -4336,6 +4356,7 @@ type Take struct {
 	Slots uint32                 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"` // how many the lease may hold at once. With 0 the names are only made known, and the answer does not wait
 	// The highest grant that the worker has heard of. It is told again of those above, so an answer can be lost.
 	After         uint64 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
+	ReadsUnset    bool   `protobuf:"varint,5,opt,name=reads_unset,json=readsUnset,proto3" json:"reads_unset,omitempty"` // see Lease.carries_unset
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4396,6 +4417,13 @@ func (x *Take) GetAfter() uint64 {
 		return x.After
 	}
 	return 0
+}
+
+func (x *Take) GetReadsUnset() bool {
+	if x != nil {
+		return x.ReadsUnset
+	}
+	return false
 }
 
 type Assignments struct {
@@ -8875,7 +8903,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x19\n" +
 	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\x12\x19\n" +
-	"\acluster\x18\xf0\x01 \x01(\tR\acluster\"\x99\x01\n" +
+	"\acluster\x18\xf0\x01 \x01(\tR\acluster\"\xbe\x01\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12\x16\n" +
@@ -8883,13 +8911,16 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"backlogged\x18\x04 \x01(\bR\n" +
 	"backlogged\x12\x12\n" +
-	"\x04busy\x18\x05 \x01(\bR\x04busy\x12\x19\n" +
-	"\acluster\x18\xf0\x01 \x01(\tR\acluster\"\x90\x01\n" +
+	"\x04busy\x18\x05 \x01(\bR\x04busy\x12#\n" +
+	"\rcarries_unset\x18\x06 \x01(\bR\fcarriesUnset\x12\x19\n" +
+	"\acluster\x18\xf0\x01 \x01(\tR\acluster\"\xb1\x01\n" +
 	"\bRegister\x12:\n" +
 	"\fdeclarations\x18\x01 \x03(\v2\x16.sluice.v1.DeclarationR\fdeclarations\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\rR\x05slots\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\bR\x05first\x12\x1c\n" +
-	"\tcompletes\x18\x04 \x01(\bR\tcompletes\"\x8b\x01\n" +
+	"\tcompletes\x18\x04 \x01(\bR\tcompletes\x12\x1f\n" +
+	"\vreads_unset\x18\x05 \x01(\bR\n" +
+	"readsUnset\"\x8b\x01\n" +
 	"\vDeclaration\x120\n" +
 	"\x04tool\x18\x01 \x01(\v2\x1a.sluice.v1.ToolDeclarationH\x00R\x04tool\x12B\n" +
 	"\n" +
@@ -9142,12 +9173,14 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x06ANSWER\x10\x01\x12\n" +
 	"\n" +
 	"\x06CANCEL\x10\x02\x12\t\n" +
-	"\x05RETRY\x10\x03\"^\n" +
+	"\x05RETRY\x10\x03\"\x7f\n" +
 	"\x04Take\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\rR\x05slots\x12\x14\n" +
-	"\x05after\x18\x04 \x01(\x04R\x05after\"F\n" +
+	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x1f\n" +
+	"\vreads_unset\x18\x05 \x01(\bR\n" +
+	"readsUnset\"F\n" +
 	"\vAssignments\x127\n" +
 	"\vassignments\x18\x01 \x03(\v2\x15.sluice.v1.AssignmentR\vassignments\"\xd0\x01\n" +
 	"\n" +
