@@ -126,6 +126,7 @@ func (t *Attempt) checkCount(r *api.CommitRequest) *api.Error {
 // decide seals the run until it is decided or needs repair. If fresh facts give
 // every call the answer it had, the workflow need not hear of them.
 func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) {
+	t.forgetProvisionalReads()
 	if err := t.resumeApprovalRequest(ctx, r); err != nil {
 		return err
 	}

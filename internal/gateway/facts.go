@@ -219,6 +219,9 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 	if completion := t.completionOf(c); completion != nil {
 		return t.fillDefaults(ctx, c, completion)
 	}
+	if t.hasProvisionalRead() {
+		return cmp.Or(t.giveUp(ctx, api.Errorf(api.Error_SERVICE_FAILED, startsAfresh)), errDecided)
+	}
 	if err := t.undoConflicting(ctx, c); err != nil {
 		return err
 	}

@@ -78,7 +78,7 @@ func (t *Attempt) bury(ctx context.Context, room int) (reads []*wire.BuriedRead,
 		}
 		name := t.name(c)
 		first := t.opaqueReads[name]
-		if first == nil {
+		if first == nil || first.provisional {
 			continue
 		}
 		second, digest, err := t.readInPlace(ctx, c)
@@ -151,6 +151,11 @@ func (t *Attempt) buriedReadStands(ctx context.Context, c *Call) (bool, error) {
 	if read == nil || !t.buried(c) {
 		delete(t.buriedReads, name)
 		return false, nil
+	}
+	if read.Provisional {
+		delete(t.buriedReads, name)
+		t.keepOpaqueRead(name, &opaqueRead{OpaqueRead: read.OpaqueRead, result: read.Result, provisional: true})
+		return true, nil
 	}
 	result, digest, err := t.readInPlace(ctx, c)
 	if err != nil {

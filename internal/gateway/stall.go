@@ -79,7 +79,7 @@ func (t *Attempt) excuse() {
 }
 
 // abortInOutage returns the abort of a submitted workflow's run that has met an outage, or nil for any other run.
-// The log may keep its attempt for the next worker, but none of its reads: see txn/outage.go.
+// The log may keep its attempt for the next worker, with its buried reads: see txn/outage.go.
 func (t *Attempt) abortInOutage(r *api.AbortRequest) *wire.Abort {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -87,7 +87,7 @@ func (t *Attempt) abortInOutage(r *api.AbortRequest) *wire.Abort {
 	if outage == nil {
 		return nil
 	}
-	return &wire.Abort{Reason: requested(r), Tools: t.tools(), Outage: outage}
+	return &wire.Abort{Reason: requested(r), Tools: t.tools(), Outage: outage, Reads: t.readsToKeepOverOutage()}
 }
 
 // outage returns the passing failure of a call that has left nothing at its service, or that of a stall.

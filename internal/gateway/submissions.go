@@ -288,6 +288,8 @@ func (g *Gateway) Release(ctx context.Context, r *api.Release, t *Attempt) error
 	if r.Kind == api.Release_PAUSE && t != nil && t.id.Grant == r.Grant {
 		if err := t.checkPause(); err != nil {
 			r.Kind, r.Reason, r.Question = api.Release_FAIL, clip(err.Message), nil
+		} else if t.pausesOnProvisionalRead() {
+			r.Kind, r.Reason, r.Question = api.Release_RETRY, startsAfresh, nil
 		}
 	}
 	if err := g.checkBeforeRelease(ctx, r); err != nil {

@@ -48,9 +48,11 @@ func TestASubmissionOutlivesAReadFunctionsOutageHoweverItsErrorTravels(t *testin
 // Each run charges a card, and then cannot track its parcel. The third charge stands until the outage is over.
 func TestASubmissionDoesNotChargeOnEachPassOfAnOutage(t *testing.T) {
 	t.Parallel()
-	for name, readsFirst := range map[string]bool{"it only charges": false, "it has read the card beneath its charge": true} {
+	for name, first := range map[string]string{
+		"it only charges": "", "it has read the card beneath its charge": "read", "it was refused beneath its charge": "refusal",
+	} {
 		t.Run(name, func(t *testing.T) {
-			if !readsFirst {
+			if first != "refusal" {
 				t.Parallel()
 			} else if knownbug.Open(t, "charged-on-each-pass") {
 				return
@@ -62,6 +64,9 @@ func TestASubmissionDoesNotChargeOnEachPassOfAnOutage(t *testing.T) {
 				func(context.Context, int32, parcel) error { refunds.Add(1); return nil })
 			owed := client.Read(app, client.Tool{Name: "owed", Resources: []string{"card/{key}"}},
 				func(context.Context, parcel) (int32, error) { return charges.Load() - refunds.Load(), nil })
+			redeem := client.Reversible(app, client.Tool{Name: "redeem", Keyed: true, Resources: []string{"card/{key}"}},
+				func(context.Context, parcel) (int, error) { return 0, client.Refuse("the card has no points", nil) },
+				func(context.Context, int, parcel) error { return nil })
 			var back atomic.Bool
 			track := client.Read(app, client.Tool{Name: "track"}, func(context.Context, parcel) (int, error) {
 				if !back.Load() {
@@ -71,7 +76,10 @@ func TestASubmissionDoesNotChargeOnEachPassOfAnOutage(t *testing.T) {
 			})
 			worker := c.startApp(app)
 			c.submitTo(worker, 0, func(ctx context.Context, tx *client.Tx) (any, error) {
-				if readsFirst {
+				if first == "refusal" {
+					_, _ = redeem.Call(ctx, tx, parcel{"ann"})
+				}
+				if first == "read" {
 					if before, err := owed.Call(ctx, tx, parcel{"ann"}); err != nil || before != 0 {
 						return nil, errors.Join(err, fmt.Errorf("%d charges stand before its own", before))
 					}
@@ -123,6 +131,64 @@ func TestNoReadIsKeptOverAnOutage(t *testing.T) {
 	amount, err := client.Await[int](t.Context(), worker, "w")
 	if must(t, err); amount != 100 {
 		t.Errorf("it committed on a payment of %d", amount)
+	}
+}
+
+// As above, but the run that gets past the outage gives up, asks a person or makes another reversible call.
+func TestNoRunEndsOnAReadFromBeforeAnOutage(t *testing.T) {
+	t.Parallel()
+	for _, then := range []string{"declines", "pauses", "books"} {
+		c, app := start(t), new(client.App)
+		var runs, paid, bookings atomic.Int32
+		book := client.Reversible(app, client.Tool{Name: "hire", Keyed: true, Resources: []string{"van/{key}"}},
+			func(context.Context, parcel) (int32, error) { return bookings.Add(1), nil },
+			func(context.Context, int32, parcel) error { return nil })
+		fee := client.Reversible(app, client.Tool{Name: "fee", Keyed: true, Resources: []string{"bill/{key}"}},
+			func(context.Context, parcel) (int, error) { return 1, nil },
+			func(context.Context, int, parcel) error { return nil })
+		read := client.Read(app, client.Tool{Name: "paid", Resources: []string{"bill/{key}"}},
+			func(context.Context, parcel) (int32, error) { return paid.Load(), nil })
+		track := client.Read(app, client.Tool{Name: "track"}, func(context.Context, parcel) (int, error) {
+			run := runs.Add(1)
+			if run == 3 {
+				paid.Store(100)
+			}
+			if run <= 4 {
+				return 0, errReset
+			}
+			return 1, nil
+		})
+		worker := c.startApp(app)
+		c.submitTo(worker, 0, func(ctx context.Context, tx *client.Tx) (any, error) {
+			amount, err := read.Call(ctx, tx, parcel{"ann"})
+			if err == nil {
+				_, err = fee.Call(ctx, tx, parcel{"ann"})
+			}
+			if err == nil {
+				_, err = track.Call(ctx, tx, parcel{"1"})
+			}
+			switch {
+			case err != nil:
+			case then == "pauses":
+				_, err = client.Pause[string](ctx, tx, amount)
+			case then == "books":
+				_, err = book.Call(ctx, tx, parcel{"1"})
+			case amount == 0:
+				err = errors.New("shipped, but never paid")
+			}
+			return amount, err
+		})
+		if then == "pauses" {
+			status, err := worker.Status(t.Context(), "w", maxWait)
+			if must(t, err); status.Question.GetValueJson() != "100" {
+				t.Fatalf("it is %v", status)
+			}
+			must(t, worker.Answer(t.Context(), "w", status.Question, "yes"))
+		}
+		amount, err := client.Await[int](t.Context(), worker, "w")
+		if must(t, err); amount != 100 || bookings.Load() > 1 {
+			t.Errorf("when it %s, it commits on a payment of %d, after %d bookings", then, amount, bookings.Load())
+		}
 	}
 }
 

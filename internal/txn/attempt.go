@@ -40,7 +40,7 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 	}
 	m.adopt(t, command.Attempt)
 	t.Id.Detailed = t.Id.Detailed || command.Attempt.Detailed
-	if m.keepOverOutage(t, command.GetAbort().GetOutage()) {
+	if m.keepOverOutage(t, command.GetAbort().GetOutage(), command.GetAbort().GetReads()...) {
 		return suspended(t.Id)
 	}
 	if abort := command.GetAbort(); abort != nil || reason != nil {

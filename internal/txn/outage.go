@@ -16,7 +16,8 @@ import (
 // So once that has happened twice, an attempt that meets an outage is detached, as for a pause, and does not abort (W8).
 // The next worker adopts it, and finds the charge made already. It blocks nobody meanwhile, since its calls yield.
 //
-// No answer is kept. The adopted run makes its reads and its refused calls anew, and undoes the calls on top of them for that.
+// The adopted run makes its reads and its refused calls anew, and undoes the calls on top of them for that. But a read that
+// the abort has brought is made anew only by the run that gets past the outage: see gateway/provisional.go.
 
 const (
 	keepAfterCompensated = 2
@@ -26,7 +27,7 @@ const (
 )
 
 // keepOverOutage detaches an attempt in place of an abort, and has its submission tried again, or else reports false.
-func (m *Machine) keepOverOutage(t *attempts.Attempt, outage *api.Error) bool {
+func (m *Machine) keepOverOutage(t *attempts.Attempt, outage *api.Error, reads ...*wire.BuriedRead) bool {
 	row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant)
 	if outage == nil || row.GetCompensated() < keepAfterCompensated || !m.mayKeep(t) {
 		return false
@@ -37,7 +38,7 @@ func (m *Machine) keepOverOutage(t *attempts.Attempt, outage *api.Error) bool {
 	}
 	m.detachWithoutSeal(t)
 	m.submissions.RetryWith(row, t.Id.Attempt, outage.Message, int64(outage.RetryAfterMs))
-	m.submissions.KeepBuriedReads(row, nil)
+	m.submissions.KeepBuriedReads(row, reads)
 	return true
 }
 

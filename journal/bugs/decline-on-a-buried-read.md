@@ -27,7 +27,7 @@ A buried read is still kept over a wait for a person, as section 7 of the condit
 ## Cost
 
 A decline after a wait may undo and repeat calls that it did not before. If those undos [change what it reads](decline-sees-its-own-undos.md), and a question quotes that or a call's id, the person is asked again.
-[charged-on-each-pass](charged-on-each-pass.md) is open again for a workflow that reads beneath its charge. `Abort` has lost a field.
+[charged-on-each-pass](charged-on-each-pass.md) was open again for a workflow that reads beneath its charge, until such a read was kept as a provisional one, on which no run ends. `Abort` has lost a field.
 
 ## The attempt to break it
 

@@ -4288,7 +4288,8 @@ type Abort struct {
 	Tools    []byte                 `protobuf:"bytes,2,opt,name=tools,proto3" json:"tools,omitempty"`                          // as in Seal
 	MayRecur bool                   `protobuf:"varint,810,opt,name=may_recur,json=mayRecur,proto3" json:"may_recur,omitempty"` // every attempt may end in this way, so a submission counts it as lost
 	// Under a grant, the outage that the run has met, if any. The attempt may then be kept: see txn/outage.go.
-	Outage        *api.Error `protobuf:"bytes,430,opt,name=outage,proto3" json:"outage,omitempty"`
+	Outage        *api.Error    `protobuf:"bytes,430,opt,name=outage,proto3" json:"outage,omitempty"`
+	Reads         []*BuriedRead `protobuf:"bytes,870,rep,name=reads,proto3" json:"reads,omitempty"` // with an outage, and all provisional
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4347,6 +4348,13 @@ func (x *Abort) GetMayRecur() bool {
 func (x *Abort) GetOutage() *api.Error {
 	if x != nil {
 		return x.Outage
+	}
+	return nil
+}
+
+func (x *Abort) GetReads() []*BuriedRead {
+	if x != nil {
+		return x.Reads
 	}
 	return nil
 }
@@ -4516,8 +4524,9 @@ type BuriedRead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	OpaqueRead    *OpaqueRead            `protobuf:"bytes,2,opt,name=opaque_read,json=opaqueRead,proto3" json:"opaque_read,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"` // of what it returned just before the wait, and of the calls that stood then
-	Result        *Result                `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"` // what the run was told, unless that is the same
+	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`            // of what it returned just before the wait, and of the calls that stood then
+	Result        *Result                `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`            // what the run was told, unless that is the same
+	Provisional   bool                   `protobuf:"varint,5,opt,name=provisional,proto3" json:"provisional,omitempty"` // it was kept over an outage, has no digest, and must be made anew before its run ends
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4578,6 +4587,13 @@ func (x *BuriedRead) GetResult() *Result {
 		return x.Result
 	}
 	return nil
+}
+
+func (x *BuriedRead) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
 }
 
 // Take is a request whose names start with their owner's name.
@@ -8668,12 +8684,13 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\">\n" +
 	"\tKeepAlive\x12\x16\n" +
 	"\x06absent\x18\x01 \x01(\bR\x06absent\x12\x19\n" +
-	"\astalled\x18\xaa\x06 \x01(\bR\astalled\"\x90\x01\n" +
+	"\astalled\x18\xaa\x06 \x01(\bR\astalled\"\xc0\x01\n" +
 	"\x05Abort\x12(\n" +
 	"\x06reason\x18\x01 \x01(\v2\x10.sluice.v1.ErrorR\x06reason\x12\x14\n" +
 	"\x05tools\x18\x02 \x01(\fR\x05tools\x12\x1c\n" +
 	"\tmay_recur\x18\xaa\x06 \x01(\bR\bmayRecur\x12)\n" +
-	"\x06outage\x18\xae\x03 \x01(\v2\x10.sluice.v1.ErrorR\x06outage\"T\n" +
+	"\x06outage\x18\xae\x03 \x01(\v2\x10.sluice.v1.ErrorR\x06outage\x12.\n" +
+	"\x05reads\x18\xe6\x06 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"T\n" +
 	"\x06Submit\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.sluice.v1.SubmitRequestR\arequest\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\":\n" +
@@ -8682,14 +8699,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05grant\x18\x02 \x01(\x04R\x05grant\"m\n" +
 	"\x0ePauseWithReads\x12,\n" +
 	"\arelease\x18\x01 \x01(\v2\x12.sluice.v1.ReleaseR\arelease\x12-\n" +
-	"\x05reads\x18\x02 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"\x9f\x01\n" +
+	"\x05reads\x18\x02 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"\xc1\x01\n" +
 	"\n" +
 	"BuriedRead\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x128\n" +
 	"\vopaque_read\x18\x02 \x01(\v2\x17.sluice.wire.OpaqueReadR\n" +
 	"opaqueRead\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12+\n" +
-	"\x06result\x18\x04 \x01(\v2\x13.sluice.wire.ResultR\x06result\"f\n" +
+	"\x06result\x18\x04 \x01(\v2\x13.sluice.wire.ResultR\x06result\x12 \n" +
+	"\vprovisional\x18\x05 \x01(\bR\vprovisional\"f\n" +
 	"\x04Take\x12)\n" +
 	"\arequest\x18\x01 \x01(\v2\x0f.sluice.v1.TakeR\arequest\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1d\n" +
@@ -9301,66 +9319,67 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	51,  // 106: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
 	102, // 107: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
 	102, // 108: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	113, // 109: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	89,  // 110: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	42,  // 111: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	25,  // 112: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	83,  // 113: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	114, // 114: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	2,   // 115: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	46,  // 116: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	51,  // 117: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	50,  // 118: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	33,  // 119: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	83,  // 120: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	3,   // 121: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	52,  // 122: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	62,  // 123: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	61,  // 124: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	115, // 125: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	62,  // 126: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	55,  // 127: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	64,  // 128: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	116, // 129: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	59,  // 130: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	55,  // 131: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	56,  // 132: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	117, // 133: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	117, // 134: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	62,  // 135: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	65,  // 136: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	64,  // 137: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	63,  // 138: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	67,  // 139: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	85,  // 140: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	68,  // 141: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	118, // 142: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	119, // 143: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	80,  // 144: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	79,  // 145: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	75,  // 146: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	76,  // 147: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	83,  // 148: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	82,  // 149: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	74,  // 150: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	33,  // 151: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	27,  // 152: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	73,  // 153: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	45,  // 154: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	69,  // 155: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	83,  // 156: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	81,  // 157: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	82,  // 158: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	4,   // 159: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	51,  // 160: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	22,  // 161: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	25,  // 162: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	83,  // 163: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	164, // [164:164] is the sub-list for method output_type
-	164, // [164:164] is the sub-list for method input_type
-	164, // [164:164] is the sub-list for extension type_name
-	164, // [164:164] is the sub-list for extension extendee
-	0,   // [0:164] is the sub-list for field type_name
+	42,  // 109: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	113, // 110: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	89,  // 111: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	42,  // 112: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	25,  // 113: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	83,  // 114: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	114, // 115: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	2,   // 116: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	46,  // 117: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	51,  // 118: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	50,  // 119: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	33,  // 120: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	83,  // 121: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	3,   // 122: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	52,  // 123: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	62,  // 124: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	61,  // 125: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	115, // 126: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	62,  // 127: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	55,  // 128: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	64,  // 129: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	116, // 130: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	59,  // 131: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	55,  // 132: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	56,  // 133: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	117, // 134: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	117, // 135: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	62,  // 136: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	65,  // 137: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	64,  // 138: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	63,  // 139: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	67,  // 140: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	85,  // 141: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	68,  // 142: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	118, // 143: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	119, // 144: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	80,  // 145: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	79,  // 146: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	75,  // 147: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	76,  // 148: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	83,  // 149: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	82,  // 150: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	74,  // 151: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	33,  // 152: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	27,  // 153: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	73,  // 154: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	45,  // 155: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	69,  // 156: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	83,  // 157: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	81,  // 158: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	82,  // 159: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	4,   // 160: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	51,  // 161: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	22,  // 162: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	25,  // 163: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	83,  // 164: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	165, // [165:165] is the sub-list for method output_type
+	165, // [165:165] is the sub-list for method input_type
+	165, // [165:165] is the sub-list for extension type_name
+	165, // [165:165] is the sub-list for extension extendee
+	0,   // [0:165] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }

@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"maps"
+
+	"sluice/internal/transport/wire"
+)
+
+// An attempt keeps its reversible calls over an outage (txn/outage.go). To make a buried read anew would undo them at each pass:
+//
+//	a workflow reads a card, charges it, and finds a service down     its attempt is kept
+//	the next run reads the card, so the charge is refunded            it charges again, and finds the service still down
+//
+// So the adopted run is given the old result, as a **provisional read**. That only serves to find out whether the outage
+// is over, and no receipt carries it to another gateway. A run that comes to commit or to decline has the read made anew,
+// which undoes the charge once, and is then repaired. One that would ask a person, or make another reversible call, starts
+// another attempt first. The repair would change the ids in its question, and would undo and repeat that call too.
+
+const startsAfresh = "its reads are from before an outage, so it starts afresh"
+
+func (t *Attempt) hasProvisionalRead() bool {
+	for _, l := range t.opaqueReads {
+		if l.provisional {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Attempt) pausesOnProvisionalRead() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.hasProvisionalRead()
+}
+
+// readsToKeepOverOutage returns the run's buried reads, as far as they fit.
+func (t *Attempt) readsToKeepOverOutage() (reads []*wire.BuriedRead) {
+	room := maxBuriedBytes
+	for _, c := range t.calls[:t.placed()] {
+		if c.done != nil || !c.opaqueRead() || !t.buried(c) {
+			continue
+		}
+		name := t.name(c)
+		l := t.opaqueReads[name]
+		if l == nil {
+			continue
+		}
+		read := &wire.BuriedRead{
+			Name: name[:], OpaqueRead: &wire.OpaqueRead{Resources: l.Resources, Since: l.Since}, Result: l.result, Provisional: true,
+		}
+		if size := read.SizeVT(); size <= room {
+			reads, room = append(reads, read), room-size
+		}
+	}
+	return reads
+}
+
+// forgetProvisionalReads comes before a run's review, which then makes those reads anew.
+func (t *Attempt) forgetProvisionalReads() {
+	maps.DeleteFunc(t.opaqueReads, func(_ callName, l *opaqueRead) bool { return l.provisional })
+	maps.DeleteFunc(t.buriedReads, func(_ callName, read *wire.BuriedRead) bool { return read.Provisional })
+}
