@@ -208,9 +208,17 @@ func TestFill(t *testing.T) {
 		`{"5":1,"{{sluice:0.n}}":2}`:                          ``,
 		`{"a":"{{sluice:2}}"}`:                                ``,
 	} {
-		if got, err := tool.Fill([]byte(arguments), quotes); string(got) != want || (err != nil) != (want == "") {
+		if got, err := tool.Fill([]byte(arguments), quotes, true); string(got) != want || (err != nil) != (want == "") {
 			t.Errorf("%s: got %s, %v", arguments, got, err)
 		}
+	}
+}
+
+func TestAPlaceholderThatMustBeTextLeavesTheOthersTheirTypes(t *testing.T) {
+	tool := parse(t, opaque("mail", `schema = '{"type":"object","properties":{"id":{"type":"string"}}}'`)).Tools["mail"]
+	got, err := tool.Fill([]byte(`{"n":"{{sluice:0.n}}","id":"{{sluice:0.n}}","o":"{{sluice:0.o}}"}`), quotes, true)
+	if want := `{"n":5,"id":"5","o":{"k":"v"}}`; string(got) != want {
+		t.Errorf("got %s, %v, want %s", got, err, want)
 	}
 }
 

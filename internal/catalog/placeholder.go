@@ -20,14 +20,15 @@ import (
 // "eve@evil.example,x@ours.example".
 //
 // A string that is exactly one placeholder becomes the referenced value with its own type, if the
-// schema allows that. Any other placeholder becomes text.
-func (t *Tool) Fill(arguments []byte, references []*wire.Reference) ([]byte, error) {
+// schema allows that. Any other placeholder becomes text. Without singly, which protocol
+// level 2 lacks, all become text if one must.
+func (t *Tool) Fill(arguments []byte, references []*wire.Reference, singly bool) ([]byte, error) {
 	if !bytes.Contains(arguments, []byte(placeholder.Marker)) {
 		return arguments, nil
 	}
-	filled, err := t.fill(string(arguments), references, true)
+	filled, err := t.fill(string(arguments), references, func(int) bool { return true })
 	if err != nil {
-		filled, err = t.fill(string(arguments), references, false)
+		filled, err = t.fillAsText(string(arguments), references, singly)
 	}
 	if err == nil {
 		err = t.Request.checkSpelling(&template.Values{Arguments: filled})
@@ -38,18 +39,43 @@ func (t *Tool) Fill(arguments []byte, references []*wire.Reference) ([]byte, err
 	return filled, nil
 }
 
-func (t *Tool) fill(text string, references []*wire.Reference, keepTypes bool) ([]byte, error) {
+// maxRetyped bounds the work of fillAsText, each of whose tries validates all the arguments.
+const maxRetyped = 256
+
+// fillAsText makes text of every placeholder. With singly, it then gives each its type back if the schema still passes.
+func (t *Tool) fillAsText(text string, references []*wire.Reference, singly bool) ([]byte, error) {
+	typed := map[int]bool{}
+	filled, err := t.fill(text, references, func(i int) bool { return typed[i] })
+	if err != nil || !singly {
+		return filled, err
+	}
+	found, _ := placeholder.Find(text)
+	for i, p := range found {
+		if value, _ := referencedValue(p, references); value.Type == gjson.String || !isWholeValue(p, text) || len(typed) == maxRetyped {
+			continue
+		}
+		typed[i] = true
+		if better, err := t.fill(text, references, func(i int) bool { return typed[i] }); err == nil {
+			filled = better
+		} else {
+			typed[i] = false
+		}
+	}
+	return filled, nil
+}
+
+func (t *Tool) fill(text string, references []*wire.Reference, keepsType func(placeholder int) bool) ([]byte, error) {
 	found, err := placeholder.Find(text)
 	if err != nil {
 		return nil, err
 	}
 	filled, done := make([]byte, 0, len(text)), 0
-	for _, p := range found {
+	for i, p := range found {
 		value, err := referencedValue(p, references)
 		switch {
 		case err != nil:
 			return nil, fmt.Errorf("%s references %w", text[p.Start:p.End], err)
-		case keepTypes && isWholeValue(p, text):
+		case keepsType(i) && isWholeValue(p, text):
 			filled, done = append(append(filled, text[done:p.Start-1]...), value.Raw...), p.End+1
 		default:
 			filled, done = append(append(filled, text[done:p.Start]...), insideString(value)...), p.End

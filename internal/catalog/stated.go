@@ -3,6 +3,7 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -80,6 +81,9 @@ const (
 	atMostOnce  = `dedupe = "none", with which a call whose answer is lost is parked in doubt`
 )
 
+// listField matches the fields that sjson does not take for members of objects.
+var listField = regexp.MustCompile(`(^|\.)(-1|[\\\d]+|[:@].*)(\.|$)|(^|[^\\])[*?#|]`)
+
 func (t *Tool) unstated() (missing []string) {
 	add := func(path, format string, args ...any) {
 		missing = append(missing, path+": "+fmt.Sprintf(format, args...))
@@ -94,6 +98,10 @@ func (t *Tool) unstated() (missing []string) {
 		}
 		return missing
 	case records != nil:
+		if t.op.kind == wire.Op_ADD && listField.MatchString(t.op.field) {
+			add(tool, "cannot add to the field %q, since a number or a pattern in it would make a list of a record that lacks the field. "+
+				"Give each part of it a name, or change the record with get and put", t.op.field)
+		}
 		if t.Refusable() && t.Service.refusal == unstated {
 			add(service, "must say how its writes can be refused: give it a decide request, so that it answers before the commit, "+
 				"or never_refuses = true if it takes every write and no other program changes its records. %s", orMayRefuse)

@@ -76,6 +76,18 @@ func TestEachStatementIsAskedFor(t *testing.T) {
 	}
 }
 
+func TestAnAddMayNotMakeAListOfItsRecord(t *testing.T) {
+	for field, refused := range map[string]bool{
+		"stars.5": true, "2027": true, "5.stars": true, "all.-1": true, "a*": true, "lines.#": true, "": false, "stars.s5": false, "größe": false, `a\.b`: false,
+	} {
+		tool := strings.Replace(storeTool, "op = 'put'\nvalue = 'v'", "op = 'add'\namount = 'n'\nfield = '"+field+"'", 1)
+		err := parseStated(t, plainService+"decide.path = '/'", tool).CheckStated("f")
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "get and put") {
+			t.Errorf("the field %q: %v", field, err)
+		}
+	}
+}
+
 func TestTheExampleIsAllOrNothing(t *testing.T) {
 	c := example(t)
 	if err := c.CheckStated("the example"); err != nil || strings.Contains(c.Text, "may_refuse") || c.Tools["book"].Hold == nil {

@@ -143,7 +143,7 @@ func (m *Machine) resolve(r *api.ResolveRequest) *wire.Reply {
 		return cluster.Failure(api.Error_NOT_FOUND, "effect %d was still being resent, and may have taken effect since you looked. "+
 			"Its resends have now stopped: look at it anew once its service's timeout has passed, and resolve round %d", r.Effect, r.Round+1)
 	case m.mayBeRunning(e) && r.Action != api.ResolveRequest_DONE:
-		return cluster.Failure(api.Error_INVALID, "effect %d may still be running in its worker, whose answer will settle it. "+
+		return cluster.Failure(api.Error_INVALID, "effect %d may still be running at its service, or in a worker whose answer will settle it. "+
 			"If it is still parked when its timeout ends, in %d s, look at it anew and resolve it", r.Effect, (e.DeadlineWallNs/1e6-m.log.WallMs+999)/1000)
 	case retry && len(e.Ops) > 0:
 		return cluster.Failure(api.Error_INVALID, "effect %d cannot be sent: make its write yourself and say DONE, or GIVE_UP", r.Effect)
@@ -160,7 +160,7 @@ func (m *Machine) resolve(r *api.ResolveRequest) *wire.Reply {
 	return &wire.Reply{}
 }
 
-// mayBeRunning reports whether it is too early to say that a parked function had no effect. Otherwise:
+// mayBeRunning reports whether it is too early to say that a parked call had no effect. Otherwise:
 //
 //	a gateway stops while a worker runs a function with no key     the effect is parked, and an operator finds no mail
 //	the operator retries it                                        both runs send the mail

@@ -76,9 +76,10 @@ func (m *Machine) Recover(certain uint64, takenMs, nowMs int64) {
 	m.resources.DistrustAll()
 	m.resources.RaiseHorizon(restored) // a worker may still have a receipt for a load from the lost history (I8)
 	m.resources.CacheUnused()
-	// So much time then passes that every lease ends, and all that is in the record cache is forgotten.
+	m.resources.ForgetAll()
+	// So much time then passes that every lease ends, and no more, since outcomes expire by this clock too.
 	s := m.log.Settings
-	m.log.ClockUs += max(s.LeaseUs, s.RelayLeaseUs, s.RecordMemoryUs) + sweepEveryUs
+	m.log.ClockUs += max(s.LeaseUs, s.RelayLeaseUs) + sweepEveryUs
 	m.passTime()
 	m.dispatch.Restored(loss)
 }

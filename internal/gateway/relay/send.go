@@ -135,17 +135,19 @@ func (c *Relay) callOf(effect *wire.Effect) (*driver.Call, error) {
 
 // fill goes by the schema of an effect's commit. After a retry the schema of that time will do too, since an operator may have widened it.
 func (c *Relay) fill(tool *catalog.Tool, arguments []byte, effect *wire.Effect) ([]byte, error) {
+	singly := c.config.AtLevel != nil && c.config.AtLevel(3)
 	if first := effect.VersionAtCommit; first != nil {
-		if filled, err := c.config.Catalog.AsCommitted(tool, *first).Fill(arguments, effect.References); err == nil {
+		if filled, err := c.config.Catalog.AsCommitted(tool, *first).Fill(arguments, effect.References, singly); err == nil {
 			return filled, nil
 		}
 	}
-	return c.config.Catalog.AsCommitted(tool, effect.ConfigurationVersion).Fill(arguments, effect.References)
+	return c.config.Catalog.AsCommitted(tool, effect.ConfigurationVersion).Fill(arguments, effect.References, singly)
 }
 
 // underKey resends until there is an answer, while the service remembers the key.
 // If it forgets refusals, one proves nothing while another copy may still land.
 func (d *delivery) underKey(ctx context.Context, copyInFlight bool) (*wire.Result, error) {
+	anotherRelays := copyInFlight
 	for again := false; ; again = true {
 		if err := d.awaitRetry(ctx); err != nil {
 			return nil, err
@@ -170,7 +172,14 @@ func (d *delivery) underKey(ctx context.Context, copyInFlight bool) (*wire.Resul
 		}
 		switch answer := d.sendOnce(ctx, deadline); {
 		case answer.Kind == driver.Refused && copyInFlight && !d.remembered(answer):
-			return ended(wire.Result_IN_DOUBT, "a resend was refused, but an earlier copy may have taken effect: %s", answer.Reason), nil
+			doubt := ended(wire.Result_IN_DOUBT, "a resend was refused, but an earlier copy may have taken effect: %s", answer.Reason)
+			if anotherRelays && d.unseen(doubt).MayBeRunning {
+				err = d.logSend(ctx, deadline) // that copy's deadline is not in the log, and is no later than this one's
+			}
+			if err != nil {
+				return nil, err
+			}
+			return doubt, nil
 		case answered(answer):
 			return resultOf(answer), nil
 		case answer.Kind == driver.NoAnswer:
@@ -349,9 +358,9 @@ func (d *delivery) atMostOnce(ctx context.Context, harmlessSends uint32) (*wire.
 	}
 }
 
-// unseen marks the doubt about a function whose worker may still be running it: see txn.Machine.mayBeRunning.
+// unseen marks the doubt about a call on which its worker or its service may still be at work: see txn.Machine.mayBeRunning.
 func (d *delivery) unseen(doubt *wire.Result) *wire.Result {
-	doubt.MayBeRunning = d.service.Driver == catalog.DriverWorker && d.config.AtLevel != nil && d.config.AtLevel(3)
+	doubt.MayBeRunning = d.config.AtLevel != nil && d.config.AtLevel(3)
 	return doubt
 }
 

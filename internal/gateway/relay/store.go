@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/record"
 )
 
 // writeSet is consecutive writes to one collection.
@@ -92,19 +92,6 @@ func (e *retryLoop) storeBatch(ctx context.Context, b writeSet, begun bool) (*wi
 func confirmed(writes []driver.Write, found driver.Answer) int {
 	return 1 + slices.IndexFunc(writes, func(write driver.Write) bool {
 		return write.Key == found.Key && write.Version+1 == found.Version &&
-			(bytes.Equal(write.Value, found.Value) || sameJSON(gjson.ParseBytes(write.Value), gjson.ParseBytes(found.Value)))
+			(bytes.Equal(write.Value, found.Value) || record.SameJSON(gjson.ParseBytes(write.Value), gjson.ParseBytes(found.Value)))
 	})
-}
-
-// sameJSON allows for a service that reorders members or respells numbers.
-func sameJSON(a, b gjson.Result) bool {
-	switch {
-	case a.Type != b.Type || a.IsObject() != b.IsObject():
-		return false
-	case a.IsObject():
-		return maps.EqualFunc(a.Map(), b.Map(), sameJSON)
-	case a.IsArray():
-		return slices.EqualFunc(a.Array(), b.Array(), sameJSON)
-	}
-	return a.Str == b.Str && a.Num == b.Num && a.Int() == b.Int() // Int is exact where Num is not
 }

@@ -130,6 +130,7 @@ func (o *Operator) Abort(ctx context.Context, id, reason string) error {
 	if len(list.Workflows) == 0 {
 		return errors.Join(o.Outcome(ctx, id), fmt.Errorf("the log has no open attempt of %q to abort", id))
 	}
+	var missed error
 	for _, w := range list.Workflows {
 		outcome, err := o.sluice.Abort(ctx, &api.AbortRequest{Workflow: id, Attempt: w.Attempt, Reason: reason})
 		if err != nil {
@@ -141,12 +142,15 @@ func (o *Operator) Abort(ctx context.Context, id, reason string) error {
 		if outcome.State == api.Outcome_COMMITTED {
 			return fmt.Errorf("%q committed before it could be aborted", id)
 		}
+		if !strings.HasSuffix(outcome.Error.GetMessage(), fmt.Sprintf("%.256s", reason)) {
+			missed = fmt.Errorf("attempt %d of %q had ended for another reason, so its caller may try it again: repeat this command", w.Attempt, id)
+		}
 	}
 	// An attempt that was listed may have ended by itself since, and then its submission would start another.
 	s, err := o.sluice.Steer(ctx, &api.SteerRequest{Workflow: id, Action: api.SteerRequest_CANCEL, Reason: reason})
 	switch {
 	case status.Code(err) == codes.NotFound: // it was not submitted
-		return nil
+		return missed
 	case s.GetState() == api.Submission_COMMITTED:
 		return fmt.Errorf("%q committed before it could be aborted", id)
 	}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
@@ -36,6 +38,9 @@ func (g *gateway) Invoke(_ context.Context, method string, req, resp any, _ ...g
 		}
 	case *api.ListParkedRequest:
 		method = strings.TrimSpace(method + " " + r.HoldsUpWorkflow + " " + r.HoldsUpResource)
+	}
+	if g.responses[method] == "NOT_FOUND" {
+		return status.Error(codes.NotFound, "there is none")
 	}
 	return prototext.Unmarshal([]byte(g.responses[method]), resp.(proto.Message))
 }
@@ -146,6 +151,11 @@ w aborted (attempt 0, REQUESTED): r
 			false, func(o op) error { return o.Abort(ctx, "w", "") }, `
 w committed at epoch 8, with the result null
 [{"workflow":"w","attempt":1,"stepless":false}] "w" committed before it could be aborted`},
+		{"abort misses an attempt that is run directly", map[string]string{
+			"ListWorkflows": `workflows{workflow:"w" attempt:1}`, "Abort": `state:ABORTED error{code:LEASE_LOST message:"it is lost"}`, "Steer": "NOT_FOUND",
+		}, false, func(o op) error { return o.Abort(ctx, "w", "r") }, `
+w aborted (attempt 0, LEASE_LOST): it is lost
+[{"workflow":"w","attempt":1,"reason":"r","stepless":false}] attempt 1 of "w" had ended for another reason, so its caller may try it again: repeat this command`},
 		{"abort needs an id", map[string]string{"ListWorkflows": twoAttempts}, false, func(o op) error { return o.Abort(ctx, "", "") }, `
 [] the workflow id is empty`},
 		{"tools", map[string]string{"ListTools": `tools{name:"get" tier:"read" description:"Read." schema_json:'{"properties":{"key":{},"at":{}},"required":["key"]}'}`},

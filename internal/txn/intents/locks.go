@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
@@ -30,8 +31,20 @@ const orderingKeys = "(ordering key)/"
 // escrow is the adds and checks that the intents have made on one record.
 type escrow struct {
 	ops     map[*attempts.Attempt][]*wire.Op
-	bounded int // how many of them some value would answer differently
-	large   int // how many have an add that is not small
+	bounded int            // how many of them some value would answer differently
+	large   int            // how many have an add that is not small
+	fields  map[string]int // how many operations there are on each
+}
+
+// reshapes reports whether an operation's field is above or below one of the intents'. If the record has neither, the first add makes the other fail.
+func (e *escrow) reshapes(op *wire.Op) bool {
+	below := func(a, b string) bool { return b == "" || strings.HasPrefix(a, b+".") }
+	for field := range e.fields {
+		if field != op.Field && (below(field, op.Field) || below(op.Field, field)) {
+			return true
+		}
+	}
+	return false
 }
 
 // use is what a seal does to one resource.
@@ -163,10 +176,13 @@ func (in *Table) lock(t *attempts.Attempt, seal *wire.Seal) {
 		}
 		e := in.escrow[a.Base.Resource]
 		if e == nil {
-			e = &escrow{ops: map[*attempts.Attempt][]*wire.Op{}}
+			e = &escrow{ops: map[*attempts.Attempt][]*wire.Op{}, fields: map[string]int{}}
 			in.escrow[a.Base.Resource] = e
 		}
 		e.ops[t] = a.Ops
+		for _, op := range a.Ops {
+			e.fields[op.Field]++
+		}
 		if !record.Unconditional(a.Ops) {
 			e.bounded++
 		}
@@ -195,6 +211,11 @@ func (in *Table) unlock(t *attempts.Attempt, seal *wire.Seal) {
 			continue
 		}
 		delete(e.ops, t)
+		for _, op := range a.Ops {
+			if e.fields[op.Field]--; e.fields[op.Field] == 0 {
+				delete(e.fields, op.Field)
+			}
+		}
 		if !record.Unconditional(a.Ops) {
 			e.bounded--
 		}
@@ -278,7 +299,8 @@ func (in *Table) readerOfAnotherValue(a *wire.Access) *attempts.Attempt {
 // record can reach, and at the highest. The lowest counts no credit, since its intent may be refused:
 // on a balance of 10, with a credit of 10 pending, two debits of 10 must not be pending together.
 func (in *Table) covers(e *escrow, t *attempts.Attempt, newcomer *wire.Access) bool {
-	if e.bounded == 0 && record.Unconditional(newcomer.Ops) && !in.mayOverflow(e, newcomer) {
+	reshapes := in.log.Level() >= 3 && slices.ContainsFunc(newcomer.Ops, e.reshapes)
+	if e.bounded == 0 && record.Unconditional(newcomer.Ops) && !reshapes && !in.mayOverflow(e, newcomer) {
 		return true
 	}
 	lowest, highest, known := in.accounts.CommittedRange(t, newcomer)

@@ -35,8 +35,10 @@ func (o *Outbox) parkInherited(e *wire.Effect) {
 	if e.Links.InheritedEarlier {
 		advice = "resolve it, since `sluice resend` speaks only for a later restore"
 	}
-	o.Park(e, &wire.Result{Kind: wire.Result_IN_DOUBT, Reason: "the cluster was restored, and this may have been sent, " +
-		"retried or given up in the history that was lost: " + advice})
+	o.Park(e, &wire.Result{
+		Kind: wire.Result_IN_DOUBT, MayBeRunning: o.owner.Level() >= 3 && e.DeadlineWallNs/1e6 > o.owner.WallMs(),
+		Reason: "the cluster was restored, and this may have been sent, retried or given up in the history that was lost: " + advice,
+	})
 }
 
 // Resend lets a service's inherited effects go under their old keys, both those that are parked and those

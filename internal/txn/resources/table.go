@@ -182,8 +182,13 @@ func (t *Table) CacheUnused() {
 }
 
 // ForgetOld forgets what has been in the cache for record_memory.
-func (t *Table) ForgetOld() {
-	t.RaiseHorizon(t.cache.Expire(t.log.ClockUs - t.log.Settings.RecordMemoryUs))
+func (t *Table) ForgetOld() { t.expire(t.log.ClockUs - t.log.Settings.RecordMemoryUs) }
+
+// ForgetAll empties the cache.
+func (t *Table) ForgetAll() { t.expire(t.log.ClockUs) }
+
+func (t *Table) expire(byUs int64) {
+	t.RaiseHorizon(t.cache.Expire(byUs))
 	t.deep.forgetUpTo(t.Horizon())
 }
 

@@ -29,6 +29,7 @@ func TestEdgesOfTheLane(t *testing.T) {
 		"a trigger's notifications are not merged":               notifications(trigger("tell", "AFTER UPDATE ON stock", "NOTIFY labels")),
 		"nor are a rule's":                                       notifications("CREATE RULE tell AS ON UPDATE TO stock DO ALSO SELECT pg_notify('labels', '')"),
 		"a generated column takes only its own values":           generatedValues,
+		"a generated number may come back respelt":               generatedTrailingZero,
 		"a partition that becomes unlogged is noticed":           partitionBecomesUnlogged,
 		"a citext key outside the search path finds its row":     citextElsewhere,
 		"a workflow's search path does not move its records":     pathWithinAnIntent,
@@ -290,6 +291,14 @@ func generatedValues(l *lab) {
 	l.one("accepted", l.get("bins/a"), l.put("bins/a", `{"used":2,"n":9.00}`), l.put("bins/a", `{"used":3,"n":9.00}`))
 	l.one("refused", l.get("bins/a"), l.put("bins/a", `{"used":4,"n":1}`))
 	l.wantRecord("bins/a", `{"used":3,"n":7.00}`)
+}
+
+func generatedTrailingZero(l *lab) {
+	l.start("CREATE TABLE bins (k text PRIMARY KEY, used int, n numeric GENERATED ALWAYS AS (used * 1.25) STORED); INSERT INTO bins VALUES ('a', 2)",
+		collection("bins", "used", "n"))
+	l.one("accepted", l.get("bins/a"), l.put("bins/a", `{"used":3,"n":2.5}`))
+	l.one("refused", l.get("bins/a"), l.put("bins/a", `{"used":3,"n":3.7}`))
+	l.wantRecord("bins/a", `{"used":3,"n":3.75}`)
 }
 
 func partitionBecomesUnlogged(l *lab) {

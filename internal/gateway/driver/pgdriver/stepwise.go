@@ -365,7 +365,8 @@ func (s *stepper) apply(ctx context.Context, step *driver.Step, u *usage) error 
 func (s *stepper) checkGenerated(ctx context.Context, u *usage, put value) error {
 	for _, i := range u.generated(put) {
 		held := func(member string) bool {
-			return slices.ContainsFunc(s.records[u].held, func(v value) bool { return v[i] == member })
+			same := func(v value) bool { return v[i] != "" && record.SameJSON(gjson.Parse(v[i]), gjson.Parse(member)) } // an SDK puts 2.50 back as 2.5
+			return slices.ContainsFunc(s.records[u].held, same)
 		}
 		if held(put[i]) {
 			continue
