@@ -8048,7 +8048,7 @@ type Result struct {
 	Balance        *int64                 `protobuf:"zigzag64,4,opt,name=balance,proto3,oneof" json:"balance,omitempty"` // of an account, just after this entry or refusal
 	Version        uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	HoldExpired    bool                   `protobuf:"varint,6,opt,name=hold_expired,json=holdExpired,proto3" json:"hold_expired,omitempty"`              // it was parked because of its hold_expires_wall_ms
-	MayBeRunning   bool                   `protobuf:"varint,870,opt,name=may_be_running,json=mayBeRunning,proto3" json:"may_be_running,omitempty"`       // from level 3, with IN_DOUBT: its worker was lost from sight before its send's deadline
+	MayBeRunning   bool                   `protobuf:"varint,870,opt,name=may_be_running,json=mayBeRunning,proto3" json:"may_be_running,omitempty"`       // from level 3, with IN_DOUBT: its worker or its request was lost from sight before its send's deadline
 	Loaded         bool                   `protobuf:"varint,7,opt,name=loaded,proto3" json:"loaded,omitempty"`                                           // with DONE, for a load: value and version are the record's
 	Status         uint32                 `protobuf:"varint,260,opt,name=status,proto3" json:"status,omitempty"`                                         // of a refusal over HTTP
 	HoldLifetimeMs int64                  `protobuf:"varint,910,opt,name=hold_lifetime_ms,json=holdLifetimeMs,proto3" json:"hold_lifetime_ms,omitempty"` // with DONE, for a renewal: the lifetime that its tool has now, or 0 for ever
