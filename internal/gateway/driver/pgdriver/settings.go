@@ -58,7 +58,7 @@ const readNamesSQL = `(SELECT coalesce(string_agg(DISTINCT name, ' '), '') FROM 
 			regexp_matches(tree, $p$(\{NULLIFEXPR [^{]*)?\{FUNCEXPR :funcid (2077|3294) [^{]*(?:\{RELABELTYPE :arg )*\{CONST [^[}]*\[(?: -?\d+){4} ([\d ]+) \]$p$ ||
 				$p$([^{]*\{CONST [^{]*\{CONST [^[}]*:constvalue 4 \[)?$p$, 'g') m
 		WHERE ` + treeReadsSQL + ` AND (m[1] IS NULL OR m[2] = '2077' OR m[4] IS NULL)
-	) names (name) WHERE strpos(name, '.') > 0)`
+	) names (name) WHERE name LIKE '%._%')`
 
 // These match a read that names its setting or takes an empty one for undefined, in a text and in a tree.
 // They know a few levels of nesting. A read that they miss only costs sessions.
