@@ -28,7 +28,7 @@ All of this goes by the text of the user's code, so a read or a `SET` inside com
 ## Tests
 
 `TestASettingIsUndefinedAgainForTheNextWorkflow` and `TestASettingThatReadsTheSameWhenEmptyCostsNoSession`, in `internal/gateway/driver/pgdriver`. `TestASettingWhoseNameIsComputedIsUndefinedAgain` and `TestASettingIsUndefinedAgainBehindAPooler` have the later cases.
-The pooler there is a stand-in, which can also claim to be an older server.
+The pooler there is a stand-in, which can also claim to be an older server. The values were also right on real servers of versions 13 and 14.
 
 ## Cost
 
