@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -149,6 +150,9 @@ func wentStale(h handle, was call, kept, after []call) reply {
 		}
 		r.Dropped = append(r.Dropped, listed{Tool: c.tool.offeredAs, Arguments: c.arguments, Status: c.status()})
 		fmt.Fprintf(&text, "- %v\n", c)
+	}
+	if slices.ContainsFunc(after, func(c call) bool { return c.status() == statusHeld }) {
+		text.WriteString("The placeholders of the dropped calls are void. A call that you make again returns a new one: use that in its place.\n")
 	}
 	fmt.Fprintf(&text, "In the next commit, \"calls\" is %s and the calls that you make from here on.\n", encode(manifestOf(kept)))
 	r.Message = text.String() + fmt.Sprintf("From now on pass workflow=%q. Then commit again, or abort if the work no longer makes sense.", h)

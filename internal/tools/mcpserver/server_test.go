@@ -159,6 +159,7 @@ func TestOnACluster(t *testing.T) {
 		"cancelled": isCancelled, "many-tokens": manyTokens, "older-cancels": olderClientCancelsOnlyItsOwnRequest,
 		"overtaking": commitOvertakesItsTurn, "beside-refusal": commitBesideARefusal, "lost-answer": callRepeatedAfterALostAnswer,
 		"late-call": commitThatNamesALateCall, "given-twice": argumentGivenTwice, "other-attempt": commitAfterAnotherAttemptsCommit,
+		"dropped-placeholder": placeholderOfADroppedCall, "aborted-placeholder": placeholderOfAnAbortedAttempt,
 	} {
 		passed := t.Run(name, func(t *testing.T) {
 			s := &stage{connect(t, url, ""), rig, shop, url, name}
@@ -219,6 +220,33 @@ func goesStale(s *stage) {
 	s.call("put", object{"key": s.name, "value": 21}, statusOK)
 	s.call("commit", nil, statusCommitted)
 	s.expect(21, "charge(kept)", "book()", "email(ref-stale)")
+}
+
+func placeholderOfADroppedCall(s *stage) {
+	kept := s.call("book", s.text("kept"), statusHeld)
+	s.call("get", object{"key": s.name}, statusOK)
+	dropped := s.call("book", s.text("ada"), statusHeld)
+	s.overwrite(20)
+	s.call("commit", nil, statusStale)
+
+	again := s.call("book", s.text("bob"), statusHeld)
+	s.call("email", s.text(referenceOf(dropped)), statusFailed, "void")
+	s.call("email", s.text(referenceOf(kept)+" and "+referenceOf(again)), statusHeld)
+	s.call("commit", nil, statusCommitted)
+	s.expect(20, "book(kept)", "book(bob)", "email(ref-"+s.name+" and ref-"+s.name+")")
+}
+
+// The second attempt is on another server, which has never heard of the first.
+func placeholderOfAnAbortedAttempt(s *stage) {
+	aborted := s.call("book", s.text("ada"), statusHeld)
+	s.call("abort", nil, statusAborted)
+
+	s.model = connect(s.t, serveHTTP(s.t, client.Config{Gateways: s.rig.GatewayAddrs()}), "")
+	s.call("begin", object{"id": s.name}, statusOpen)
+	s.call("book", s.text("bob"), statusHeld)
+	s.call("email", s.text(referenceOf(aborted)), statusFailed, "void")
+	s.call("commit", nil, statusCommitted)
+	s.expect(10, "book(bob)")
 }
 
 func staleRefusal(s *stage) {

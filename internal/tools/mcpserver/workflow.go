@@ -41,9 +41,13 @@ func (r *request) abortCause() error { return errors.New(cmp.Or(r.reason, "abort
 // A call is a call of one of the catalog's tools, and what the model was told.
 type call struct {
 	tool      catalogTool
-	arguments json.RawMessage
-	answer    client.Answer
+	arguments json.RawMessage // as the model wrote them
+	answer    client.Answer   // of a held call, its alias
 	refusal   error
+
+	sent        json.RawMessage    // the arguments, with the cluster's placeholders
+	placeholder client.Placeholder // the cluster's, if the call is held
+	alias       client.Placeholder // what the model knows that as
 }
 
 // A workflow is an attempt whose function is a model. It serves one request at a time.
@@ -170,6 +174,12 @@ func (w *workflow) serve(ctx context.Context, cluster *client.Client, tx *client
 			w.startCommitting()
 			return r.record(), nil
 		default:
+			var err error
+			if r.call.sent, err = withoutAliases(r.call.arguments, w.calls); err != nil {
+				r.reply <- invalid(err)
+				continue
+			}
+			r.call.alias = newAlias(len(w.calls))
 			// If the caller gives up meanwhile the attempt aborts, since the model cannot know what the call did.
 			c, err := w.make(r.ctx, tx, r.call)
 			if err != nil {
@@ -202,9 +212,12 @@ func (w *workflow) checkOpen(ctx context.Context, cluster *client.Client) (doubt
 
 // make adds a call to the run. It returns an error only if the attempt cannot go on.
 func (w *workflow) make(ctx context.Context, tx *client.Tx, c call) (call, error) {
-	c.answer, c.refusal = tx.Call(client.Repeat(ctx), c.tool.Name, c.arguments) // the commit's manifest counts them
+	c.answer, c.refusal = tx.Call(client.Repeat(ctx), c.tool.Name, c.sent) // the commit's manifest counts them
 	if c.answer.Kind == api.Answer_KIND_UNSPECIFIED {
 		return c, c.refusal
+	}
+	if c.placeholder = c.answer.Placeholder(); c.placeholder != "" {
+		c.answer.Value = encode(c.alias)
 	}
 	w.calls = append(w.calls, c)
 	return c, nil
