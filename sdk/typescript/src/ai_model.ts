@@ -14,6 +14,7 @@ type Request = Parameters<Model["doGenerate"]>[0];
 type Generated = Awaited<ReturnType<Model["doGenerate"]>>;
 type Streamed = Awaited<ReturnType<Model["doStream"]>>;
 type Part = Streamed["stream"] extends ReadableStream<infer T> ? T : never;
+type Content = Part | Generated["content"][number];
 
 /** The agent may end at a call of one of finalTools, without its model having seen the results of that turn. */
 export function recordModel(given: LanguageModel, agents: Agents, finalTools: ReadonlySet<string>): Model {
@@ -62,7 +63,7 @@ class Exchange {
       return toJson({ ...rest, response: response && { id: response.id, modelId: response.modelId, timestamp: response.timestamp } });
     });
     const result: Generated = JSON.parse(text);
-    this.#hear(result.content, result.finishReason.unified, result.content.some(isAnswer));
+    this.#hear(result.content, result.finishReason.unified);
     return { ...result, response: result.response && withDate(result.response) };
   }
 
@@ -90,7 +91,7 @@ class Exchange {
       };
       const finish = (text: string) => {
         const parts: Part[] = JSON.parse(text);
-        this.#hear(parts, parts.find((part) => part.type === "finish")!.finishReason.unified, parts.some(isAnswer));
+        this.#hear(parts, parts.find((part) => part.type === "finish")!.finishReason.unified);
         for (const part of parts) if (!live || endsResponse(part)) pass(part.type === "response-metadata" ? withDate(part) : part);
         open({ stream });
       };
@@ -113,16 +114,20 @@ class Exchange {
     }
   }
 
-  #hear(content: (Part | Generated["content"][number])[], ending: string, answered: boolean): void {
+  #hear(content: Content[], ending: string): void {
     const calls = content.filter((part) => part.type === "tool-call").filter((call) => !call.providerExecuted);
     const uses = calls.map((call) => ({ id: call.toolCallId, tool: call.toolName, argumentsJson: call.input || "{}" }));
     const turn = this.agents.hear(uses, this.#shown);
     this.agents.unanswered.delete(this.#prompt);
     const abort = uses.find((use) => use.tool === abortTool);
     if (abort) this.agents.run.decline(`the model asked to abort: ${abort.argumentsJson}`); // even if its call is malformed
+    if (new Set(uses.map((use) => use.id)).size < uses.length) {
+      // A tool is told only its call's id, so a person would approve one call's arguments for the other.
+      this.agents.refuse("two calls of a model's response have the same id, so they cannot be told apart. Turn the model's parallel tool calls off");
+    }
     turn.open = () => {
       if (ending !== "stop" && !(ending === "tool-calls" && calls.length > 0)) return `the model's last answer was cut short (${ending})`;
-      if (calls.length === 0) return answered ? undefined : "the model's last answer was empty";
+      if (calls.length === 0) return hasAnswer(content) ? undefined : "the model's last answer was empty, or only commentary";
       if (!uses.some((use) => this.finalTools.has(use.tool))) {
         return `the model did not answer after it had asked for ${uses[0].tool}. Raise the limit in stopWhen, or list that tool in finalTools`;
       }
@@ -136,8 +141,14 @@ function endsResponse(part: Part): boolean {
   return part.type === "finish" || (part.type === "tool-call" && !part.providerExecuted);
 }
 
-function isAnswer(part: Part | Generated["content"][number]): boolean {
-  return part.type === "file" || (part.type === "text" && !!part.text.trim()) || (part.type === "text-delta" && !!part.delta.trim());
+/** Commentary is what a model says while it is still working. A stream marks it at the start or the end of its text. */
+function hasAnswer(content: Content[]): boolean {
+  const marked = content.filter((part) => "providerMetadata" in part && Object.values(part.providerMetadata ?? {}).some((own) => own?.phase === "commentary"));
+  return content.some((part) => {
+    if (part.type === "text") return !!part.text.trim() && !marked.includes(part);
+    if (part.type === "text-delta") return !!part.delta.trim() && !marked.some((mark) => "id" in mark && mark.id === part.id);
+    return part.type === "file";
+  });
 }
 
 /** Adds a part to a recording, in which each text is one piece. */

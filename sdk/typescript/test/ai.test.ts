@@ -16,13 +16,14 @@ const counts = app.records("tallies", z.number());
 const client = await app.client();
 after(() => app.stop());
 
-type Turn = string | { cutShort: string } | [string, object | string][] | (() => Turn | Promise<Turn>);
+type Turn = string | { cutShort: string } | { content: object[]; ending: string } | [string, object | string][] | (() => Turn | Promise<Turn>);
 
 function scripted(...script: Turn[]): MockLanguageModelV3 {
   const respond = async (): Promise<any> => {
     let turn = script.shift()!;
     while (typeof turn === "function") turn = await turn();
     const usage = { inputTokens: {}, outputTokens: {} };
+    if (typeof turn === "object" && "content" in turn) return { content: turn.content, finishReason: { unified: turn.ending }, usage, warnings: [] };
     if (!Array.isArray(turn)) {
       const [text, unified] = typeof turn === "string" ? [turn, "stop"] : ["Now I will bo", turn.cutShort];
       return { content: [{ type: "text", text }], finishReason: { unified }, usage, warnings: [] };
@@ -32,8 +33,8 @@ function scripted(...script: Turn[]): MockLanguageModelV3 {
   };
   const doStream = async () => {
     const { content, finishReason, usage } = await respond();
-    const text = (delta: string) => [{ type: "text-start", id: "1" }, { type: "text-delta", id: "1", delta }, { type: "text-end", id: "1" }];
-    const parts = content.flatMap((part: any) => (part.type === "text" ? text(part.text) : part));
+    const text = ({ text: delta, providerMetadata }: any, id: string) => [{ type: "text-start", id, providerMetadata }, { type: "text-delta", id, delta }, { type: "text-end", id }];
+    const parts = content.flatMap((part: any, index: number) => (part.type === "text" ? text(part, `${index + 1}`) : part));
     return { stream: convertArrayToReadableStream<any>([...parts, { type: "finish", finishReason, usage }]) };
   };
   return new MockLanguageModelV3({ doGenerate: respond, doStream });
@@ -51,6 +52,8 @@ const styles = {
   },
 };
 const own = (execute?: () => unknown, more = {}) => tool({ inputSchema: z.object({}), execute, ...more } as any);
+const commentary = { type: "text", text: "Now I will book.", providerMetadata: { openai: { phase: "commentary" } } };
+const shipping = (input: string) => ({ type: "tool-call", toolCallId: "same", toolName: "ship", input });
 const outage = () => Promise.reject(new Error("the model is down"));
 
 /** A name that one test uses as its record, which starts at 10, and as its order. */
@@ -90,12 +93,21 @@ for (const [style, ask] of Object.entries(styles)) {
     await order.settlesAs("charge()");
   });
 
+  test(`${style}: an answer that follows commentary commits`, async () => {
+    const order = new Order();
+    await app.run(() => ask(recorded(settings(scripted(order.charge(), { content: [commentary, { type: "text", text: "Done." }], ending: "stop" })))));
+    await order.settlesAs("charge()");
+  });
+
   const endings: Record<string, [Turn[], any, RegExp]> = {
     "a limit on steps": [[], { stopWhen: stepCountIs(1) }, /did not answer after/],
     "a limit on tokens": [[{ cutShort: "length" }], {}, /cut short/],
     "a filter": [[{ cutShort: "content-filter" }], {}, /cut short/],
     "a call that was lost": [[{ cutShort: "tool-calls" }], {}, /cut short/],
     "an empty answer": [[" "], {}, /was empty/],
+    commentary: [[{ content: [commentary], ending: "stop" }], {}, /only commentary/],
+    "a call that a limit has left without arguments": [[{ content: [shipping("")], ending: "length" }, "Shipped."], { tools: { ship: own(() => "shipped") } }, /cut short/],
+    "two calls with one id": [[{ content: [shipping('{"n":1}'), shipping('{"n":2}')], ending: "tool-calls" }], { tools: { ship: own(() => "shipped", { needsApproval: true }) } }, /the same id/],
     "an outage": [[outage], {}, /the model is down/],
     "a tool with no function": [[[["ask", {}]]], { tools: { ask: own() } }, /did not answer after/],
     "an approval": [[[["ship", {}]]], { tools: { ship: own(() => "shipped", { needsApproval: true }) } }, /only a submitted workflow/],
