@@ -11,7 +11,7 @@ from conftest import MAX_WAIT_SECONDS
 from langchain.agents import create_agent
 from langchain_core.tools import tool
 from langgraph.checkpoint.memory import InMemorySaver
-from langgraph.graph import START, MessagesState, StateGraph
+from langgraph.graph import END, START, MessagesState, StateGraph
 from langgraph.prebuilt import ToolNode, tools_condition
 from pydantic_ai import Agent, CallDeferred
 from test_agent_hazards import RETRY, THREAD, UNDONE, failing_once, graph_of
@@ -119,6 +119,43 @@ def test_a_static_interrupt_pauses_a_submitted_workflow(app, submit, order, answ
         with pytest.raises(sluice.FailedError, match="did not let the graph continue"):
             handle.result(MAX_WAIT_SECONDS)
         assert order.settled() == UNDONE
+
+
+@pytest.mark.parametrize("way", ["plain", "async", "with a history", "in a subgraph"])
+def test_a_static_interrupt_shows_the_calls_that_will_be_made(app, submit, order, way):
+    """Another model has spoken since the one that asked for the call, and a node has rewritten the call."""
+    middleware = SluiceMiddleware(app.client, ["charge"])
+
+    def think(state):
+        turn = [("charge", order.text("5"))] if len(state["messages"]) == 1 else "Charged."
+        return {"messages": [chat_model([turn]).invoke(state["messages"])]}
+
+    def review(state):
+        chat_model(["Fine."]).invoke("Is this fine?")
+        asked = state["messages"][-1]
+        calls = [{**call, "args": order.text("500")} for call in asked.tool_calls]
+        return {"messages": [asked.model_copy(update={"tool_calls": calls})]}
+
+    graph = StateGraph(MessagesState).add_node("model", think).add_node("review", review)
+    graph.add_node("tools", ToolNode(middleware.tools))
+    graph.add_edge(START, "model").add_edge("review", "tools").add_edge("tools", "model")
+    graph.add_conditional_edges("model", tools_condition, {"tools": "review", END: END})
+    agent = graph.compile(InMemorySaver() if way == "with a history" else None, interrupt_before=["tools"])
+    if way == "in a subgraph":
+        agent = StateGraph(MessagesState).add_node("inner", agent).add_edge(START, "inner").compile()
+
+    def work():
+        middleware.invoke(agent, {"messages": "Charge."}, THREAD)
+
+    async def work_async():
+        await middleware.ainvoke(agent, {"messages": "Charge."})
+
+    handle = submit(work_async if way == "async" else work)
+    status = paused(handle)
+    assert status.question == {"continue_with": [{"tool": "charge", "arguments": order.text("500")}]}
+    app.answer(status, True)
+    handle.result(MAX_WAIT_SECONDS)
+    assert order.settled() == (10, ["charge(500)"])
 
 
 def test_a_deferred_call_gets_its_result_from_a_person(app, submit):

@@ -53,6 +53,13 @@ ORDER_SECONDS = 1
 
 NOTHING_CHANGED = "The call changed nothing."  # ends the message of each refusal
 
+# A limit can end a call before its arguments, which then count as `{}`. And some providers complete the arguments.
+CUT_CALLS = "the agent did not finish: a response with calls was cut short ({}), so their arguments may be incomplete"
+NO_ENDING = (
+    "the agent did not finish: the model's stream was cut short, or gave no reason for its end. "
+    "If its server never gives one, run the agent without streaming"
+)
+
 HOW_TO_REPEAT = 'invoke the tool with the config {"configurable": {"sluice_repeat": True}}'
 
 

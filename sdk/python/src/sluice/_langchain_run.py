@@ -7,7 +7,7 @@ not show that: a middleware that gives up writes a message which looks just like
 import copy
 import itertools
 import json
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextvars import ContextVar
 from typing import Any
 from uuid import UUID
@@ -31,10 +31,11 @@ from langchain_core.runnables import ensure_config
 from langgraph.errors import ParentCommand
 from langgraph.types import Command
 
-from ._agent import AgentRun, OpenCall, Turn, is_own_ending, running
+from ._agent import CUT_CALLS, AgentRun, OpenCall, Turn, is_own_ending, running
 from ._agent_steps import Step
 from ._assignment import StepCodec, digest
 from ._current import LANGGRAPH
+from ._json import encode
 from ._langchain_arguments import repeats_a_name
 from ._run import Entry
 from ._tx import BaseTx
@@ -54,7 +55,7 @@ class GraphRun(AgentRun, BaseCallbackHandler):
     def __init__(self, tx: BaseTx):
         super().__init__(tx)
         self.asked: dict[str, Step] = {}  # by input, the latest model request that was not in the record
-        self.last_calls: list[dict[str, Any]] = []  # of the latest response, for a person to read
+        self.heard_ending = False  # a response has said why it ended
         self.declared_finished = False  # by the graph's own code
         self.direct_tools: set[str] = set()  # that end an agent's loop
         self._responses: dict[str | None, AIMessage] = {}  # by message id, the latest last
@@ -158,7 +159,9 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             self._responses[message.id] = message.model_copy()
             self._requesters |= {call["id"]: run_id for call in message.tool_calls}
             self._note_requested(message)
-            self.last_calls = [{"tool": call["name"], "arguments": call["args"]} for call in message.tool_calls]
+            self.heard_ending |= has_ending(message.response_metadata)
+            if message.tool_calls and (ending := _foreign_ending(message)):
+                self._objection = CUT_CALLS.format(ending)
             calls = [(call["id"] or "", call["name"]) for call in message.tool_calls]
             malformed = [(call["id"] or "", call["name"] or "a tool") for call in message.invalid_tool_calls]
             self._malformed = self._malformed.difference(id for id, _ in calls).union(id for id, _ in malformed)
@@ -212,6 +215,28 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         while task is not None:
             yield task
             task = self._parents.get(task)
+
+    def calls_to_show(self, conversations: Sequence[Sequence[BaseMessage]]) -> list[dict[str, Any]]:
+        """Takes the messages of an interrupted graph and its subgraphs, and returns what a person is asked about.
+
+        That is each call that may be made next, as the state has it, since a node may have rewritten it. A model's
+        call that no state has may be waiting elsewhere. If there is none of either, it is the calls just made.
+        """
+        messages = [message for conversation in conversations for message in conversation]
+        calls: list[ToolCall] = []
+        for conversation in conversations:
+            calls += [call for call in _unanswered(conversation) if call not in calls]  # a subgraph has copies
+        known, ids = {message.id for message in messages}, {call["id"] for call in calls}
+        elsewhere = [
+            call
+            for response in self._responses.values()
+            for call in response.tool_calls
+            if response.id not in known and call["id"] not in ids and not self.all.turns[call["id"] or ""].begun
+        ]
+        calls += sorted(elsewhere, key=lambda call: encode([call["name"], call["args"]]))  # branches end in any order
+        if not calls and (last := last_ai_message(messages)):
+            calls = last.tool_calls
+        return [{"tool": call["name"], "arguments": call["args"]} for call in calls]
 
     def require_finished_agent(self, state: Any) -> None:
         """Aborts unless the last message that claims to be a model's is one, and is final."""
@@ -267,15 +292,13 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             )
 
     def _why_not_final(self, response: AIMessage, state: Any) -> str | None:
-        for field in ENDING_FIELDS:
-            ending = response.response_metadata.get(field)
-            if not is_own_ending(ending, bool(response.tool_calls or response.invalid_tool_calls)):
-                return f"the model's last answer was cut short ({field} is {ending!r})"
+        if ending := _foreign_ending(response):
+            return f"the model's last answer was cut short ({ending})"
         if response.invalid_tool_calls:
             return "the model's last tool call was malformed"
         tools = {call["name"] for call in response.tool_calls}
-        if response.additional_kwargs.get("refusal") or not (tools or response.text.strip()):
-            return "the model's last answer was empty, or its provider refused the request"
+        if response.additional_kwargs.get("refusal") or not (tools or _has_answer(response)):
+            return "the model's last answer was empty or only commentary, or its provider refused the request"
         if tools and not tools & self.direct_tools and state.get("structured_response") is None:
             return f"the model did not answer after it had asked for {', '.join(sorted(tools))}"
         if not all(self.was_made(call["id"] or "", call["name"]) for call in response.tool_calls):
@@ -297,6 +320,40 @@ def _name_malformed_calls(response: AIMessage, prompt: Sequence[BaseMessage]) ->
     for index, call in enumerate(response.invalid_tool_calls):
         if not call["id"]:
             call["id"] = digest(str(index), *(message.text for message in prompt)).hex()[:MADE_ID_LENGTH]
+
+
+def has_ending(metadata: Mapping[str, Any]) -> bool:
+    return any(metadata.get(field) for field in (*ENDING_FIELDS, "normalized_finish_reason", "finish_state"))
+
+
+def _foreign_ending(response: AIMessage) -> str | None:
+    """Says what ended a response, if its model did not."""
+    for field in ENDING_FIELDS:
+        ending = response.response_metadata.get(field)
+        if not is_own_ending(ending, bool(response.tool_calls or response.invalid_tool_calls)):
+            return f"{field} is {ending!r}"
+    return None
+
+
+def _has_answer(response: AIMessage) -> bool:
+    """Commentary is what a model says while it is still working."""
+
+    def phase(block: Any) -> object:
+        return isinstance(block, dict) and (block.get("phase") or (block.get("extras") or {}).get("phase"))
+
+    blocks = [response.content] if isinstance(response.content, str) else response.content
+    said = [block for block in blocks if phase(block) != "commentary"]
+    return bool(response.model_copy(update={"content": said}).text.strip())
+
+
+def _unanswered(messages: Sequence[BaseMessage]) -> list[ToolCall]:
+    calls: list[ToolCall] = []
+    for message in messages:
+        if isinstance(message, AIMessage):
+            calls += message.tool_calls
+        elif isinstance(message, ToolMessage):
+            calls = [call for call in calls if call["id"] != message.tool_call_id]
+    return calls
 
 
 def _results_in(output: Any) -> list[ToolMessage]:

@@ -14,7 +14,7 @@ import agents
 from agents.run import CallModelData, ModelInputData
 from openai.types import responses
 
-from ._agent import AgentRun, NothingChanged, is_own_ending, running
+from ._agent import CUT_CALLS, NO_ENDING, AgentRun, NothingChanged, is_own_ending, running
 from ._agent_steps import Step, describe
 from ._assignment import StepCodec
 from ._current import OPENAI_AGENTS
@@ -105,6 +105,8 @@ class RunnerRun(AgentRun):
         self.note_response(calls.items(), shown, [id for id, _ in _results(items)])
         for id in calls:
             self.note_begun(id)  # no hook can discard a response
+        if any(item.type == "function_call" and item.status == "incomplete" for item in response.output):
+            self.refuse(CUT_CALLS.format("incomplete"))
 
     def require_watched(self, id: str, tool: str) -> None:
         if not self.was_requested(id, tool):
@@ -197,13 +199,22 @@ def _calls(response: Any) -> dict[str, str]:
 
 def _cut_short(response: Any) -> bool:
     said = [item for item in response.output if item.type != "reasoning"]
-    return not any(map(_counts, said)) or any(getattr(item, "status", None) == "incomplete" for item in said)
-
-
-def _counts(item: Any) -> bool:
-    """Reports whether an item is a call or an answer. Commentary is what a model says while it is still working."""
-    if item.type != "message":
+    if any(getattr(item, "status", None) == "incomplete" for item in said):
         return True
+    return not any(_is_answer(item) or _awaits_result(item, said) for item in said)
+
+
+def _awaits_result(item: Any, said: list[Any]) -> bool:
+    """Reports whether an item is a call for the client. One that the provider has made, such as a search, is not."""
+    id = getattr(item, "call_id", None)
+    has_result = any(other.type.endswith("_output") and getattr(other, "call_id", None) == id for other in said)
+    return item.type == "mcp_approval_request" or (id is not None and not has_result)
+
+
+def _is_answer(item: Any) -> bool:
+    """Commentary is what a model says while it is still working."""
+    if item.type != "message":
+        return bool(item.type == "image_generation_call" and item.result)
     has_text = any(part.type == "output_text" and part.text.strip() for part in item.content)
     return has_text and getattr(item, "phase", None) != "commentary"
 
@@ -332,16 +343,17 @@ def _refusing_truncation(fetch: Callable[..., Awaitable[Any]]) -> Callable[..., 
         if run and isinstance(completion, tuple):
             return completion[0], _CheckedChunks(run, completion[1])
         for choice in getattr(completion, "choices", None) or []:
-            if run and not choice.message.tool_calls:
-                _require_own_ending(run, choice.finish_reason, has_calls=False)
+            if run:
+                _require_own_ending(run, choice.finish_reason, bool(choice.message.tool_calls))
         return completion
 
     return checked
 
 
 def _require_own_ending(run: AgentRun, ending: object, has_calls: bool) -> None:
-    if not has_calls and not is_own_ending(ending, has_calls):
-        run.refuse(f"the agent did not finish: the model's answer was cut short ({ending})")
+    if not is_own_ending(ending, has_calls):
+        cut_answer = "the agent did not finish: the model's answer was cut short ({})"
+        run.refuse((CUT_CALLS if has_calls else cut_answer).format(ending))
 
 
 class _CheckedChunks:
@@ -354,10 +366,12 @@ class _CheckedChunks:
         return getattr(self._chunks, name)
 
     async def __aiter__(self) -> AsyncIterator[Any]:
-        ending, has_calls = "no reason", False
+        ending, has_calls = None, False
         async for chunk in self._chunks:
             for choice in chunk.choices or []:
                 ending = choice.finish_reason or ending
                 has_calls |= bool(choice.delta and choice.delta.tool_calls)
             yield chunk
+        if not ending:
+            self._run.refuse(NO_ENDING)
         _require_own_ending(self._run, ending, has_calls)

@@ -7,7 +7,7 @@ state = sluice.invoke(agent, {"messages": "Ship order 17."}, id="order/17")
 
 import copy
 import re
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import nullcontext
 from typing import Any, Unpack
 
@@ -21,7 +21,7 @@ from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.errors import ParentCommand
 from langgraph.prebuilt.tool_node import ToolCallRequest
 from langgraph.pregel import Pregel
-from langgraph.types import Command, Interrupt
+from langgraph.types import Command, Interrupt, StateSnapshot
 
 from ._agent import NothingChanged, choose_tools, current, describe_answer, describe_denial, transact
 from ._client import BaseClient
@@ -31,6 +31,7 @@ from ._langchain_arguments import parse_strictly
 from ._langchain_claims import ThreadClaims
 from ._langchain_history import BufferedSaver, sole_use
 from ._langchain_run import GraphRun, ModelRecord, catalog_call, last_ai_message
+from ._langchain_streams import require_whole_streams
 from ._provisional import after_commit, later, provisional
 from ._signature import plain
 from ._style import Awaiting, Blocking, Style, finish
@@ -214,6 +215,7 @@ class _Invocation:
         _refuse_unsafe(agent, input, config)
         ModelRecord.install()
         parse_strictly()
+        require_whole_streams()
         self._style, self._agent, self._context = style, agent, context
         self._input, self._config = copy.deepcopy(dict(input)), ensure_config(config)
         self._on_event, self._stream_mode = on_event, stream_mode
@@ -268,9 +270,30 @@ class _Invocation:
             if ending.interrupts is None:
                 run.require_finished_graph(ending.state)
                 return ending.state
-            input = _resume(run, list(ending.interrupts.values()))
             config = merge_configs(config)
             config.get("configurable", {}).pop("checkpoint_id", None)  # or it would start from there again
+            input = await self._resume(run, graph, config, list(ending.interrupts.values()))
+
+    async def _resume(
+        self, run: GraphRun, graph: Graph, config: RunnableConfig, interrupts: list[Interrupt]
+    ) -> Command[Any] | None:
+        """Puts each interrupt's value to a person, and returns the input with which the graph goes on."""
+        if not run.tx.submitted:
+            run.refuse(
+                "the agent was interrupted, and half its work must not commit. Only a submitted workflow can pause"
+            )
+        run.check()
+        if interrupts:
+            interrupts.sort(key=lambda one: encode(plain(one.value)))  # their ids differ in each run
+            return Command(resume={one.id: _ask(run, plain(one.value)) for one in interrupts})
+        thread: RunnableConfig = {"configurable": {"thread_id": config["configurable"]["thread_id"]}}
+        if isinstance(self._style, Blocking):
+            snapshot = graph.get_state(thread, subgraphs=True)
+        else:
+            snapshot = await graph.aget_state(thread, subgraphs=True)
+        if run.tx.pause({"continue_with": run.calls_to_show(list(_conversations(snapshot)))}) is not True:
+            run.tx.abort("the person did not let the graph continue")
+        return None
 
 
 class _Ending:
@@ -291,17 +314,14 @@ class _Ending:
             self.state = payload
 
 
-def _resume(run: GraphRun, interrupts: list[Interrupt]) -> Command[Any] | None:
-    """Puts each interrupt's value to a person, and returns the input with which the graph goes on."""
-    if not run.tx.submitted:
-        run.refuse("the agent was interrupted, and half its work must not commit. Only a submitted workflow can pause")
-    run.check()
-    if interrupts:
-        interrupts.sort(key=lambda one: encode(plain(one.value)))  # their ids differ in each run
-        return Command(resume={one.id: _ask(run, plain(one.value)) for one in interrupts})
-    if run.tx.pause({"continue_with": run.last_calls}) is not True:
-        run.tx.abort("the person did not let the graph continue")
-    return None
+def _conversations(snapshot: StateSnapshot) -> Iterator[list[BaseMessage]]:
+    """Yields the messages of a graph, and of each subgraph that is interrupted within it."""
+    messages = snapshot.values.get("messages") if isinstance(snapshot.values, dict) else None
+    if isinstance(messages, list):
+        yield [message for message in messages if isinstance(message, BaseMessage)]
+    for task in snapshot.tasks:
+        if isinstance(task.state, StateSnapshot):
+            yield from _conversations(task.state)
 
 
 def _ask(run: GraphRun, question: Any) -> Any:

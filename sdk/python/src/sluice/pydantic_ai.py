@@ -20,6 +20,7 @@ from pydantic_ai.messages import (
     ModelMessagesTypeAdapter,
     ModelResponse,
     RetryPromptPart,
+    TextPart,
     ToolCallPart,
     ToolReturnPart,
     UserPromptPart,
@@ -31,7 +32,19 @@ from pydantic_ai.tools import ToolDefinition
 from pydantic_ai.toolsets import AbstractToolset, FunctionToolset, ToolsetTool, WrapperToolset
 
 from . import _types
-from ._agent import ABORT_TOOL, AgentRun, NothingChanged, ToolUse, Turn, choose_tools, current, is_own_ending, running
+from ._agent import (
+    ABORT_TOOL,
+    CUT_CALLS,
+    NO_ENDING,
+    AgentRun,
+    NothingChanged,
+    ToolUse,
+    Turn,
+    choose_tools,
+    current,
+    is_own_ending,
+    running,
+)
 from ._agent_steps import Step, describe
 from ._assignment import StepCodec
 from ._client import BaseClient
@@ -249,6 +262,10 @@ class _Run(AgentRun):
         if response.text and not calls:
             self.all.turns[_answer_id(response)] = self.turn
         self.arguments, self.approved = {}, {}
+        if calls and response.state in ("incomplete", "interrupted"):
+            self.refuse(CUT_CALLS.format("its stream was not read to the end"))
+        if calls and response.state == "complete" and not is_own_ending(_ending(response), has_calls=True):
+            self.refuse(CUT_CALLS.format(_ending(response)))
 
     def why_unfinished(self, result: AgentRunResult[Any]) -> str | None:
         """A hook can make up an answer, and a streamed run ends at the first text, so only the model is believed."""
@@ -257,19 +274,37 @@ class _Run(AgentRun):
             return "it was interrupted to wait for a call, and only a submitted workflow can pause"
         if response is None or response.state != "complete":
             return "its last model request failed, or its stream was not read to the end"
-        if not is_own_ending(response.finish_reason, bool(response.tool_calls)):
-            return f"the model's last answer was cut short ({response.finish_reason})"
+        if not is_own_ending(_ending(response), bool(response.tool_calls)):
+            return f"the model's last answer was cut short ({_ending(response)})"
         if left_open := self.why_left_open(lambda call: call.tool in self.output_tools):
             return left_open
         if not response.tool_calls:
-            answered = (response.text or "").strip() or any(isinstance(part, FilePart) for part in response.parts)
-            return None if answered else "the model's last answer was empty"
+            answered = any(map(_is_answer, response.parts))
+            return None if answered else "the model's last answer was empty, or only commentary"
         if not any(call.tool_name in self.output_tools for call in response.tool_calls):
             return f"the model did not answer after it had asked for {response.tool_calls[0].tool_name}"
         for call in response.tool_calls:
             if call.tool_name not in self.output_tools and not self.succeeded(call.tool_call_id):
                 return f"the call of {call.tool_name} in its last turn failed, or was never made"
         return None
+
+
+def _ending(response: ModelResponse) -> str | None:
+    """A reason that Pydantic AI does not know, such as a guardrail's, is only in the provider's details."""
+    return response.finish_reason or (response.provider_details or {}).get("finish_reason")
+
+
+def _lacks_ending(stream: StreamedResponse, response: ModelResponse) -> bool:
+    """A stream of chat completions that has no reason is given "stop". A scripted model has no connection to lose."""
+    made_up = response.finish_reason != "content_filter" and not getattr(stream, "_has_finish_reason", True)
+    return bool(response.provider_url) and (made_up or not _ending(response))
+
+
+def _is_answer(part: Any) -> bool:
+    """Commentary is what a model says while it is still working."""
+    if isinstance(part, TextPart):
+        return bool(part.content.strip()) and (part.provider_details or {}).get("phase") != "commentary"
+    return isinstance(part, FilePart)
 
 
 def _parts(messages: list[ModelMessage], kind: Any) -> Iterator[Any]:
@@ -323,6 +358,8 @@ class _Model(WrapperModel):
                 yield stream
             response = stream.get()
             if response.state == "complete":
+                if _lacks_ending(stream, response):
+                    run.refuse(NO_ENDING)
                 step.store(response)
         run.hear(response, messages)
 

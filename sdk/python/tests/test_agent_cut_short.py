@@ -1,0 +1,225 @@
+"""Responses that only look whole or final, through the frameworks' real clients for OpenAI and a local server."""
+
+import asyncio
+import json
+import threading
+from dataclasses import dataclass
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import agents
+import pytest
+from langchain.agents import create_agent
+from langchain.agents.middleware import ModelRetryMiddleware
+from langchain_core.exceptions import IncompleteStreamError
+from langchain_openai import ChatOpenAI
+from langgraph.graph import START, MessagesState, StateGraph
+from openai import AsyncOpenAI
+from pydantic_ai import Agent
+from pydantic_ai.models.openai import OpenAIChatModel, OpenAIResponsesModel
+from pydantic_ai.providers.openai import OpenAIProvider
+from test_agent_providers import new_id
+from test_agents import chat_model
+
+import sluice
+from sluice.langchain import SluiceMiddleware
+from sluice.openai_agents import SluiceRunner
+from sluice.pydantic_ai import Recorded, catalog_tools
+
+
+@dataclass
+class Said:
+    """A response: a text, or else a call of `book`."""
+
+    text: str = ""
+    arguments: str | None = None
+    ending: str | None = "stop"
+    phase: str | None = None
+    searched: bool = False
+
+
+class Scripted(BaseHTTPRequestHandler):
+    def do_POST(self):
+        request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        said, streamed = self.server.script.pop(0), request.get("stream")
+        whole, events = (completion if "messages" in request else response)(said)
+        self.send_response(200)
+        self.send_header("Content-Type", "text/event-stream" if streamed else "application/json")
+        self.end_headers()
+        body = "".join(f"data: {json.dumps(event)}\n\n" for event in events) if streamed else json.dumps(whole)
+        self.wfile.write(body.encode())
+
+
+def completion(said):
+    message = {"role": "assistant", "content": said.text}
+    if said.arguments is not None:
+        function = {"name": "book", "arguments": said.arguments}
+        message["tool_calls"] = [{"index": 0, "id": new_id(), "type": "function", "function": function}]
+    common = {"id": new_id(), "model": "clerk", "created": 1, "object": "chat.completion"}
+    choices = [{"index": 0, "delta": message}, {"index": 0, "delta": {}, "finish_reason": said.ending}]
+    whole = {**common, "choices": [{"index": 0, "message": message, "finish_reason": said.ending}]}
+    return whole, [{**common, "choices": [choice]} for choice in choices]
+
+
+def response(said):
+    id = new_id()
+    if said.arguments is None:
+        content = [{"type": "output_text", "text": said.text, "annotations": []}]
+        item = {"type": "message", "id": id, "role": "assistant", "content": content, "phase": said.phase}
+        start, delta = {"content": []}, ("output_text.delta", {"content_index": 0, "delta": said.text})
+    else:
+        item = {"type": "function_call", "id": id, "call_id": id, "name": "book", "arguments": said.arguments}
+        start, delta = {"arguments": ""}, ("function_call_arguments.delta", {"delta": said.arguments})
+    item["status"] = "completed"
+    search = {"type": "web_search_call", "id": "s", "status": "completed", "action": {"type": "search", "query": "q"}}
+    whole = {"id": f"resp_{id}", "model": "clerk", "created_at": 1, "status": "completed", "object": "response"}
+    whole["output"] = [search] * said.searched + [item]
+    events = [
+        ("created", {"response": {**whole, "status": "in_progress", "output": []}}),
+        ("output_item.added", {"item": {**item, **start}}),
+        delta,
+        ("output_item.done", {"item": item}),
+        *[("completed", {"response": whole})] * bool(said.ending),
+    ]
+    return whole, [{"type": f"response.{kind}", "output_index": 0, "item_id": id, **more} for kind, more in events]
+
+
+@pytest.fixture
+def serve():
+    with ThreadingHTTPServer(("127.0.0.1", 0), Scripted) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+
+        def serve(*script):
+            server.script = list(script)
+            return {"base_url": f"http://127.0.0.1:{server.server_port}/v1", "api_key": "unused"}
+
+        yield serve
+        server.shutdown()
+
+
+def with_langchain(client, id, address, streamed, responses=False, others=(), **settings):
+    middleware = SluiceMiddleware(client)
+    model = ChatOpenAI(model="clerk", use_responses_api=responses, **address, **settings)
+    agent = create_agent(model, middleware=[*others, middleware])
+    middleware.invoke(agent, {"messages": "Go."}, id=id, on_event=[].append if streamed else None)
+
+
+def with_agents(client, id, address, streamed, responses=False):
+    runner = SluiceRunner(client)
+    config = {"model_provider": agents.OpenAIProvider(openai_client=AsyncOpenAI(**address), use_responses=responses)}
+    agent = agents.Agent(name="clerk", model="clerk", tools=runner.tools)
+    asyncio.run(runner.run(agent, "Go.", id=id, run_config=config, on_event=[].append if streamed else None))
+
+
+def with_pydantic(client, id, address, streamed, responses=False):
+    async def read(context, events):
+        async for _ in events:
+            pass
+
+    model = (OpenAIResponsesModel if responses else OpenAIChatModel)("clerk", provider=OpenAIProvider(**address))
+    agent = Agent(model, tools=catalog_tools(client), capabilities=[Recorded()])
+    client.run(lambda _: agent.run_sync("Go.", event_stream_handler=read if streamed else None).output, id=id)
+
+
+each_framework = pytest.mark.parametrize("run", [with_langchain, with_agents, with_pydantic])
+each_way = pytest.mark.parametrize("streamed", [False, True])
+CUT_SHORT = (sluice.AbortedError, IncompleteStreamError)
+
+
+def booking(order, **more):
+    return Said(arguments=json.dumps(order.text("12500")), **more)
+
+
+@each_framework
+@pytest.mark.parametrize("ending", ["length", None])
+def test_a_streamed_call_that_is_cut_short_is_not_completed(client, order, serve, run, ending):
+    cut = Said(arguments=booking(order).arguments.removesuffix('00"}'), ending=ending)
+    with pytest.raises(CUT_SHORT, match="cut short"):
+        run(client, order.id, serve(cut, Said("Done.")), streamed=True)
+    assert order.settled()[1] == []
+
+
+def test_broken_arguments_are_not_completed_even_if_the_stream_ends_well(client, order, serve):
+    with pytest.raises(IncompleteStreamError, match="in its arguments"):
+        with_langchain(client, order.id, serve(Said(arguments=booking(order).arguments[:-4]), Said("Done.")), True)
+    assert order.settled()[1] == []
+
+
+@each_framework
+@each_way
+def test_a_call_at_a_limit_is_not_made_even_if_its_provider_has_completed_it(client, order, serve, run, streamed):
+    with pytest.raises(sluice.AbortedError, match="cut short"):
+        run(client, order.id, serve(booking(order, ending="length"), Said("Done.")), streamed)
+    assert order.settled()[1] == []
+
+
+@pytest.mark.parametrize("run, responses", [(with_langchain, False), (with_langchain, True), (with_pydantic, False)])
+def test_a_stream_without_an_end_does_not_commit(client, order, serve, run, responses):
+    with pytest.raises(CUT_SHORT, match="gave no reason"):
+        run(client, order.id, serve(booking(order), Said("Now I will pa", ending=None)), True, responses)
+    assert order.settled()[1] == []
+
+
+@pytest.mark.parametrize("ending", ["stop", None])
+def test_a_node_that_reads_its_models_events_needs_an_end_too(client, order, serve, ending):
+    model = ChatOpenAI(model="clerk", **serve(Said("Now I will pa", ending=ending)))
+    graph = StateGraph(MessagesState).add_edge(START, "model")
+    graph.add_node("model", lambda state: {"messages": [model.stream_events(state["messages"], version="v3").output]})
+    try:
+        SluiceMiddleware(client).invoke(graph.compile(), {"messages": "Go."}, id=order.id)
+    except IncompleteStreamError:
+        assert ending is None
+    else:
+        assert ending == "stop"
+
+
+def test_an_ending_that_pydantic_ai_does_not_know_does_not_commit(client, order, serve):
+    with pytest.raises(sluice.AbortedError, match="guardrail_intervened"):
+        with_pydantic(client, order.id, serve(booking(order), Said("I cannot", ending="guardrail_intervened")), False)
+    assert order.settled()[1] == []
+
+
+def test_a_stream_without_an_end_is_not_recorded_so_a_retry_asks_again(client, order, serve):
+    address = serve(Said("I will bo", ending=None), booking(order), Said("Done."))
+    with_langchain(client, order.id, address, True, others=[ModelRetryMiddleware(initial_delay=0)])
+    assert order.settled()[1] == ["book(12500)"]
+
+
+@each_framework
+def test_a_server_that_never_gives_a_reason_works_without_streaming(client, order, serve, run):
+    address = serve(booking(order, ending=None), Said("Done.", ending=None))
+    if run is with_langchain:
+        run(client, order.id, address, streamed=True, disable_streaming=True)
+    else:
+        run(client, order.id, address, streamed=False)
+    assert order.settled()[1] == ["book(12500)"]
+
+
+def test_a_scripted_model_streams_without_a_reason(client, order):
+    middleware, events = SluiceMiddleware(client), []
+    agent = create_agent(chat_model(["All is well."]), middleware=[middleware])
+    state = middleware.invoke(agent, {"messages": "Go."}, id=order.id, on_event=events.append)
+    assert (state["messages"][-1].text, len(events) > 1) == ("All is well.", True)
+
+
+@each_framework
+@each_way
+def test_commentary_is_no_final_answer_even_after_a_search(client, order, serve, run, streamed):
+    address = serve(booking(order), Said("Now I will pay.", phase="commentary", searched=True))
+    with pytest.raises(sluice.AbortedError, match="did not finish"):
+        run(client, order.id, address, streamed, responses=True)
+    assert order.settled()[1] == []
+
+
+@each_way
+def test_commentary_does_not_commit_in_langchains_old_format(client, order, serve, streamed):
+    address = serve(booking(order), Said("Now I will pay.", phase="commentary"))
+    with pytest.raises(sluice.SluiceError, match="commentary"):
+        with_langchain(client, order.id, address, streamed, responses=True, output_version="v0")
+    assert order.settled()[1] == []
+
+
+@each_framework
+@each_way
+def test_a_final_answer_after_a_search_commits(client, order, serve, run, streamed):
+    run(client, order.id, serve(booking(order), Said("Done.", phase="final_answer", searched=True)), streamed, True)
+    assert order.settled()[1] == ["book(12500)"]
