@@ -82,3 +82,8 @@ When the check of a decline [stopped making calls again](bugs/decline-commits-on
 
 The fix of [made-default-arrives-set](bugs/made-default-arrives-set.md) adds a member to the arguments that `Signature.dump` returns. `test_unset_fields_are_sent_if_only_they_tell_a_union_apart` now expects it,
 and `test_the_tag_of_a_union_and_the_name_of_a_resource_are_sent_though_unset` compares the arguments without it. `TestAnOlderWorkerIsNotGivenTheListOfUnsetFields` sets the worker's new flag in place of `completes`.
+
+## Two scenarios that called a function with no worker
+
+With the fix of [unchecked-without-a-worker](bugs/unchecked-without-a-worker.md), such a call waits for a worker. `a-caller-without-the-code` and `workers-disagree` stopped the function's last worker before the call.
+They now make the call as a plain caller, and stop the worker before the commit, so each still commits while nobody offers the function, and keeps every assertion.

@@ -6,10 +6,10 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"sluice/api"
 	"sluice/client"
-	"sluice/internal/lab/knownbug"
 )
 
 type ban struct {
@@ -55,14 +55,23 @@ func TestAWorkerChecksTheArgumentsOfAHeldCallBeforeTheCommit(t *testing.T) {
 }
 
 func TestAHeldCallIsCheckedWhileItsFunctionHasNoWorker(t *testing.T) {
-	if knownbug.Open(t, "unchecked-without-a-worker") {
-		return
-	}
-	c := start(t)
+	t.Parallel()
+	c, banned := start(t), make(chan netip.Addr, 1)
 	offerBans(c, nil).Stop(t.Context())
-	if callAbout(c, "ban", "nowhere") == nil {
-		t.Error("it has committed, and its call will be parked")
+	bad, good := make(chan error, 1), make(chan error, 1)
+	go func() { bad <- callAbout(c, "ban", "nowhere") }()
+	go func() { good <- callAbout(c, "ban", "::1") }()
+	select {
+	case err := <-bad:
+		t.Fatalf("it has not waited for a worker, and ends with %v", err)
+	case <-time.After(time.Second): // it passes whenever the worker comes
 	}
+	offerBans(c, banned)
+	if err := <-bad; err == nil || !strings.Contains(err.Error(), "do not fit") {
+		t.Errorf("the call that cannot be loaded ends with %v", err)
+	}
+	must(t, <-good)
+	<-banned
 }
 
 func TestAnIDTellsApartInputsOfTwoTypesWithTheSameJSON(t *testing.T) {

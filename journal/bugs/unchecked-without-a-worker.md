@@ -1,17 +1,23 @@
-# unchecked-without-a-worker: a held call is checked only against its JSON Schema while its function has no worker
+# unchecked-without-a-worker: a held call was checked only against its JSON Schema while its function had no worker
 
 ## How it showed
 
-This is what remains of [bad-argument-after-commit](bad-argument-after-commit.md), whose author found it. **It is open.** A caller that lacks the function, such as an MCP client, calls it while no worker offers it, or before the log has heard of one. A tester of the SDKs' values found that the arguments also go unchecked if the only worker is paused, for as little as 1.6 seconds, or is of the last release, which cannot be asked. If the function's own type refuses the arguments, the workflow commits and the call is parked. If they spell a resource in another way, the call is [not isolated](resource-named-before-parsing.md).
+This is what remained of [bad-argument-after-commit](bad-argument-after-commit.md), whose author found it. A caller that lacks the function, such as an MCP client, called it while no worker offered it, or before the log had heard of one. A tester of the SDKs' values found that the arguments also went unchecked if the only worker was paused, for as little as 1.6 seconds. If the function's own type refused the arguments, the workflow committed and the call was parked. If they spelled a resource in another way, the call was [not isolated](resource-named-before-parsing.md).
 
 ## Cause
 
-A validator is code, and only a worker has it.
+A validator is code, and only a worker has it. The check was skipped when there was none, so that a workflow could commit while the function's workers were away.
 
-## What was tried
+## Fix
 
-Failing the call would close the gap. But a workflow is meant to commit while such a function's workers are away, with its call owed until one returns, and sdk/scenarios/hosted_test.go requires that. Asserting the schema's formats would miss validators, and would refuse spellings that the function accepts. A fix needs each declaration to say whether its schema is complete.
+The exception is gone. From level 3 the check waits for a worker as a read does, and then fails retryably, with an error that says to start one. A call that an SDK answers by itself is checked at its commit. A call that has been checked still commits, and stays owed, if the workers go away afterwards.
+A worker of the last release cannot be asked, which is [unchecked-by-an-old-worker](unchecked-by-an-old-worker.md).
 
 ## Tests
 
-`TestAHeldCallIsCheckedWhileItsFunctionHasNoWorker` in internal/node, which is expected to fail.
+`TestAHeldCallIsCheckedWhileItsFunctionHasNoWorker` in internal/node, and `TestACheckWaitsWhileItsOnlyWorkerIsPaused` in internal/gateway/driver/workerdriver.
+Two scenarios in sdk/scenarios/hosted_test.go, `a-caller-without-the-code` and `workers-disagree`, stopped a function's last worker and then called it. They now make that call as a plain caller, stop the worker before the commit, and assert all that they did.
+
+## Cost
+
+Availability. While an irreversible function has no running worker, no workflow can call it, as was already so for reads and reversible functions. A submitted workflow is tried again until a worker is there.

@@ -193,6 +193,23 @@ func (s hostStage) commitAs(c *client.Client, functions ...string) (values []any
 	return result.Value
 }
 
+// commitAfter makes a held call as a plain caller, which unlike an SDK waits for its answer, and does something before the commit.
+func (s hostStage) commitAfter(meanwhile func(), function string) {
+	s.t.Helper()
+	conn, err := codec.Dial(s.rig.Gateways[1].Addr, nil, "")
+	must(s.t, err)
+	defer conn.Close()
+	plain, ctx := api.NewSluiceClient(conn), s.t.Context()
+	_, err = plain.Begin(ctx, &api.BeginRequest{Workflow: s.order, Attempt: 1})
+	must(s.t, err)
+	_, err = plain.Call(ctx, &api.CallRequest{Workflow: s.order, Attempt: 1, Tool: function, ArgumentsJson: fmt.Sprintf(`{"order":%q,"text":"hi"}`, s.order)})
+	must(s.t, err)
+	meanwhile()
+	done, err := plain.Commit(ctx, &api.CommitRequest{Workflow: s.order, Attempt: 1, Calls: new(uint32(1))})
+	must(s.t, err)
+	equal(s.t, "the outcome", done.GetOutcome().GetState(), api.Outcome_COMMITTED)
+}
+
 func (r *runner) kill()   { must(r.t, r.process.Kill()) }
 func (r *runner) resume() { must(r.t, r.process.Signal(syscall.SIGCONT)) }
 
@@ -413,11 +430,11 @@ func aStopFinishesItsCalls(s hostStage) {
 }
 
 func aCallerWithoutTheCode(s hostStage) {
-	s.tryHost("a", s.rig.Gateways[0].Addr).stop()
+	first := s.tryHost("a", s.rig.Gateways[0].Addr)
 	stranger := s.stranger(s.rig.Gateways[1].Addr)
 	waiting := s.of("waiting")
 	Await(s.t, "the tools", func() bool { return len(s.stranger(s.rig.Gateways[1].Addr).Tools()) > 0 })
-	waiting.commitAs(stranger, "email") // while nobody offers it
+	waiting.commitAfter(first.stop, "email") // while nobody offers it
 
 	s.tryHost("b", s.rig.Gateways[0].Addr)
 	equal(s.t, "the answers", s.commitAs(stranger, "price", "charge", "book")[:2], []any{"price of " + s.order, "charge of " + s.order})
@@ -473,8 +490,7 @@ func workersDisagree(s hostStage) {
 
 	// With a higher version both run, and each call goes to its own.
 	next := s.host("next", "HOST_NUMBERED=1", "HOST_VERSION=2")
-	old.stop()
-	s.commitAs(s.stranger(s.rig.GatewayAddrs()...), "book")
+	s.commitAfter(old.stop, "book")
 	second := s.of("second")
 	equal(s.t, "the error", next.play(second.order, "commit", call("book", object{"order": second.order, "text": 2})).done().Error, failure{})
 	second.awaitRuns("book", 1)

@@ -47,7 +47,6 @@ func (w *Workers) forward(ctx context.Context, deadline time.Time, r *request) (
 	reply, err := w.cluster.Log.Ask(ctx, &wire.Query{Body: &wire.Query_OfferedBy{OfferedBy: r.function.service}})
 	others := slices.DeleteFunc(slices.Clone(reply.GetGateways()), func(gateway uint64) bool { return gateway == w.cluster.Gateway })
 	if err != nil || len(others) == 0 {
-		r.unoffered = err == nil
 		return nil, errNotOffered
 	}
 	number, answered := w.forwarding.expect()

@@ -23,6 +23,8 @@ const (
 var (
 	errNotOffered = errors.New("no live worker offers it")
 	errNoSlot     = errors.New("every worker that offers it is busy")
+
+	errNobodyChecks = errors.New("no live worker offers it, and one must check its arguments before the commit: start one")
 )
 
 var streamEnded = &api.Return{Message: "its worker's stream ended while it ran"}
@@ -64,7 +66,6 @@ type request struct {
 	caller     uint64 // the lease of that workflow's worker, or 0
 	unkeyed    bool   // it changes something, and must not be run twice
 	again      bool   // some worker may have been given it before
-	unoffered  bool   // the log has said that no other gateway has a worker for it
 }
 
 // running is an invocation that a worker has been given. It keeps its slot until the worker answers, however late.

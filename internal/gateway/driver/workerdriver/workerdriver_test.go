@@ -2,6 +2,7 @@ package workerdriver
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -237,6 +239,31 @@ func TestAWorkerThatCannotFillInDefaultsIsNotAsked(t *testing.T) {
 		}()
 		if answer := ask(); string(answer.Value) != `{"day":1}` {
 			t.Errorf("got %+v", answer)
+		}
+	})
+}
+
+func (r *rig) check(t *testing.T) driver.Answer {
+	check := &driver.Call{Tool: &catalog.Tool{Service: r.tool.Service, Tier: catalog.Read, Completes: true, Checks: true}}
+	return r.Workers.Send(t.Context(), time.Now().Add(time.Minute), check)
+}
+
+func TestACheckWaitsWhileItsOnlyWorkerIsPaused(t *testing.T) {
+	play(t, func(t *testing.T, r *rig) {
+		time.Sleep(2 * time.Second)
+		if answer := r.check(t); answer.Kind != driver.Retry || !strings.Contains(answer.Reason, "start one") {
+			t.Errorf("got %+v", answer)
+		}
+	})
+}
+
+func TestAHeldCallDoesNotPassUncheckedByAWorkerOfTheLastRelease(t *testing.T) {
+	if knownbug.Open(t, "unchecked-by-an-old-worker") {
+		return
+	}
+	play(t, func(t *testing.T, r *rig) {
+		if r.check(t).Kind == driver.Done && len(r.invoked) == 0 {
+			t.Error("the arguments pass, and no worker has seen them")
 		}
 	})
 }

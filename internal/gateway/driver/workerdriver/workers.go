@@ -171,8 +171,8 @@ func (w *Workers) Send(ctx context.Context, deadline time.Time, call *driver.Cal
 	r.again = call.Job != nil && (call.Sends > 0 || call.Job.Effects[0].Grants > 1)
 	r.caller, r.awaited = driver.CallerOf(ctx)
 	returned, err := w.place(ctx, deadline, r, call.Sends)
-	if call.Tool.Checks && err == errNotOffered && r.unoffered { // a held call need not wait for its function's workers
-		return driver.Answer{Kind: driver.Done, Value: []byte("null")}
+	if call.Tool.Checks && err == errNotOffered {
+		err = errNobodyChecks
 	}
 	if err != nil {
 		return driver.Answer{Kind: driver.Retry, Reason: err.Error(), NotSent: true, RetryAfter: retryAfter}
