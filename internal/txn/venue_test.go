@@ -322,3 +322,36 @@ func TestAPurchaseIsNotParkedBecauseOfItsOwnHoldWhoseUndoWasRefused(t *testing.T
 		v.wantOneBooking()
 	})
 }
+
+// The ticket service is down, and the purchase's relay keeps it for as long as it may.
+func TestAPurchaseIsWantedBackFromItsRelayInTimeForItsRenewal(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		v := sellSeat(w, false, withHome)
+		began := v.now()
+		w.step("deliver e2")
+		if after := w.named("e3").job.Effects[0].HandBackWallMs - began; after < 39_000 || after > 41_000 {
+			w.t.Fatalf("it is wanted back after %d ms", after)
+		}
+		if got := w.playSeam("tick 41s", "postpone e3 pause=1ms is=harmless"); !strings.Contains(got, "e4: hold seat/1") {
+			w.t.Fatalf("its hold is not made again:\n%s", got)
+		}
+		if after := w.named("e4").job.Effects[0].HandBackWallMs - began; after < 45_000 || after > 55_000 {
+			w.t.Fatalf("the renewal, which holds up the purchase, is wanted back after %d ms", after)
+		}
+		v.pass(5*time.Second, allAnswered)
+		v.wantOneBooking()
+	})
+}
+
+func TestARenewalThatIsTurnedAwayIsTriedAgainBeforeTheHoldExpires(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		v := sellSeat(w, false, withHome)
+		v.pass(43*time.Second, only(func(e *wire.Effect) bool { return !isMail(e) }, turnedAway))
+		v.pass(12*time.Second, only(isPurchase, turnedAway))
+		if live := v.live(); len(live) != 1 || live[0] == "result-of-e1" {
+			w.t.Fatalf("the venue has the holds %v after\n%s", live, &w.out)
+		}
+		v.pass(5*time.Second, allAnswered)
+		v.wantOneBooking()
+	})
+}

@@ -31,6 +31,18 @@ func (d *delivery) holdExpiresBy(then time.Time) bool {
 	return !d.holdEnds.IsZero() && !d.agingTime(then).Before(d.holdEnds)
 }
 
+// isWantedBack reports whether a job that cannot be delivered now must go back to the outbox, which has a hold to see to. Otherwise:
+//
+//	a thousand purchases wait for the probes of a service that is down     each stays here for minutes
+//	no hold is made again while a relay has its purchase                   the holds expire, though their own service is up
+func (e *retryLoop) isWantedBack() bool {
+	if e.waiter != pooled {
+		return false
+	}
+	from := e.job.Effects[0].HandBackWallMs
+	return from != 0 && e.agingTime(e.now()).UnixMilli() >= from
+}
+
 // parkWithoutHold returns the result of an effect whose hold has expired.
 func parkWithoutHold(mayHaveLanded bool) *wire.Result {
 	result := ended(wire.Result_REFUSED, "%v", holdExpired{})

@@ -97,3 +97,32 @@ func TestARefusedResendOfARenewalIsNotInDoubt(t *testing.T) {
 		t.Errorf("got %v, %v", result, err)
 	}
 }
+
+// Other jobs take every probe, so nothing but the outbox's wish ends the wait.
+func TestAJobThatWaitsForAProbeIsHandedBackWhenItsHoldNeedsIt(t *testing.T) {
+	w := newWorld(t, "key", true)
+	wanted := w.now.Add(time.Minute)
+	w.job.Effects[0].HandBackWallMs = wanted.UnixMilli()
+	c := w.relay()
+	b := &c.breakers["s"].firstAttempts
+	for range failuresToOpen {
+		b.record(w.now, false)
+	}
+	for at := time.Duration(0); at < 2*time.Minute; at += probeInterval / 2 {
+		w.pending = append(w.pending, landing{w.now.Add(at), func() driver.Answer { b.lastProbe = w.now; return driver.Answer{} }})
+	}
+	b.lastProbe = w.now
+	_, _, _ = c.deliver(t.Context(), w.job, pooled)
+	if late := w.now.Sub(wanted); !w.report.GetPostponement().GetNoEffect() || late < 0 || late > maxBreakerWait {
+		t.Errorf("%v after it was wanted back, the relay reported %v", late, w.report)
+	}
+}
+
+func TestAJobThatIsWantedBackIsSentOnceAndNotRetried(t *testing.T) {
+	w := newWorld(t, "key", true)
+	w.job.Effects[0].HandBackWallMs, w.fates = w.now.UnixMilli(), []fate{unavailable}
+	_, _, _ = w.relay().deliver(t.Context(), w.job, pooled)
+	if w.report.GetPostponement() == nil || len(w.requests) != 1 {
+		t.Errorf("after %d requests the relay reported %v", len(w.requests), w.report)
+	}
+}

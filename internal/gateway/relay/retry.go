@@ -88,6 +88,8 @@ func (e *retryLoop) awaitRetry(ctx context.Context) error {
 			return cmp.Or(e.awaitTimeOfDay(ctx), ctx.Err())
 		case e.waiter == pooled && e.leaving.Load():
 			return postponed(0)
+		case e.isWantedBack():
+			return postponed(e.jitter(pause))
 		}
 		if err := e.sleep(ctx, e.jitter(pause)); err != nil {
 			return err

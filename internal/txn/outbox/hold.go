@@ -37,6 +37,10 @@ const (
 
 func isRenewal(id uint64) bool { return id&renewalBit != 0 }
 
+func renewalID(purchase *wire.Effect) uint64 { return purchase.Id | renewalBit }
+
+func purchaseID(renewal *wire.Effect) uint64 { return renewal.Id &^ renewalBit }
+
 // lifetimeMs is 0 unless an effect has a hold that can be made again.
 func lifetimeMs(e *wire.Effect) int64 {
 	if e.HoldExpiresWallMs == 0 {
@@ -49,7 +53,7 @@ func (o *Outbox) awaitsRenewal(e *wire.Effect) bool {
 	if lifetimeMs(e) == 0 {
 		return false
 	}
-	r := o.get(e.Id | renewalBit)
+	r := o.get(renewalID(e))
 	return r != nil && !r.Links.Loose
 }
 
@@ -58,7 +62,7 @@ func (o *Outbox) purchaseOf(r *wire.Effect) []byte {
 	if !isRenewal(r.Id) || r.Undo {
 		return nil
 	}
-	return o.get(r.Id &^ renewalBit).GetPayload()
+	return o.get(purchaseID(r)).GetPayload()
 }
 
 // holdLeftUs goes by whichever clock leaves less. The log's stands still while there is no leader, and the time of day can be put back.
@@ -119,6 +123,29 @@ func (o *Outbox) renewHolds() {
 	}
 }
 
+// handBackTime returns from when a relay should not keep a job that it cannot deliver, or 0. A hold is not made again while a relay
+// has its purchase, nor is the purchase sent while one has the renewal. And a relay may keep a job for as long as its service is down.
+func (o *Outbox) handBackTime(e *wire.Effect) (wallMs int64) {
+	switch {
+	case isRenewal(e.Id) && !e.Links.Loose:
+		if left := o.holdLeftUs(o.get(purchaseID(e))); left > expiryMarginUs {
+			return o.owner.WallMs() + left/2000
+		}
+	case lifetimeMs(e) != 0:
+		if row := o.holds.Get(e.Id); row != nil {
+			return max(1, o.owner.WallMs()+(row.DueUs-o.owner.ClockUs())/1000)
+		}
+	}
+	return 0
+}
+
+// renewIfDue takes an effect that has just been handed back, and might be given out again before the next sweep.
+func (o *Outbox) renewIfDue(e *wire.Effect) {
+	if row := o.holds.Get(e.Id); row != nil && row.DueUs <= o.owner.ClockUs()+expiryMarginUs && lifetimeMs(e) != 0 && !o.awaitsRenewal(e) {
+		o.renew(e)
+	}
+}
+
 // mayRenew reports whether a purchase whose relay has found its hold expired gets another. If a renewed hold
 // is still young, the relay's clock or clock_error is at fault, and the next hold would fare no better.
 func (o *Outbox) mayRenew(e *wire.Effect) bool {
@@ -155,7 +182,7 @@ func waiveHold(e *wire.Effect) {
 func (o *Outbox) renew(e *wire.Effect) {
 	o.cancelRenewal(e)
 	e.Links.Blockers++
-	if loose := o.edit(e.Id | renewalBit); loose != nil && !loose.Undo {
+	if loose := o.edit(renewalID(e)); loose != nil && !loose.Undo {
 		loose.RenewedHold, loose.Links.Loose = nil, false
 		return
 	} else if loose != nil { // an undo that keeps failing must not cost the purchase its seat
@@ -174,7 +201,7 @@ func (o *Outbox) addRenewal(e *wire.Effect, undo bool) {
 
 func (o *Outbox) newRenewal(e *wire.Effect, undo bool) *wire.Effect {
 	hold := e.Links.Hold
-	r := o.New(e.Id|renewalBit, hold.Service)
+	r := o.New(renewalID(e), hold.Service)
 	r.Workflow, r.Leadership, r.Detailed, r.Generation = e.Workflow, e.Leadership, e.Detailed, e.Links.HoldRound
 	r.Payload, r.ConfigurationVersion, r.Undo = hold.Payload, hold.ConfigurationVersion, undo
 	e.Links.HoldRound++
@@ -212,16 +239,20 @@ func (o *Outbox) yieldToPurchase(r *wire.Effect) {
 	if !isRenewal(r.Id) || r.Links.Loose {
 		return
 	}
-	if e := o.edit(r.Id &^ renewalBit); e.Links.Blockers == 1 && o.holdLeftUs(e) > expiryMarginUs {
+	if e := o.edit(purchaseID(r)); e.Links.Blockers == 1 && o.holdLeftUs(e) > expiryMarginUs {
 		o.loosenRenewal(e)
-		o.renewAtExpiry(e)
+		if o.Has(renewalID(e)) {
+			o.renewAtExpiry(e)
+		} else { // it has ended, and the purchase may fail too
+			o.renewAt(e, o.owner.ClockUs()+o.holdLeftUs(e)/2)
+		}
 		o.stopWaiting(e)
 	}
 }
 
 // loosenRenewal lets the renewal that a purchase waits for go on by itself, if it may have made a hold, and otherwise ends it.
 func (o *Outbox) loosenRenewal(e *wire.Effect) {
-	r := o.edit(e.Id | renewalBit)
+	r := o.edit(renewalID(e))
 	r.RenewedHold, r.Links.Loose = sparedHold(e), true
 	if r.Grants == 0 {
 		o.finishJob(r, &wire.Result{Kind: wire.Result_REFUSED})
@@ -235,7 +266,7 @@ func (o *Outbox) renewAtExpiry(e *wire.Effect) {
 }
 
 func (o *Outbox) finishRenewal(r *wire.Effect, result *wire.Result) {
-	e := o.edit(r.Id &^ renewalBit)
+	e := o.edit(purchaseID(r))
 	if now := result.HoldLifetimeMs; e != nil && now > 0 && now < lifetimeMs(e) { // an operator has lowered it since the workflow's own hold
 		e.Links.Hold.FreshForMs = max(1, now/2)
 	}

@@ -258,6 +258,7 @@ func (o *Outbox) describe(job *wire.Job, head *wire.Effect, grant uint64) *wire.
 			Sends: e.Sends, DeadlineWallNs: e.DeadlineWallNs, Grants: e.Grants, Detailed: e.Detailed,
 			Record: e.Record, Failing: e.Failing, HarmlessSends: e.HarmlessSends, HoldExpiresWallMs: e.HoldExpiresWallMs,
 			InheritedSend: e.InheritedSend, RenewedHold: e.RenewedHold, Purchase: o.purchaseOf(e), VersionAtCommit: e.VersionAtCommit,
+			HandBackWallMs: o.handBackTime(e),
 		}
 	}
 	return job
@@ -328,6 +329,7 @@ func (o *Outbox) Report(gateway uint64, r *wire.Report) {
 	case r.Result == nil:
 		o.startDetour(job.Gateway, e)
 		o.postpone(e, r.Postponement)
+		o.renewIfDue(e)
 		o.yieldToPurchase(e)
 	case r.Result.HoldExpired && (o.mayRenew(e) || e.Links.HoldWaived):
 		o.renewExpired(e, kind)
