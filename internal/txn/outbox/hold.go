@@ -1,6 +1,10 @@
 package outbox
 
-import "sluice/internal/transport/wire"
+import (
+	"cmp"
+
+	"sluice/internal/transport/wire"
+)
 
 // A committed purchase may wait for longer than its hold lasts: behind a mail, in a backlog, or for its own service.
 // So the outbox makes the hold again for as long as the purchase is owed (I28). Otherwise:
@@ -248,6 +252,38 @@ func (o *Outbox) yieldToPurchase(r *wire.Effect) {
 		}
 		o.stopWaiting(e)
 	}
+}
+
+// queueRenewal has a renewal take turns with its service's queue. At the tail of a backlog it would come too late.
+// At the head, enough renewals could keep out for ever the very effects that their purchases must follow.
+func (o *Outbox) queueRenewal(r *wire.Effect) {
+	r.Failing = cmp.Or(r.Failing, &wire.Failing{})
+	dueUs := o.owner.ClockUs()
+	if !r.Undo && o.get(purchaseID(r)).Links.Hold.Result == nil {
+		dueUs = 0 // the old hold has been undone, and the seat is free
+	}
+	o.awaitTurn(r, dueUs)
+}
+
+// preferPurchase takes the effect whose turn has come, which may be nil, and returns the one that should have that turn.
+// A purchase that has yet to be tried takes its own turn or its renewal's, if its hold is good and nothing else is in its way.
+// Otherwise a backlog of purchases would need three requests for each, and outlast holds that it would have been in time for.
+func (o *Outbox) preferPurchase(next *wire.Effect) *wire.Effect {
+	e := next
+	if next != nil && isRenewal(next.Id) {
+		e = o.edit(purchaseID(next))
+	}
+	if e == nil || !o.awaitsRenewal(e) || e.Service != next.Service || e.Failing != nil {
+		return next
+	}
+	free := e.Links.Blockers == 1 && !e.Links.Orphaned && !e.Links.Inherited
+	if r := o.get(renewalID(e)); !free || r.Undo || r.Grants > 0 || o.holdLeftUs(e) <= expiryMarginUs {
+		return next
+	}
+	o.loosenRenewal(e)
+	o.renewAt(e, o.owner.ClockUs())
+	e.Links.Blockers--
+	return e
 }
 
 // loosenRenewal lets the renewal that a purchase waits for go on by itself, if it may have made a hold, and otherwise ends it.

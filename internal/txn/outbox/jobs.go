@@ -44,8 +44,10 @@ func (o *Outbox) enqueue(e *wire.Effect, first bool) {
 		return
 	}
 	o.watchFill(s)
-	if first && s.Head > 0 {
-		s.Head--
+	if isRenewal(e.Id) && !e.Links.Loose {
+		o.queueRenewal(e)
+	} else if first {
+		s.Head-- // which may wrap around
 		o.queues.Insert(queueKey(s.Name, s.Head)).Effect = e.Id
 	} else {
 		o.queues.Insert(queueKey(s.Name, s.Tail)).Effect = e.Id
@@ -66,9 +68,9 @@ func (o *Outbox) Dispatch() {
 				break
 			}
 			// While it queued, a late report may have finished it, or a resumed call taken it.
-			if e := o.edit(id); e != nil && o.awaitsRenewal(e) {
+			if e := o.preferPurchase(o.edit(id)); e != nil && o.awaitsRenewal(e) {
 				o.resume(e)
-			} else if e != nil && e.Parked == nil && o.jobs.Get(id) == nil {
+			} else if e != nil && e.Parked == nil && o.jobs.Get(e.Id) == nil {
 				o.push(e)
 			}
 		}
@@ -212,7 +214,7 @@ func (o *Outbox) recall(id uint64) {
 }
 
 func (o *Outbox) noteRoom(s *service) {
-	if s.Head < s.Tail || o.firstDue(s.Name) != 0 {
+	if s.Head != s.Tail || o.firstDue(s.Name) != 0 {
 		o.dirty[s.Name] = true
 	}
 }

@@ -31,9 +31,7 @@ func (o *Outbox) postpone(e *wire.Effect, p *wire.Postponement) {
 			e.FirstWallMs = 0
 		}
 	}
-	row := o.postponed.Insert(e.Id)
-	*row = wire.PostponedRow{Effect: e.Id, Service: e.Service, DueUs: o.owner.ClockUs() + p.PauseUs}
-	o.indexPostponed(row)
+	o.awaitTurn(e, o.owner.ClockUs()+p.PauseUs)
 	if p.Overdue && isCall(e) && o.owner.Level() >= 3 {
 		e.Links.Overdue = true
 		o.ListIfOverdue(e.Id)
@@ -41,6 +39,13 @@ func (o *Outbox) postpone(e *wire.Effect, p *wire.Postponement) {
 	if p.Stalled {
 		o.stall(e)
 	}
+}
+
+// awaitTurn lists an effect among the postponed ones, which take turns with their service's queue.
+func (o *Outbox) awaitTurn(e *wire.Effect, dueUs int64) {
+	row := o.postponed.Insert(e.Id)
+	*row = wire.PostponedRow{Effect: e.Id, Service: e.Service, DueUs: dueUs}
+	o.indexPostponed(row)
 }
 
 func (o *Outbox) indexPostponed(row *wire.PostponedRow) {
@@ -76,7 +81,7 @@ func (o *Outbox) firstDue(service string) uint64 {
 // pace: in a long outage any number are postponed, and all are due within seconds of its end.
 func (o *Outbox) next(s *service) uint64 {
 	due := o.firstDue(s.Name)
-	queued := s.Head < s.Tail
+	queued := s.Head != s.Tail
 	if due == 0 && !queued || !o.spend(s) {
 		return 0
 	}
