@@ -244,6 +244,7 @@ func (m *Machine) passTime() {
 		m.expireLeases()
 		m.waitingLists.ForgetPlaces()
 		m.intents.TendLanes()
+		m.tendHolds()
 		m.embedded.BuildIndexes()
 		m.resources.NarrowParked(m.outbox.SweepParked)
 		m.claims.TendReadQueues()

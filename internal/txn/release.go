@@ -80,7 +80,7 @@ func (m *Machine) restsOnLostWrite(seal *wire.Seal) bool {
 // They are added last, so that the irreversible ones among them can wait for all the others that may be refused.
 func (m *Machine) release(run sealedRun, decided []byte) {
 	t, seal := run.attempt, run.seal
-	home, refusable := m.dispatch.HomeOfHeld(t.Id.Workflow, seal.Held), m.refusableWrites(seal)
+	home, refusable := m.homeOfHeld(t, seal), m.refusableWrites(seal)
 	var chain uint64
 	for _, chained := range []bool{false, true} {
 		for _, held := range seal.Held {
@@ -89,10 +89,7 @@ func (m *Machine) release(run sealedRun, decided []byte) {
 			}
 			e := m.effectOf(run, home, held.Service)
 			describeHeld(e, held)
-			e.Links.Hold, e.HoldExpiresWallMs = t.HoldOf(held), t.HoldExpiry(held, m.log)
-			if e.Links.Hold != nil && m.log.Level() >= 3 {
-				e.Links.Hold.FreshForMs = t.PendingCall(held.Hold).FreshForMs // with which the outbox makes it again
-			}
+			m.describeHold(e, t, held)
 			m.resources.OweOpaque(e, held.Resources)
 			if call := decidingCall(seal); chained && chain == 0 && call.GetReferenced() {
 				m.outbox.Reference(call, decided, e)

@@ -201,6 +201,33 @@ func (in *Table) Revoke(t *attempts.Attempt, reason *api.Error) {
 	}
 }
 
+// WithAgedHolds returns the attempts whose intents rest on a hold that has used half of its lifetime, oldest first.
+func (in *Table) WithAgedHolds() (aged []*attempts.Attempt) {
+	for _, t := range in.byTimestamp {
+		if len(t.AgedHolds(t.Seal(), in.log)) > 0 {
+			aged = append(aged, t)
+		}
+	}
+	slices.SortFunc(aged, attempts.ByBirth)
+	return aged
+}
+
+// Withdraw aborts such an attempt if its intent is an effect that its decider cannot have seen, and reports whether it did.
+func (in *Table) Withdraw(t *attempts.Attempt) bool {
+	effect := in.rows.Get(t.Born).Effect
+	if !in.outbox.IsUnsent(effect) {
+		return false
+	}
+	in.Revoke(t, holdGrewOld(t))
+	in.owner.Conclude(t, &wire.Verdict{Kind: wire.Verdict_BUSY}, nil)
+	in.outbox.Cancel(effect)
+	return true
+}
+
+func holdGrewOld(t *attempts.Attempt) *api.Error {
+	return api.Errorf(api.Error_SERVICE_FAILED, "a hold of workflow %q grew old while it waited for service %s", t.Id.Workflow, t.Seal().Decider.Service)
+}
+
 // maxDeferred bounds the commands that wait for one verdict, as when a worker keeps changing gateways.
 const maxDeferred = 16
 

@@ -164,7 +164,7 @@ func (in *Table) TendLanes() {
 		}
 		for _, t := range l.intents {
 			if len(t.AgedHolds(t.Seal(), in.log)) > 0 { // or after a long outage it would commit on a hold that has expired
-				in.Revoke(t, api.Errorf(api.Error_SERVICE_FAILED, "a hold of workflow %q grew old while it waited for service %s", t.Id.Workflow, l.Service))
+				in.Revoke(t, holdGrewOld(t))
 			}
 		}
 	}

@@ -41,9 +41,13 @@ const (
 
 func isRenewal(id uint64) bool { return id&renewalBit != 0 }
 
-func renewalID(purchase *wire.Effect) uint64 { return purchase.Id | renewalBit }
+func renewalID(purchase *wire.Effect) uint64 {
+	return cmp.Or(purchase.Links.Renewal, purchase.Id|renewalBit)
+}
 
-func purchaseID(renewal *wire.Effect) uint64 { return renewal.Id &^ renewalBit }
+func purchaseID(renewal *wire.Effect) uint64 {
+	return cmp.Or(renewal.Links.Purchase, renewal.Id&^renewalBit)
+}
 
 // lifetimeMs is 0 unless an effect has a hold that can be made again.
 func lifetimeMs(e *wire.Effect) int64 {
@@ -209,6 +213,9 @@ func (o *Outbox) newRenewal(e *wire.Effect, undo bool) *wire.Effect {
 	r.Workflow, r.Leadership, r.Detailed, r.Generation = e.Workflow, e.Leadership, e.Detailed, e.Links.HoldRound
 	r.Payload, r.ConfigurationVersion, r.Undo = hold.Payload, hold.ConfigurationVersion, undo
 	e.Links.HoldRound++
+	if e.Links.Renewal != 0 {
+		r.Links.Purchase = e.Id
+	}
 	if undo {
 		r.References = []*wire.Reference{{Result: hold.Result.Value}}
 	}
@@ -276,7 +283,7 @@ func (o *Outbox) preferPurchase(next *wire.Effect) *wire.Effect {
 	if e == nil || !o.awaitsRenewal(e) || e.Service != next.Service || e.Failing != nil {
 		return next
 	}
-	free := e.Links.Blockers == 1 && !e.Links.Orphaned && !e.Links.Inherited
+	free := e.Links.Blockers == 1 && !e.Links.Orphaned && !e.Links.Inherited && !e.Links.StandIn
 	if r := o.get(renewalID(e)); !free || r.Undo || r.Grants > 0 || o.holdLeftUs(e) <= expiryMarginUs {
 		return next
 	}
@@ -318,6 +325,7 @@ func (o *Outbox) finishRenewal(r *wire.Effect, result *wire.Result) {
 	case r.Links.Inherited: // a restore has ended it, and says nothing of the hold
 		o.resume(e)
 		o.renewAt(e, o.owner.ClockUs())
+	case e.Links.Noop && (r.Undo || result.Kind != wire.Result_DONE): // a stand-in that has been dismissed needs no hold
 	case r.Undo:
 		e.Links.HoldLingers = e.Links.HoldLingers || result.Kind != wire.Result_DONE
 		o.addRenewal(e, false)
@@ -378,6 +386,7 @@ func (o *Outbox) undoUnusedHold(e, r *wire.Effect, result []byte) {
 	undo.Workflow, undo.Leadership, undo.Detailed, undo.Generation = r.Workflow, r.Leadership, r.Detailed, r.Generation+1
 	undo.Payload, undo.ConfigurationVersion, undo.Undo, undo.RenewedHold = r.Payload, r.ConfigurationVersion, true, r.RenewedHold
 	undo.References, undo.Links.Loose = []*wire.Reference{{Result: append([]byte{}, result...)}}, r.Links.Loose
+	undo.Links.Purchase = r.Links.Purchase
 	if e != nil {
 		e.Links.HoldRound++
 	}

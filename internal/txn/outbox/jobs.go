@@ -21,7 +21,7 @@ func (o *Outbox) ready(e *wire.Effect) { o.enqueue(e, false) }
 // enqueue takes an effect that has nothing left to follow. With first, it goes ahead of its service's queue.
 func (o *Outbox) enqueue(e *wire.Effect, first bool) {
 	if e.Links.Noop {
-		o.finish(e, &wire.Result{Kind: wire.Result_DONE}, 0)
+		o.finish(e, resultOfNoop(e), 0)
 		return
 	}
 	if o.withholds(e) {

@@ -1,0 +1,61 @@
+package txn
+
+import (
+	"slices"
+
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/attempts"
+	"sluice/internal/txn/dispatch"
+)
+
+// tendHolds looks after the intents whose holds have grown too old for a commit to rest on (I28). One that no service has
+// seen is withdrawn. Any other may have been applied, so its holds must last until its verdict: see outbox.StandIn.
+func (m *Machine) tendHolds() {
+	if m.log.Level() < 3 {
+		return
+	}
+	for _, t := range m.intents.WithAgedHolds() {
+		if t.HasIntent && !m.intents.Withdraw(t) {
+			m.addStandIns(t)
+		}
+	}
+}
+
+func (m *Machine) addStandIns(t *attempts.Attempt) {
+	seal := t.Seal()
+	aged := t.AgedHolds(seal, m.log)
+	for _, held := range seal.Held {
+		if seal.Decline != nil || held.Decided || !slices.Contains(aged, held.Hold) || t.PendingCall(held.Hold).StandIn != 0 {
+			continue
+		}
+		e := m.effectOf(sealedRun{t, t.Waits[0].Gateway, seal}, dispatch.BuiltIn, held.Service)
+		e.Payload = held.Payload
+		m.describeHold(e, t, held)
+		c := t.PendingCall(held.Hold)
+		c.Edit()
+		c.StandIn = e.Id
+		m.outbox.StandIn(e)
+	}
+}
+
+// describeHold gives an effect the hold of a held call, if that has one.
+func (m *Machine) describeHold(e *wire.Effect, t *attempts.Attempt, held *wire.Held) {
+	if c := t.PendingCall(held.Hold); c != nil && c.StandIn != 0 {
+		m.outbox.Succeed(c.StandIn, e)
+		c.Edit()
+		c.StandIn = 0
+		return
+	}
+	e.Links.Hold, e.HoldExpiresWallMs = t.HoldOf(held), t.HoldExpiry(held, m.log)
+	if e.Links.Hold != nil && m.log.Level() >= 3 {
+		e.Links.Hold.FreshForMs = t.PendingCall(held.Hold).FreshForMs // with which the outbox makes it again
+	}
+}
+
+// homeOfHeld returns the home of a committed run's held effects.
+func (m *Machine) homeOfHeld(t *attempts.Attempt, seal *wire.Seal) uint32 {
+	if slices.ContainsFunc(t.PendingCalls, func(c *attempts.Call) bool { return m.outbox.IsRenewing(c.StandIn) }) {
+		return dispatch.BuiltIn
+	}
+	return m.dispatch.HomeOfHeld(t.Id.Workflow, seal.Held)
+}
