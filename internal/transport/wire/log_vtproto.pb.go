@@ -3344,6 +3344,15 @@ func (m *PendingCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StandIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StandIn))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd4
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Origin != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Origin))
@@ -7264,6 +7273,15 @@ func (m *Effect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HandBackWallMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandBackWallMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd4
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.VersionAtCommit != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.VersionAtCommit))
 		i--
@@ -7518,6 +7536,38 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Purchase != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Purchase))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd4
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.Renewal != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Renewal))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd4
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.StandIn {
+		i--
+		if m.StandIn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd4
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.HoldUnsent {
 		i--
@@ -10362,6 +10412,9 @@ func (m *PendingCall) SizeVT() (n int) {
 	if m.Origin != 0 {
 		n += 10
 	}
+	if m.StandIn != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.StandIn))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11919,6 +11972,9 @@ func (m *Effect) SizeVT() (n int) {
 	if m.VersionAtCommit != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.VersionAtCommit))
 	}
+	if m.HandBackWallMs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.HandBackWallMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12087,6 +12143,15 @@ func (m *Links) SizeVT() (n int) {
 	}
 	if m.HoldUnsent {
 		n += 3
+	}
+	if m.StandIn {
+		n += 4
+	}
+	if m.Renewal != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Renewal))
+	}
+	if m.Purchase != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Purchase))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19965,6 +20030,25 @@ func (m *PendingCall) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Origin = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandIn", wireType)
+			}
+			m.StandIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StandIn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -29718,6 +29802,25 @@ func (m *Effect) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.VersionAtCommit = &v
+		case 3400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandBackWallMs", wireType)
+			}
+			m.HandBackWallMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandBackWallMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -30842,6 +30945,64 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HoldUnsent = bool(v != 0)
+		case 3400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandIn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StandIn = bool(v != 0)
+		case 3401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Renewal", wireType)
+			}
+			m.Renewal = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Renewal |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3402:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Purchase", wireType)
+			}
+			m.Purchase = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Purchase |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
