@@ -3075,6 +3075,7 @@ type PendingCall struct {
 	Commutes             []string               `protobuf:"bytes,9,rep,name=commutes,proto3" json:"commutes,omitempty"`                           // the tools that may share its resources
 	FreshForMs           int64                  `protobuf:"varint,90,opt,name=fresh_for_ms,json=freshForMs,proto3" json:"fresh_for_ms,omitempty"` // unless 0, a commit may rest on it for only so long after
 	MadeWallMs           int64                  `protobuf:"varint,91,opt,name=made_wall_ms,json=madeWallMs,proto3" json:"made_wall_ms,omitempty"`
+	StandIn              uint64                 `protobuf:"varint,3400,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`                                      // unless 0, the effect that has had this hold since it grew old in an intent
 	Result               *Result                `protobuf:"bytes,10,opt,name=result,proto3" json:"result,omitempty"`                                                          // once known, and
 	AnsweredAt           uint64                 `protobuf:"varint,60,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`                               // the position at which it was logged
 	Exclusive            bool                   `protobuf:"varint,61,opt,name=exclusive,proto3" json:"exclusive,omitempty"`                                                   // it shares its resources with nobody, so that a refusal can be believed
@@ -3209,6 +3210,13 @@ func (x *PendingCall) GetFreshForMs() int64 {
 func (x *PendingCall) GetMadeWallMs() int64 {
 	if x != nil {
 		return x.MadeWallMs
+	}
+	return 0
+}
+
+func (x *PendingCall) GetStandIn() uint64 {
+	if x != nil {
+		return x.StandIn
 	}
 	return 0
 }
@@ -6798,6 +6806,7 @@ type Effect struct {
 	Failing              *Failing               `protobuf:"bytes,90,opt,name=failing,proto3" json:"failing,omitempty"`                                                   // as of when its job was last handed back
 	HarmlessSends        uint32                 `protobuf:"varint,91,opt,name=harmless_sends,json=harmlessSends,proto3" json:"harmless_sends,omitempty"`                 // the sends up to this one are known to have had no effect
 	HoldExpiresWallMs    int64                  `protobuf:"varint,16,opt,name=hold_expires_wall_ms,json=holdExpiresWallMs,proto3" json:"hold_expires_wall_ms,omitempty"` // unless 0, it is not sent from then on
+	HandBackWallMs       int64                  `protobuf:"varint,3400,opt,name=hand_back_wall_ms,json=handBackWallMs,proto3" json:"hand_back_wall_ms,omitempty"`        // only in a job: unless 0, a relay that cannot deliver it keeps it no longer, for the sake of a hold
 	Links                *Links                 `protobuf:"bytes,14,opt,name=links,proto3" json:"links,omitempty"`                                                       // not sent to relays
 	Steps                []byte                 `protobuf:"bytes,130,opt,name=steps,proto3" json:"steps,omitempty"`                                                      // of an intent for a store that decides, in place of a payload
 	// Also in place of a payload. With ops, the effect is a deferred write, which no relay gets. Without, it is a load.
@@ -6998,6 +7007,13 @@ func (x *Effect) GetHoldExpiresWallMs() int64 {
 	return 0
 }
 
+func (x *Effect) GetHandBackWallMs() int64 {
+	if x != nil {
+		return x.HandBackWallMs
+	}
+	return 0
+}
+
 func (x *Effect) GetLinks() *Links {
 	if x != nil {
 		return x.Links
@@ -7035,6 +7051,9 @@ type Links struct {
 	HoldLingers       bool                   `protobuf:"varint,861,opt,name=hold_lingers,json=holdLingers,proto3" json:"hold_lingers,omitempty"`                // the undo of its last hold failed, so that may be in the way of the next
 	HoldUnsent        bool                   `protobuf:"varint,931,opt,name=hold_unsent,json=holdUnsent,proto3" json:"hold_unsent,omitempty"`                   // its hold is a renewal's, and no relay has been given it since
 	Loose             bool                   `protobuf:"varint,845,opt,name=loose,proto3" json:"loose,omitempty"`                                               // it is a renewal that its purchase does not wait for
+	StandIn           bool                   `protobuf:"varint,3400,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`                           // it is never sent, and only keeps a hold for a purchase that has yet to commit
+	Renewal           uint64                 `protobuf:"varint,3401,opt,name=renewal,proto3" json:"renewal,omitempty"`                                          // unless 0, the id of its renewals, which it has from its stand-in
+	Purchase          uint64                 `protobuf:"varint,3402,opt,name=purchase,proto3" json:"purchase,omitempty"`                                        // of a renewal: unless 0, the id of its purchase, where that does not follow from its own
 	HoldLastsUs       int64                  `protobuf:"varint,846,opt,name=hold_lasts_us,json=holdLastsUs,proto3" json:"hold_lasts_us,omitempty"`              // unless 0, until when a renewed hold lasts if its last request made it
 	FirstClockUs      int64                  `protobuf:"varint,843,opt,name=first_clock_us,json=firstClockUs,proto3" json:"first_clock_us,omitempty"`           // unless 0, first_wall_ms by this log's clock
 	HoldRound         uint32                 `protobuf:"varint,840,opt,name=hold_round,json=holdRound,proto3" json:"hold_round,omitempty"`                      // the generation of the next effect that makes its hold again, or releases it
@@ -7149,6 +7168,27 @@ func (x *Links) GetLoose() bool {
 		return x.Loose
 	}
 	return false
+}
+
+func (x *Links) GetStandIn() bool {
+	if x != nil {
+		return x.StandIn
+	}
+	return false
+}
+
+func (x *Links) GetRenewal() uint64 {
+	if x != nil {
+		return x.Renewal
+	}
+	return 0
+}
+
+func (x *Links) GetPurchase() uint64 {
+	if x != nil {
+		return x.Purchase
+	}
+	return 0
 }
 
 func (x *Links) GetHoldLastsUs() int64 {
@@ -8545,7 +8585,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\trechecked\x18\x82\x01 \x01(\bR\trechecked\"b\n" +
 	"\aLogCall\x12;\n" +
 	"\fpending_call\x18\x01 \x01(\v2\x18.sluice.wire.PendingCallR\vpendingCall\x12\x1a\n" +
-	"\binformed\x18x \x01(\bR\binformed\"\x94\x05\n" +
+	"\binformed\x18x \x01(\bR\binformed\"\xb0\x05\n" +
 	"\vPendingCall\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
 	"\rmade_clock_us\x18\xc8\x06 \x01(\x03R\vmadeClockUs\x12\x17\n" +
@@ -8562,7 +8602,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\ffresh_for_ms\x18Z \x01(\x03R\n" +
 	"freshForMs\x12 \n" +
 	"\fmade_wall_ms\x18[ \x01(\x03R\n" +
-	"madeWallMs\x12+\n" +
+	"madeWallMs\x12\x1a\n" +
+	"\bstand_in\x18\xc8\x1a \x01(\x04R\astandIn\x12+\n" +
 	"\x06result\x18\n" +
 	" \x01(\v2\x13.sluice.wire.ResultR\x06result\x12\x1f\n" +
 	"\vanswered_at\x18< \x01(\x04R\n" +
@@ -8891,7 +8932,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1c\n" +
 	"\targuments\x18\x02 \x01(\fR\targuments\x12\x12\n" +
-	"\x04hold\x18\x03 \x01(\fR\x04hold\"\xe6\a\n" +
+	"\x04hold\x18\x03 \x01(\fR\x04hold\"\x92\b\n" +
 	"\x06Effect\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x0einherited_send\x18\xc8\x06 \x01(\rR\rinheritedSend\x12'\n" +
@@ -8922,13 +8963,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06grants\x18\r \x01(\rR\x06grants\x12.\n" +
 	"\afailing\x18Z \x01(\v2\x14.sluice.wire.FailingR\afailing\x12%\n" +
 	"\x0eharmless_sends\x18[ \x01(\rR\rharmlessSends\x12/\n" +
-	"\x14hold_expires_wall_ms\x18\x10 \x01(\x03R\x11holdExpiresWallMs\x12(\n" +
+	"\x14hold_expires_wall_ms\x18\x10 \x01(\x03R\x11holdExpiresWallMs\x12*\n" +
+	"\x11hand_back_wall_ms\x18\xc8\x1a \x01(\x03R\x0ehandBackWallMs\x12(\n" +
 	"\x05links\x18\x0e \x01(\v2\x12.sluice.wire.LinksR\x05links\x12\x15\n" +
 	"\x05steps\x18\x82\x01 \x01(\fR\x05steps\x12\x16\n" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\xde\v\n" +
+	"\x12_version_at_commit\"\xb2\f\n" +
 	"\x05Links\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12,\n" +
 	"\x11inherited_earlier\x18\xe6\x06 \x01(\bR\x10inheritedEarlier\x12 \n" +
@@ -8937,7 +8979,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\fhold_lingers\x18\xdd\x06 \x01(\bR\vholdLingers\x12 \n" +
 	"\vhold_unsent\x18\xa3\a \x01(\bR\n" +
 	"holdUnsent\x12\x15\n" +
-	"\x05loose\x18\xcd\x06 \x01(\bR\x05loose\x12#\n" +
+	"\x05loose\x18\xcd\x06 \x01(\bR\x05loose\x12\x1a\n" +
+	"\bstand_in\x18\xc8\x1a \x01(\bR\astandIn\x12\x19\n" +
+	"\arenewal\x18\xc9\x1a \x01(\x04R\arenewal\x12\x1b\n" +
+	"\bpurchase\x18\xca\x1a \x01(\x04R\bpurchase\x12#\n" +
 	"\rhold_lasts_us\x18\xce\x06 \x01(\x03R\vholdLastsUs\x12%\n" +
 	"\x0efirst_clock_us\x18\xcb\x06 \x01(\x03R\ffirstClockUs\x12\x1e\n" +
 	"\n" +
