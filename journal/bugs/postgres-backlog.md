@@ -61,7 +61,8 @@ The rate was 2,300 a second, and PostgreSQL was stopped for 1 s in the thirteent
 | before | 1,608, 1,938, 1,326 | 21,060 | 2,676 ms | 14,423 ms |
 | after | 2,917, 2,281, 2,249 | 3,181, of which about 2,000 are the workload's own | 28 ms | 2,284 ms |
 
-`BenchmarkLane` with batches of 60 had fallen a third below 3b041d9, and is now 9 to 16% below it. At 2,800 a second with no stall, the same cut-down workload has a p99 of 3 s on nine cores, against 0.1 s at 3b041d9 and 14 s before this fix.
+`BenchmarkLane` with batches of 60 had fallen a third below 3b041d9, and is now 9 to 16% below it. At 2,800 a second with no stall, which is about what nine cores can carry, the p99 of the cut-down workload was 1.9, 3.0 and 8.1 s in three runs.
+It was 0.1, 0.5 and 5.3 s at 3b041d9, and 14 s in one run before this fix. The whole workload at 1,200 a second also drained after a stall of 1 s.
 A p99 under a second in each of three whole runs has not been shown yet.
 
 ## Tests
