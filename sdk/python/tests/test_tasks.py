@@ -17,6 +17,7 @@ from test_app_mistakes import ADDING, MODELS
 from test_functions import new_app
 
 import sluice
+from sluice._current import current_tx
 from sluice.langchain import SluiceMiddleware
 from sluice.openai_agents import SluiceRunner
 from sluice.pydantic_ai import Recorded
@@ -194,3 +195,69 @@ def test_a_deciding_function_needs_no_thread_that_workflows_hold(is_async):
 
     asyncio.run(main())
     assert sorted(set(confirmed)) == list(range(12))
+
+
+@pytest.mark.parametrize("nested", [True, False])
+@pytest.mark.parametrize("change", ["record", "function", "hosted", "call", "submit", "after_commit"])
+def test_code_that_a_failed_function_has_left_behind_changes_nothing(app, add, accounts, nested, change):
+    caught, tasks = asyncio.Event(), []
+    changes = {
+        "record": lambda tx: accounts.update(bob=30),
+        "function": lambda tx: app.transactional(lambda: accounts.update(bob=30))(),
+        "hosted": lambda tx: add(1),
+        "call": lambda tx: tx.start(f"{accounts.name}.put", {"key": "bob", "value": 30}),
+        "submit": lambda tx: tx.submit("ship"),
+        "after_commit": lambda tx: sluice.after_commit(print),
+    }
+
+    async def credit():
+        await caught.wait()
+        changes[change](current_tx())
+
+    @app.transactional
+    async def transfer():
+        tasks.append(asyncio.create_task(credit()))
+        raise sluice.Refused("ada has too little")
+
+    async def pay():
+        with contextlib.suppress(sluice.Refused):
+            await transfer()
+        caught.set()
+        with pytest.raises(sluice.SluiceError, match="transfer had ended while code that it started was running"):
+            await tasks[0]
+
+    asyncio.run(app.run_async(app.transactional(pay) if nested else pay))
+
+
+@pytest.mark.parametrize("held", ["its own", "the caller's", "being read", "by nobody"])
+def test_code_that_a_failed_function_has_left_behind_changes_no_object(app, held):
+    lists = app.records("l" + uuid.uuid4().hex, list[str])
+    app.run(lambda: lists.update(bob=[]))
+    caught, tasks = asyncio.Event(), []
+
+    async def credit(entries):
+        entries = await lists.get_async("bob") if entries is None else entries
+        await caught.wait()
+        entries.append("credit")
+
+    @app.transactional
+    async def transfer():
+        entries = None if held in ("the caller's", "being read") else await lists.get_async("bob")
+        if held != "by nobody":
+            tasks.append(asyncio.create_task(credit(entries)))
+        await asyncio.sleep(0)
+        raise sluice.Refused("ada has too little")
+
+    @app.transactional
+    async def pay():
+        if held == "the caller's":
+            await lists.get_async("bob")
+        with contextlib.suppress(sluice.Refused):
+            await transfer()
+        caught.set()
+        await asyncio.gather(*tasks)
+        (await lists.get_async("bob")).append("unpaid")
+
+    with contextlib.nullcontext() if held == "by nobody" else pytest.raises(sluice.Refused):
+        asyncio.run(app.run_async(pay))
+    assert app.run(app.transactional(lambda: lists["bob"])).value == (["unpaid"] if held == "by nobody" else [])

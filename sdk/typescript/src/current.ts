@@ -45,5 +45,19 @@ export function detached<T>(fn: () => T): T {
 /** If it is set, each call that this code starts is added to it. */
 export const startedCalls = new AsyncLocalStorage<Call[]>();
 
+/**
+ * One call of a transactional function. Promise.all([debit(), credit()]) throws at the debit's refusal, and the credit goes on.
+ * The function's caller has been told that nothing has changed, so the credit must change nothing.
+ */
+export interface Activation {
+  run: Tx;
+  name: string;
+  /** Is set once the function has thrown. */
+  failure?: { error: unknown };
+}
+
+/** Holds the transactional functions that the calling code belongs to, even once they have ended. */
+export const activations = new AsyncLocalStorage<readonly Activation[]>();
+
 /** Inside a transactional function, this holds what returns something that changes whenever the function uses its records. */
 export const recordActivity = new AsyncLocalStorage<() => unknown>();

@@ -177,3 +177,11 @@ export function describe(error: unknown): string {
 
 /** A string that cannot be a record's key. A model that has given it is told so, and may try another. */
 export class BadKey extends TypeError {}
+
+/** @internal */
+export const howToWait = "await all that a transactional function starts, as by Promise.allSettled";
+
+/** @internal */
+export function leftBehindError(name: string): SluiceError {
+  return new SluiceError("INVALID", `${name} had ended while code that it started was running: ${howToWait}`);
+}

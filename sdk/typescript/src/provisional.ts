@@ -45,6 +45,7 @@ export function provisional<T>(send: (event: T | Retraction) => void): (event: T
 export function afterCommit(fn: () => unknown): void {
   const run = requireRun("afterCommit");
   run.check();
+  run.refuseIfLeftBehind();
   run.afterCommit.push(fn);
   run.noteCommitAction("a function for after the commit");
 }

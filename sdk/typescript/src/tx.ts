@@ -1,8 +1,8 @@
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { digest } from "./assignment.js";
 import { Latch } from "./context.js";
-import { startedCalls } from "./current.js";
-import { AbortedError, CallError, describe, fromWire, RefusedError, SluiceError } from "./errors.js";
+import { type Activation, activations, startedCalls } from "./current.js";
+import { AbortedError, CallError, describe, fromWire, leftBehindError, RefusedError, SluiceError } from "./errors.js";
 import * as pb from "./gen/sluice_pb.js";
 import type { NotedStep } from "./history.js";
 import { decode, decodeReturned, encode, sameValue } from "./json.js";
@@ -247,6 +247,7 @@ export class Run implements Tx {
   submit(name: string, input?: unknown, schedule?: Schedule): string {
     const request = submitRequest("", name, input, schedule);
     this.check();
+    this.refuseIfLeftBehind();
     requireAdapter(this, name);
     request.workflow = `${name}/${digest(this.#owner.job.id, request.inputJson, String(this.submissions.length))}`;
     this.submissions.push(request);
@@ -257,6 +258,22 @@ export class Run implements Tx {
   /** Counts something that the commit will set off as a change of the calling code's, though it is no call. */
   noteCommitAction(what: string): void {
     startedCalls.getStore()?.push({ tool: `(${what})`, argumentsJson: "", index: -1, answered: new Latch() });
+  }
+
+  /** Returns a transactional function that has thrown, and to which the calling code belongs. */
+  leftBehindBy(): Activation | undefined {
+    return activations.getStore()?.find(({ run, failure }) => run === this && failure);
+  }
+
+  /** Comes before each change, and each use of a record. */
+  refuseIfLeftBehind(): void {
+    const threw = this.leftBehindBy();
+    if (threw) throw leftBehindError(threw.name);
+  }
+
+  /** Reports whether a call, a step or a function that a transactional function has started is unfinished. */
+  hasWorkOf(activation: Activation): boolean {
+    return [...this.#work].some((work) => work.startedBy?.includes(activation));
   }
 
   pause<T>(question: unknown): T {
@@ -298,6 +315,7 @@ export class Run implements Tx {
     const call: Call = { tool, argumentsJson, index: this.calls.length, answered: new Latch() };
     const abandon = () => this.#owner.life.cancel(new Error(`a call of ${tool} was abandoned`, { cause: signal?.reason }));
     this.check();
+    if (this.mayHaveChanged(call)) this.refuseIfLeftBehind();
     requireAdapter(this, tool);
     if (signal?.aborted) abandon();
     if (!repeat) this.#checkRepeat(call);

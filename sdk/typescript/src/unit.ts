@@ -3,15 +3,14 @@
 // gateway at once, and stay in the run's footprint in either case.
 import { AsyncLocalStorage } from "node:async_hooks";
 import { setImmediate as nextTurn } from "node:timers/promises";
-import { recordActivity, startedCalls } from "./current.js";
-import { describe, SluiceError } from "./errors.js";
+import { type Activation, activations, recordActivity, startedCalls } from "./current.js";
+import { describe, howToWait, leftBehindError, SluiceError } from "./errors.js";
 import { copy, decode, encode, sameValue } from "./json.js";
 import { parse, type Schema } from "./schema.js";
 import type { Call, Run } from "./tx.js";
 import { difference, isObject, keepUnknown } from "./values.js";
 
 const pageSize = 1000; // the most records that one call finds
-const howToWait = "await all that a transactional function starts, as by Promise.allSettled";
 
 /** What a unit needs to know of a collection. */
 export interface Kind {
@@ -26,6 +25,7 @@ interface Slot {
   value: unknown; // undefined if there is no such record
   stored?: string; // the value's JSON when it was read, unless it has been set since
   original?: unknown; // the record's JSON as the run last saw it, with any members that the schema does not know
+  users?: readonly Activation[]; // the functions within which all its uses have been, once it has had one
 }
 
 export interface Search {
@@ -45,6 +45,7 @@ export class Unit {
   failure?: { error: unknown };
   #slots = new Map<string, Slot>(); // by resource
   #uses = 0;
+  readonly #objections: (() => void)[] = []; // each throws if the writes must not be sent
 
   constructor(
     readonly run: Run,
@@ -53,8 +54,11 @@ export class Unit {
 
   /** Comes before each use. Code that its function has left behind would get only a part of its work written. */
   use(): this {
-    if (!this.ending) return this;
-    const error = new SluiceError("INVALID", `${this.name} had ended while code that it started was running: ${howToWait}`);
+    if (!this.ending) {
+      this.run.refuseIfLeftBehind();
+      return this;
+    }
+    const error = leftBehindError(this.name);
     if (this.ending === "returned") this.run.abort(error);
     throw error;
   }
@@ -72,6 +76,40 @@ export class Unit {
   #read<T>(name: string, work: Promise<T>): Promise<T> {
     this.#reads.push(work);
     return this.during(name, work);
+  }
+
+  /**
+   * Follows a nested function's error. Code that it has left behind can change an object without asking anybody. So the other functions
+   * get new objects for the records that only it has had. They go on sharing the rest, which must not change if such code is known to be running.
+   */
+  async disown(threw: Activation, isRunning: boolean): Promise<void> {
+    const own = new Set([...this.#slots.values()].filter((slot) => slot.stored !== undefined && slot.users?.includes(threw)));
+    for (const slot of isRunning ? this.#slots.values() : own) this.#watch(slot, threw);
+    for (const slot of own) {
+      const [fresh, name] = [await readSlot(slot.kind, slot.key, slot.original), resource(slot.kind, slot.key)];
+      if (this.#slots.get(name) === slot && slot.users?.includes(threw)) this.#slots.set(name, fresh);
+    }
+  }
+
+  #watch(slot: Slot, threw: Activation): void {
+    const before = stateOf(slot);
+    this.#objections.push(() => {
+      if (stateOf(slot) !== before) throw threw.failure!.error;
+    });
+  }
+
+  #handOut(kind: Kind, key: string): unknown {
+    const [slot, callers, threw] = [this.#slots.get(resource(kind, key)), activations.getStore() ?? [], this.run.leftBehindBy()];
+    if (!slot) return undefined;
+    slot.users = callers.filter((caller) => slot.users?.includes(caller) ?? true);
+    if (threw) this.#watch(slot, threw); // which has thrown during the read
+    return slot.value;
+  }
+
+  /** Throws the error of a nested function if the writes may hold a part of that function's work. */
+  check(): void {
+    if (this.failure) throw this.failure.error;
+    for (const objection of this.#objections) objection();
   }
 
   /** Aborts if the function has returned in the middle of its work, as between a debit and its credit. */
@@ -106,13 +144,11 @@ export class Unit {
       const read = this.run.call(`${kind.name}.get`, { key }).then((document) => this.#adopt(kind, key, document));
       await this.#read(`a read of ${kind.name}`, read);
     }
-    return this.#slots.get(resource(kind, key))?.value;
+    return this.#handOut(kind, key);
   }
 
   async #adopt(kind: Kind, key: string, document: unknown): Promise<void> {
-    const value = document === null ? undefined : await checked(kind, `the record ${resource(kind, key)}`, copy(document, key));
-    const slot: Slot = { kind, key, value, original: document };
-    slot.stored = jsonOf(slot);
+    const slot = await readSlot(kind, key, document);
     if (this.#slots.has(resource(kind, key))) return; // it has been read or set meanwhile
     this.#slots.set(resource(kind, key), slot);
     this.run.documents.set(resource(kind, key), document);
@@ -146,7 +182,7 @@ export class Unit {
       if (rows.length < limit) break;
       after = rows.at(-1)!.key;
     }
-    const found = keys.sort(compareKeys).slice(0, search.limit).map((key) => [key, this.#slots.get(resource(kind, key))?.value] as const);
+    const found = keys.sort(compareKeys).slice(0, search.limit).map((key) => [key, this.#handOut(kind, key)] as const);
     return new Map(found.filter(([, value]) => value !== undefined));
   }
 
@@ -169,6 +205,17 @@ export class Unit {
 
 function resource(kind: Kind, key: string): string {
   return `${kind.name}/${key}`;
+}
+
+async function readSlot(kind: Kind, key: string, document: unknown): Promise<Slot> {
+  const value = document === null ? undefined : await checked(kind, `the record ${resource(kind, key)}`, copy(document, key));
+  const slot: Slot = { kind, key, value, original: document };
+  return { ...slot, stored: stateOf(slot) };
+}
+
+/** Returns a text that is equal to an earlier one only if the value has not changed. */
+function stateOf(slot: Slot): string {
+  return jsonOf(slot);
 }
 
 function jsonOf({ kind, key, value }: Slot): string {
@@ -242,7 +289,9 @@ export function runAsUnit<T>(run: Run, name: string, body: () => T | Promise<T>)
   const calls: Call[] = [];
   const result = Promise.resolve(queue.last).then(() => {
     const unit = caller?.unit ?? new Unit(run, name);
-    return current.run({ unit, nested: {} }, () => guardEffects(run, calls, () => (caller ? runNested(unit, body) : runAlone(unit, body))));
+    const own: Activation = { run, name };
+    const guarded = () => guardEffects(run, own, calls, () => (caller ? runNested(unit, own, body) : runAlone(unit, body)));
+    return activations.run([...(caller ? activations.getStore()! : []), own], () => current.run({ unit, nested: {} }, guarded));
   });
   let ended = false;
   const end = () => void (ended = true);
@@ -255,12 +304,13 @@ async function runAlone<T>(unit: Unit, body: () => T | Promise<T>): Promise<T> {
   let value: T;
   try {
     value = await recordActivity.run(() => unit.activity(), body);
-    if (unit.failure) throw unit.failure.error;
+    unit.check();
   } catch (error) {
     unit.ending = "threw";
     throw error;
   }
   await unit.close();
+  unit.check(); // code that was left behind may have run meanwhile
   await unit.flush();
   return value;
 }
@@ -269,7 +319,7 @@ async function runAlone<T>(unit: Unit, body: () => T | Promise<T>): Promise<T> {
  * A nested function shares its caller's objects, and the caller may be running too. So nobody can tell
  * whose a change is, and if the nested function throws after one, the outermost function's writes all go.
  */
-async function runNested<T>(unit: Unit, body: () => T | Promise<T>): Promise<T> {
+async function runNested<T>(unit: Unit, own: Activation, body: () => T | Promise<T>): Promise<T> {
   const before = unit.writes();
   try {
     unit.use();
@@ -277,7 +327,11 @@ async function runNested<T>(unit: Unit, body: () => T | Promise<T>): Promise<T> 
     unit.use(); // its writes have gone if its caller has thrown meanwhile, so its calls must go too
     return value;
   } catch (error) {
+    own.failure = { error };
+    const isRunning = unit.run.hasWorkOf(own);
+    await nextTurn(); // code that it has left behind may have just been answered, and be about to change a record
     if (unit.writes() !== before) unit.failure ??= { error };
+    else await unit.disown(own, isRunning);
     throw error;
   }
 }
@@ -286,10 +340,11 @@ async function runNested<T>(unit: Unit, body: () => T | Promise<T>): Promise<T> 
  * Ends the workflow with a function's error, even if that is caught, once the function has called a tool that
  * changes something. Otherwise its mail would go out, and the order that the mail confirms would be dropped.
  */
-async function guardEffects<T>(run: Run, calls: Call[], body: () => Promise<T>): Promise<T> {
+async function guardEffects<T>(run: Run, own: Activation, calls: Call[], body: () => Promise<T>): Promise<T> {
   try {
     return await startedCalls.run(calls, body);
   } catch (error) {
+    own.failure = { error };
     if (calls.some((call) => run.mayHaveChanged(call))) run.declined ??= { error };
     throw error;
   } finally {

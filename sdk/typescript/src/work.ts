@@ -1,3 +1,5 @@
+import { activations } from "./current.js";
+
 /**
  * The promise of a call or a step. It stays in its run's set of unfinished work until it has
  * settled and something has awaited it, so that a refusal that nobody saw cannot commit.
@@ -8,6 +10,8 @@ export class Work<T> extends Promise<T> {
     return Promise;
   }
 
+  /** The transactional functions whose code has started it. */
+  readonly startedBy = activations.getStore();
   readonly #unfinished: Set<Work<unknown>>;
   #settled = false;
   #awaited = false;

@@ -5,7 +5,8 @@ import { randomUUID } from "node:crypto";
 import { EventEmitter, once } from "node:events";
 import { after, test } from "node:test";
 import { z } from "zod";
-import { App, bind, step, type Tx } from "../src/index.js";
+import { currentTx } from "../src/current.js";
+import { afterCommit, App, bind, step, type Tx } from "../src/index.js";
 
 const app = new App({ signal: AbortSignal.timeout(120_000) });
 const counts = app.records("counts", z.number());
@@ -128,6 +129,55 @@ test("a function cannot return while its own work is in progress", async () => {
   });
   await assert.rejects(app.run(async () => (await hasty(), resume(), late.catch(() => {}))), /hasty had ended while code that it started was running/);
   assert.equal(await stored("debited"), undefined);
+});
+
+test("code that a failed function has left behind changes nothing", async () => {
+  const changes: ((tx: Tx) => unknown)[] = [
+    () => counts.set("left", 30),
+    () => increment("left"),
+    () => stay({}),
+    (tx) => tx.call("counts.put", { key: "left", value: 30 }),
+    () => silent.submit(),
+    () => afterCommit(() => {}),
+  ];
+  for (const [change, nested] of changes.flatMap((change) => [[change, true] as const, [change, false] as const])) {
+    const caught = new EventEmitter();
+    let late!: Promise<unknown>;
+    const transfer = app.transactional("transfer", z.void(), () => {
+      late = once(caught, "caught").then(() => change(currentTx()!));
+      throw new Error("ada has too little");
+    });
+    const pay = async () => {
+      await assert.rejects(transfer(), /too little/);
+      caught.emit("caught");
+      await assert.rejects(late, /had ended while code that it started was running/);
+    };
+    await app.run(nested ? app.transactional("pay", z.void(), pay) : pay);
+  }
+  assert.equal(await stored("left"), undefined);
+});
+
+test("code that a failed function has left behind changes no object", async () => {
+  for (const held of ["its own", "the caller's", "being read", "by nobody"]) {
+    await app.run(() => anything.set(held, []));
+    const [caught, read] = [new EventEmitter(), () => anything.get(held)];
+    let late: Promise<unknown> | undefined;
+    const transfer = app.transactional("transfer", z.void(), async () => {
+      const entries = held === "being read" ? read() : await read();
+      if (held !== "by nobody") late = Promise.all([entries, once(caught, "caught"), held === "the caller's" && echo(1)]).then(([entries]) => entries.push("credit"));
+      throw new Error("ada has too little");
+    });
+    const paying = app.run(
+      app.transactional("pay", z.void(), async () => {
+        if (held === "the caller's") await read();
+        await transfer().catch(() => caught.emit("caught"));
+        await late;
+        (await read()).push("unpaid");
+      }),
+    );
+    await (held === "by nobody" ? paying : assert.rejects(paying, /too little/));
+    assert.deepEqual((await app.run(app.transactional("read", z.void(), read))).value, held === "by nobody" ? ["unpaid"] : []);
+  }
 });
 
 test("a repair is not given an input that an earlier run has changed", async () => {

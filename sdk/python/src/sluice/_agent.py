@@ -17,9 +17,9 @@ from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any, NoReturn, TypeVar, cast
 
+from ._activation import current_task
 from ._agent_steps import describe
 from ._client import BaseClient
-from ._current import current_task
 from ._errors import AbortedError, BadKey, CallError, Code, Refused, RefusedError, SluiceError
 from ._event import Event
 from ._given import tool_call_id

@@ -1,6 +1,5 @@
 """The run that the calling code belongs to, so that a function needs no `tx` argument."""
 
-import asyncio
 import inspect
 import sys
 import threading
@@ -8,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from contextvars import ContextVar
 from typing import Any, TypeVar
 
+from ._activation import current_task
 from ._races import watch_tasks
 from ._tx import AsyncTx, BaseTx
 
@@ -24,10 +24,6 @@ _current: ContextVar[BaseTx | None] = ContextVar("sluice.tx", default=None)
 def current_tx() -> BaseTx | None:
     """Returns None outside a workflow. Tasks inherit it, and so do threads that are given a copy of the context."""
     return _current.get()
-
-
-def current_task() -> asyncio.Task[Any] | None:
-    return asyncio.current_task() if asyncio._get_running_loop() else None
 
 
 def enter(tx: X, function: Callable[[X], Any]) -> Any:

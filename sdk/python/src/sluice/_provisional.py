@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Any, ParamSpec
 
+from ._activation import refuse_if_left_behind
 from ._current import current_tx
 from ._errors import Code, SluiceError
 from ._step_record import note_shown
@@ -75,6 +76,7 @@ def after_commit(function: Callable[P, Any], /, *args: P.args, **kwargs: P.kwarg
     """
     tx = require_tx("sluice.after_commit works")
     tx.check()
+    refuse_if_left_behind(tx._run)
     tx._run.after_commit.append(later(function, *args, **kwargs))
     note_commit_action("a function for after the commit")
 

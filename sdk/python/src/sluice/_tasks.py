@@ -9,8 +9,9 @@ from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, ParamSpec, TypeVar, cast
 
+from ._activation import current_task
 from ._agent import async_tool, running
-from ._current import current_task, current_tx
+from ._current import current_tx
 from ._errors import Code, SluiceError
 from ._joining import must_be_awaited
 from ._tx import AsyncTx, BaseTx

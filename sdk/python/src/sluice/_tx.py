@@ -6,6 +6,7 @@ from contextvars import ContextVar
 from typing import Any, NoReturn, TypeVar, cast
 
 from . import sluice_pb2 as pb
+from ._activation import note_use, refuse_if_left_behind
 from ._assignment import PLAIN, StepCodec, digest
 from ._attempt import AttemptState
 from ._errors import AbortedError, CallError, Code, RefusedError, SluiceError, from_wire
@@ -138,6 +139,7 @@ class BaseTx:
 
     def _check_open(self) -> None:
         """Is `check` for a caller that has checked the process, which takes a system call."""
+        note_use(self._run)
         if self._run.sealed:
             raise SluiceError(f"run {self.run} of workflow {self._state.workflow!r} has returned", Code.SEALED)
         if self._run.abandoned is not None:
@@ -172,6 +174,7 @@ class BaseTx:
         request = submit_request("", name, input, delay, at)
         with self._state.link.lock:
             self.check()
+            refuse_if_left_behind(self._run)
             place = str(len(self._run.submissions))
             request.workflow = f"{name}/{digest(self._state.workflow, request.input_json, place).hex()}"
             self._run.submissions.append(request)
@@ -207,6 +210,8 @@ class BaseTx:
             self._check_open()
             declared = self._tools.get(tool)
             known_to_change = declared is not None and declared.tier != "read"
+            if known_to_change or (declared is None and not tool.endswith((".get", ".find"))):
+                refuse_if_left_behind(self._run)
             if known_to_change and not repeat:
                 self._refuse_repeat(tool, arguments_json, how_to_repeat)
             entry = self._run.add(tool, arguments_json, declared)

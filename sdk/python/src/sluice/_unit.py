@@ -11,7 +11,7 @@ from collections.abc import Awaitable, Callable
 from contextvars import ContextVar
 from typing import Any, TypeVar
 
-from ._current import current_task
+from ._activation import WAIT, Activation, current_activation, current_task, enclosing, note_use, refuse_if_left_behind
 from ._errors import CallError, Code, SluiceError
 from ._event import Event
 from ._json import Verbatim, decode, encode, same_value
@@ -27,7 +27,6 @@ T = TypeVar("T")
 
 ABSENT: Any = object()
 PAGE = 1000  # the most records that one call finds
-WAIT = "wait for all that a transactional function starts, as by gather with return_exceptions=True"
 
 current_unit: ContextVar["Unit | None"] = ContextVar("sluice.unit", default=None)
 
@@ -40,6 +39,7 @@ class Slot:
     value: Any
     stored: str | None = None  # the value's JSON when it was read; None if it has been set since, or was not read
     original: Any = None  # the record's JSON as the run last saw it, with any members that the type does not know
+    users: set[Activation | None] = dataclasses.field(default_factory=set)  # the functions that have had its value
 
     @classmethod
     def read(cls, codec: Codec, resource: str, document: Any) -> "Slot":
@@ -54,6 +54,18 @@ class Slot:
 
     def json(self) -> str:
         return "null" if self.value is ABSENT else self.codec.dump(self.value)
+
+    def belongs_to(self, function: Activation) -> bool:
+        """Reports whether it is as it was read, and has been given only to a function and to those that it calls."""
+        given = bool(self.users) and all(user and function in user.with_callers() for user in self.users)
+        return given and self.stored is not None
+
+    def state(self) -> object:
+        """Returns something that is equal to an earlier result only if the value has not changed."""
+        try:
+            return self.json()
+        except (TypeError, ValueError):  # it is half changed
+            return object()
 
     def document(self, resource: str) -> Any:
         """Returns what to store. A value that no later read could load, or would load as another, is refused now."""
@@ -127,16 +139,53 @@ class Unit:
         self._slots: dict[tuple[str, str], Slot] = {}
         self._uses = 0
         self.failure: Exception | None = None  # of a nested function, after which its writes cannot be trusted
+        # Values that code which a nested function has left behind may hold, with their state and that function's error.
+        self._watched: list[tuple[Slot, object, Exception]] = []
 
     def use(self) -> None:
         """Comes before each use. Code that its function has left behind would get only a part of its work written."""
         if not self.over:
+            refuse_if_left_behind(self.tx._run)
+            note_use(self.tx._run)
             self.tasks.add(current_task())
             return
         error = SluiceError(f"{self.name} had ended while code that it started was running: {WAIT}", Code.INVALID)
         if self.returned:
             self.tx.abort(error)
         raise error
+
+    def disown(self, raised: Activation, error: Exception) -> None:
+        """Follows a nested function's error. Code that it has left behind can change an object without asking anybody.
+
+        So the other functions get new objects for the records that only it has had. They go on sharing the rest,
+        which must not change if such code is known to be running.
+        """
+        running = raised.has_other_tasks()
+        for (collection, key), slot in list(self._slots.items()):
+            is_own = slot.belongs_to(raised)
+            if is_own:
+                self._slots[collection, key] = Slot.read(slot.codec, f"{collection}/{key}", slot.original)
+            if is_own or running:
+                self._watch(slot, error)
+
+    def _watch(self, slot: Slot, error: Exception) -> None:
+        self._watched.append((Slot(slot.codec, slot.value), slot.state(), error))
+
+    def _hand_out(self, collection: str, key: str) -> Any:
+        slot = self._slots[collection, key]
+        slot.users.add(current_activation.get())
+        for activation in enclosing(self.tx._run):
+            if activation.error is not None:  # it has raised during the read
+                self._watch(slot, activation.error)
+        return slot.value
+
+    def check(self) -> None:
+        """Raises the error of a nested function if the writes may hold a part of that function's work."""
+        if self.failure:
+            raise self.failure
+        for slot, state, error in self._watched:
+            if slot.state() != state:
+                raise error
 
     def close(self) -> None:
         """Aborts if the function has returned in the middle of its work, as between a debit and its credit."""
@@ -180,7 +229,7 @@ class Unit:
             if not isinstance(style, Awaiting) and running_loop():
                 arguments["queue"] = False  # the workflow ahead of it in a queue may need this very loop
             self._adopt(collection, codec, key, await self._call(f"{collection}.get", arguments, style))
-        return self._slots[collection, key].value
+        return self._hand_out(collection, key)
 
     def _adopt(self, collection: str, codec: Codec, key: str, document: Any) -> None:
         if (collection, key) not in self._slots:  # another task may have read or set it meanwhile
@@ -192,6 +241,7 @@ class Unit:
         original = self.tx._run.documents.get(f"{collection}/{key}")  # an earlier function may have read it
         slot = self._slots.setdefault((collection, key), Slot(codec, value, original=original))
         slot.value, slot.stored = value, None  # even an equal value may add members that were read as defaults
+        slot.users.add(current_activation.get())
         if value is ABSENT:
             slot.original = None
 
@@ -213,7 +263,7 @@ class Unit:
             if len(rows) < page:
                 break
             after, wanted = rows[-1]["key"], None if wanted is None else wanted - page
-        values = ((key, self._slots[collection, key].value) for key in sorted(keys)[: search.limit])
+        values = ((key, self._hand_out(collection, key)) for key in sorted(keys)[: search.limit])
         return {key: value for key, value in values if value is not ABSENT}
 
     def _changed(self) -> list[tuple[tuple[str, str], Slot]]:
@@ -279,12 +329,16 @@ async def run_as_unit(tx: BaseTx, name: str, body: Callable[[], Awaitable[T]], s
         run.running_steps.append(name)  # so that the workflow cannot commit without it
         if outer:
             outer.in_progress.append(name)
-    token = _current_turn.set(turn)
+    activation = Activation(run, name, current_activation.get() if outer else None)
+    token, activation_token = _current_turn.set(turn), current_activation.set(activation)
     try:
         for other in ahead:
             await style.wait(other.done)
-        return await (_run_nested(outer, body) if outer else _run_alone(Unit(tx, name, is_async), body, style))
+        if outer:
+            return await _run_nested(outer, activation, body)
+        return await _run_alone(Unit(tx, name, is_async), activation, body, style)
     finally:
+        current_activation.reset(activation_token)
         _current_turn.reset(token)
         with tx._state.link.lock:
             queue.remove(turn)
@@ -294,14 +348,13 @@ async def run_as_unit(tx: BaseTx, name: str, body: Callable[[], Awaitable[T]], s
         turn.done.set()
 
 
-async def _run_alone(unit: Unit, body: Callable[[], Awaitable[T]], style: Style) -> T:
+async def _run_alone(unit: Unit, activation: Activation, body: Callable[[], Awaitable[T]], style: Style) -> T:
     token, activity_token = current_unit.set(unit), record_activity.set(unit.activity)
     records_token = records_in_use.set(unit.records)
     try:
-        with _Effects(unit.tx):
+        with _Effects(unit.tx, activation):
             value = await body()
-            if unit.failure:
-                raise unit.failure
+            unit.check()
             unit.close()
             await unit.flush(style)
         return value
@@ -312,20 +365,23 @@ async def _run_alone(unit: Unit, body: Callable[[], Awaitable[T]], style: Style)
         records_in_use.reset(records_token)
 
 
-async def _run_nested(unit: Unit, body: Callable[[], Awaitable[T]]) -> T:
+async def _run_nested(unit: Unit, activation: Activation, body: Callable[[], Awaitable[T]]) -> T:
     """A nested function shares its caller's objects, and the caller may be running too. So nobody can tell
     whose a change is, and if the nested function raises after one, the outermost function's writes all go."""
     before = unit.writes()
     try:
-        with _Effects(unit.tx):
+        with _Effects(unit.tx, activation):
             unit.use()
             value = await body()
             unit.use()  # its writes have gone if its caller has raised meanwhile, so its calls must go too
             return value
     except BaseException as error:
+        interrupted = SluiceError("a transactional function was interrupted after records had changed")
+        failure = error if isinstance(error, Exception) else interrupted
         if unit.writes() != before:
-            interrupted = SluiceError("a transactional function was interrupted after records had changed")
-            unit.failure = unit.failure or (error if isinstance(error, Exception) else interrupted)
+            unit.failure = unit.failure or failure
+        else:
+            unit.disown(activation, failure)
         raise
 
 
@@ -333,8 +389,8 @@ class _Effects:
     """Ends the workflow with a function's exception, even if that is caught, once the function has called a tool that
     changes something. Otherwise its mail would go out, and the order that the mail confirms would be dropped."""
 
-    def __init__(self, tx: BaseTx):
-        self._tx = tx
+    def __init__(self, tx: BaseTx, activation: Activation):
+        self._tx, self._activation = tx, activation
         self._calls: list[Entry] = []
 
     def __enter__(self) -> None:
@@ -344,6 +400,9 @@ class _Effects:
         started_calls.reset(self._token)
         if self._outer is not None:
             self._outer.extend(self._calls)
-        if error is not None and self._tx._changed(self._calls):
-            interrupted = SluiceError("a transactional function was interrupted after it had called a tool")
-            self._tx._run.declined = self._tx._run.declined or (error if isinstance(error, Exception) else interrupted)
+        if error is None:
+            return
+        interrupted = SluiceError("a transactional function was interrupted after it had called a tool")
+        self._activation.error = error if isinstance(error, Exception) else interrupted
+        if self._tx._changed(self._calls):
+            self._tx._run.declined = self._tx._run.declined or self._activation.error
