@@ -329,6 +329,17 @@ func (t *attempt) sendAbort(s *stream) {
 	})
 }
 
+// operatorsAbort returns the outcome's error if somebody else has aborted the attempt, which a cause of its own may hide.
+// The log keeps the reason of the first Abort that it gets, so that is somebody else's unless it is ours.
+func (t *attempt) operatorsAbort() *api.Error {
+	e := t.outcome.GetError()
+	if t.outcome.GetDeclined() || e.GetCode() != api.Error_REQUESTED || !strings.HasPrefix(e.Message, "aborted on request") ||
+		strings.HasSuffix(e.Message, ": "+reasonOf(context.Cause(t.ctx))) {
+		return nil
+	}
+	return e
+}
+
 func (t *attempt) abortAgain() {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -211,6 +211,13 @@ func (t *attempt) await(ctx context.Context, own error) (*api.Outcome, error) {
 	if s, ok := context.Cause(ctx).(*superseded); ok && outcome == nil && s.workflow == t.workflow {
 		outcome = s.outcome
 	}
+	if abort := t.operatorsAbort(); abort != nil && t.workflow.assignment == nil {
+		aborted := &AbortedError{Workflow: t.workflow.ID, Cause: abort}
+		t.workflow.operatorsAbort.Store(aborted)
+		if _, retryable := Retryable(cmp.Or(own, context.Cause(t.ctx))); retryable {
+			return outcome, aborted
+		}
+	}
 	switch {
 	case outcome.GetState() == api.Outcome_COMMITTED:
 		return outcome, nil

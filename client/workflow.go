@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sluice/api"
@@ -128,6 +129,8 @@ type workflow struct {
 	inputJSON string
 	fn        func(context.Context, *Tx) (any, error)
 	giveUp    context.CancelCauseFunc // ends the call as its caller could; may be nil
+
+	operatorsAbort atomic.Pointer[AbortedError] // of any branch, after which none is tried again
 }
 
 // An ending is how an attempt, a branch or a workflow ended. The id has committed if err is nil.
@@ -240,6 +243,10 @@ func (w *workflow) runBranch(ctx context.Context, branch int) ending {
 			number--
 		}
 		if !retryable || raised(end.err) || end.unknown() || number >= cmp.Or(w.MaxAttempts, defaultMaxAttempts) || !sleep(ctx, after+jitter(backoff)) {
+			return end
+		}
+		if aborted := w.operatorsAbort.Load(); aborted != nil {
+			end.err = aborted
 			return end
 		}
 		backoff = min(2*backoff, maxBackoff)

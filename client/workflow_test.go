@@ -271,3 +271,21 @@ func TestOneBranchInDoubtPutsTheWorkflowInDoubt(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOperatorsAbortIsNotRetried(t *testing.T) {
+	play(t, func(s *script) {
+		const aborted = `abort{state:ABORTED error{code:REQUESTED message:"aborted on request: %s"}}`
+		r := s.run(client.Workflow{}, func(context.Context, *client.Tx) (int, error) {
+			return 0, api.Errorf(api.Error_UNAVAILABLE, "the model is down")
+		})
+		s.expect(`begin{lease:1}`).opens()
+		own := s.expect(`abort{}`)
+		own.reply(aborted, own.GetAbort().Reason)
+		s.expect(`begin{lease:1}`).opens()
+		s.expect(`abort{}`).reply(aborted, "aborted by an operator")
+		err := r.wait()
+		if _, retryable := client.Retryable(err); retryable || !strings.Contains(err.Error(), "by an operator") {
+			s.Fatalf("Run returned %v, want the operator's abort", err)
+		}
+	})
+}

@@ -283,6 +283,7 @@ func (g *Gateway) abort(ctx context.Context, id *wire.Attempt, abort *wire.Abort
 }
 
 // requested is the reason of an Abort. Whoever asks for the outcome must be able to tell it from a validated decline.
+// An SDK tells its own Abort from an operator's by the first three words, and by the reason at the end.
 func requested(r *api.AbortRequest) *api.Error {
 	return api.Errorf(api.Error_REQUESTED, "aborted on request, for a reason that was not validated and may rest on stale reads: %.256s", r.Reason)
 }

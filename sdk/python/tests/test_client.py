@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
+import json
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import MAX_WAIT_SECONDS, connect, until
+from conftest import MAX_WAIT_SECONDS, connect, fetch, until
 
 import sluice
 
@@ -220,3 +221,18 @@ def test_a_token_with_a_line_break_is_refused_and_not_shown():
     with pytest.raises(ValueError, match="line break") as refusal:
         sluice.Client(os.environ["SLUICE_GATEWAY"], token="sesame\n", connect_timeout=1)
     assert "sesame" not in str(refusal.value)
+
+
+def test_an_operators_abort_is_not_retried(client, order):
+    attempts = []
+
+    def workflow(tx):
+        attempts.append(tx.attempt.id)
+        if len(attempts) == 2:
+            abort = {"workflow": order.id, "attempt": tx.attempt.id, "reason": "aborted by an operator"}
+            fetch(f"http://{os.environ['SLUICE_GATEWAY'].split(',')[0]}/v1/Abort", json.dumps(abort).encode())
+        raise sluice.SluiceError("the model is down\n" + "é" * 300, sluice.Code.UNAVAILABLE, retryable=True)
+
+    with pytest.raises(sluice.AbortedError, match="aborted by an operator"):
+        client.run(workflow, id=order.id)
+    assert len(attempts) == 2

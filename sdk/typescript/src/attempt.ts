@@ -125,6 +125,16 @@ export class OpenAttempt {
   }
 
   /**
+   * Returns the outcome's error if somebody else has aborted the attempt, which a cause of its own may hide.
+   * The log keeps the reason of the first Abort that it gets, so that is somebody else's unless it is ours.
+   */
+  operatorsAbort(): SluiceError | undefined {
+    const error = this.outcome?.declined ? undefined : this.outcome?.error;
+    if (error?.code !== pb.Error_Code.REQUESTED || !error.message.startsWith("aborted on request")) return undefined;
+    return error.message.endsWith(`: ${reasonOf(this.life.cause)}`) ? undefined : fromWire(error);
+  }
+
+  /**
    * Reports whether a commit under this id is a commit of this input. An abort does
    * not compare inputs, so it may tell of some other workflow's commit.
    */
@@ -271,7 +281,7 @@ export class OpenAttempt {
 }
 
 export function reasonOf(cause: unknown): string {
-  return describe(cause).slice(0, maxReasonLength);
+  return Buffer.from(describe(cause).slice(0, maxReasonLength)).toString(); // as the wire will have half of a surrogate pair
 }
 
 function decided(outcome?: pb.Outcome): boolean {

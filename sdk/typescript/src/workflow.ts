@@ -2,7 +2,7 @@ import { randomInt } from "node:crypto";
 import type { Assignment } from "./assignment.js";
 import { Context, jitter } from "./context.js";
 import { enter } from "./current.js";
-import { causeOf, CommittedError, describe, fromWire, SluiceError, UnknownOutcomeError } from "./errors.js";
+import { AbortedError, causeOf, CommittedError, describe, fromWire, SluiceError, UnknownOutcomeError } from "./errors.js";
 import * as pb from "./gen/sluice_pb.js";
 import { decodeReturned, encode, encodeReturned } from "./json.js";
 import type { Link } from "./link.js";
@@ -102,6 +102,7 @@ export interface Job extends Workflow {
   fn(tx: Tx): unknown;
   inputJson: string;
   assignment?: Assignment; // set for a submitted workflow
+  operatorsAbort?: SluiceError; // of any branch, after which none is tried again
 }
 
 /** How an attempt, a branch or a workflow ended. Without a failure, the id has committed. */
@@ -188,6 +189,7 @@ async function runBranch(job: Job, context: Context, branch: number): Promise<En
     if (!cause?.retryable || inDoubt(ending) || number >= (job.maxAttempts || defaultMaxAttempts)) return ending;
     const backoffMs = Math.min(firstBackoffMs * 2 ** Math.max(number - 1, 0), maxBackoffMs);
     if (!(await context.sleep(cause.retryAfterMs + jitter(backoffMs)))) return ending;
+    if (job.operatorsAbort) return { ...ending, failure: { error: new AbortedError(job.id, job.operatorsAbort) } };
   }
 }
 
@@ -204,6 +206,9 @@ async function runAttempt(job: Job, context: Context, info: Attempt): Promise<En
     failure = { error: new UnknownOutcomeError(job.id, context.over ? context.cause : t.life.cause) };
   } else if (outcome?.state !== pb.Outcome_State.COMMITTED) {
     failure = own.failure ?? { error: t.aborted() };
+    const abort = job.assignment ? undefined : t.operatorsAbort();
+    job.operatorsAbort ??= abort;
+    if (abort && causeOf(failure.error)?.retryable) failure = { error: new AbortedError(job.id, abort) };
   }
   try {
     job.observe?.ended?.(info, outcome && outcomeOf(outcome), failure?.error);

@@ -6,7 +6,7 @@ import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Latch } from "../src/context.js";
 import { describeSteps } from "../src/history.js";
-import { AbortedError, causeOf, ClosedError, type Config, connect, ExactNumber, RefusedError, type Tx, UnknownOutcomeError } from "../src/index.js";
+import { AbortedError, causeOf, ClosedError, type Config, connect, ExactNumber, RefusedError, SluiceError, type Tx, UnknownOutcomeError } from "../src/index.js";
 
 const { GATEWAYS, SHOP, TLS_GATEWAY, TLS_CA } = process.env as Record<string, string>;
 const timeoutMs = 120_000;
@@ -323,4 +323,16 @@ test("the history is sent large steps while there is room, and is told of those 
   assert.deepEqual(results([large, large, 2]), [`"${large}"`, leftOut, "2"]);
   assert.ok(!results(Array(4096).fill(2)).includes(leftOut));
   assert.deepEqual(results(Array(4097).fill(2)).slice(-2), ["2", leftOut]);
+});
+
+test("an operator's abort is not retried", async () => {
+  const id = "aborted by hand";
+  let attempts = 0;
+  const running = client.run({ id }, async (tx) => {
+    const body = JSON.stringify({ workflow: id, attempt: tx.attempt.id, reason: "aborted by an operator" });
+    if (++attempts === 2) await fetch(`http://${GATEWAYS.split(",")[0]}/v1/Abort`, { method: "POST", headers: { "Content-Type": "application/json" }, body });
+    throw new SluiceError("UNAVAILABLE", `the model is down\n${(attempts === 1 ? "🙂." : "").repeat(100)}`, true);
+  });
+  await assert.rejects(running, /aborted by an operator/);
+  assert.equal(attempts, 2);
 });

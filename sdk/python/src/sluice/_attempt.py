@@ -96,6 +96,17 @@ class AttemptState:
             error.add_note(self.link.last_error)
         return error
 
+    def operators_abort(self) -> SluiceError | None:
+        """Returns the outcome's error if somebody else has aborted the attempt, which a cause of its own may hide.
+
+        The log keeps the reason of the first Abort that it gets, so that is somebody else's unless it is ours.
+        """
+        if self.outcome is None or self.outcome.declined or self.outcome.error.code != pb.Error.REQUESTED:
+            return None
+        message = self.outcome.error.message
+        is_others = message.startswith("aborted on request") and not message.endswith(f": {reason_of(self.cause)}")
+        return from_wire(self.outcome.error) if is_others else None
+
     def may_run_ahead(self) -> bool:
         """Whether the function may start before the Begin that has just been sent is answered."""
         claims = self._begin.scope or self._stream is None or self._stream.welcome.claims_at_begin

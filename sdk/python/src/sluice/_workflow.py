@@ -11,7 +11,16 @@ from typing import Any
 from . import sluice_pb2 as pb
 from ._assignment import Assignment
 from ._attempt import AttemptState, Commit, reason_of
-from ._errors import CallError, Code, CommittedError, RefusedError, SluiceError, UnknownOutcomeError, retry_after
+from ._errors import (
+    AbortedError,
+    CallError,
+    Code,
+    CommittedError,
+    RefusedError,
+    SluiceError,
+    UnknownOutcomeError,
+    retry_after,
+)
 from ._event import Event
 from ._json import decode, encode, encode_input
 from ._link import Link, jitter, log
@@ -63,6 +72,7 @@ class Workflow:
         self._stopped = Event()
         self._spent: dict[int, tuple[object, Run]] = {}
         self._committed: pb.Outcome | None = None
+        self._operators_abort: SluiceError | None = None  # of any branch, after which none is tried again
         self._assignment: Assignment | None = None
 
     def assign(self, assignment: Assignment) -> None:
@@ -118,6 +128,9 @@ class Workflow:
             if after is None or number >= (self._options.get("max_attempts") or DEFAULT_MAX_ATTEMPTS):
                 break
             await self._style.wait(self._stopped, min(after + jitter(backoff), self._give_up_at - time.monotonic()))
+            if self._operators_abort:
+                ending.error = AbortedError(self._begin.workflow, self._operators_abort)
+                break
             if self._stopped.is_set or time.monotonic() >= self._give_up_at:
                 break
             backoff = min(2 * backoff, MAX_BACKOFF_SECONDS)
@@ -257,6 +270,10 @@ class Workflow:
             ending.error = UnknownOutcomeError(state.workflow, state.cause)
         elif ending.error is None:
             ending.error = state.aborted()
+        if not self._assignment and (abort := state.operators_abort()):
+            self._operators_abort = abort
+            if retry_after(ending.error) is not None:
+                ending.error = AbortedError(state.workflow, abort)
 
 
 def _follows_refusal(error: BaseException | None, path: tuple[int, ...] = ()) -> bool:
