@@ -220,3 +220,34 @@ def test_a_record_that_is_set_to_its_defaults_gains_them(app):
 
     app.run(fill_in)
     assert app.run(app.transactional(lambda: list(orders.find(shipped=False)))).value == ["old"]
+
+
+@dataclasses.dataclass
+class Requested:
+    by: str
+
+
+@dataclasses.dataclass
+class Paid:
+    by: str
+
+
+@dataclasses.dataclass
+class Refund:
+    state: Requested | Paid
+
+
+def test_a_change_in_place_that_json_hides_is_refused(app):
+    refunds = app.records(f"refunds-{uuid.uuid4().hex}", Refund)
+    app.run(lambda: refunds.update(a=Refund(Requested("ada"))))
+
+    @app.transactional
+    def settle():
+        refunds["a"].state = Paid("ada")
+
+    with pytest.raises(TypeError, match="would come back from JSON as Requested"):
+        app.run(settle)
+
+
+def test_a_collection_may_be_an_argument(app, counts):
+    assert app.run(lambda: app.transactional(lambda given: given.get("a", 7))(counts)).value == 7

@@ -23,7 +23,7 @@ interface Slot {
   kind: Kind;
   key: string;
   value: unknown; // undefined if there is no such record
-  stored?: string; // the value's JSON when it was read, unless it has been set since
+  stored?: string; // the value's state when it was read, unless it has been set since
   original?: unknown; // the record's JSON as the run last saw it, with any members that the schema does not know
   users?: readonly Activation[]; // the functions within which all its uses have been, once it has had one
 }
@@ -132,7 +132,7 @@ export class Unit {
   /** Returns something that is equal to an earlier result only if the same would be written. */
   writes(): string {
     try {
-      return JSON.stringify(this.#changed().map((slot) => [resource(slot.kind, slot.key), jsonOf(slot)]));
+      return JSON.stringify(this.#changed().map((slot) => [resource(slot.kind, slot.key), stateOf(slot)]));
     } catch {
       return `a value is half changed, after ${++this.#uses} uses`;
     }
@@ -187,7 +187,7 @@ export class Unit {
   }
 
   #changed(): Slot[] {
-    return [...this.#slots.values()].filter((slot) => jsonOf(slot) !== slot.stored);
+    return [...this.#slots.values()].filter((slot) => stateOf(slot) !== slot.stored);
   }
 
   /** Sends the writes. If only some of them are taken, guardEffects keeps the run from committing. */
@@ -213,9 +213,14 @@ async function readSlot(kind: Kind, key: string, document: unknown): Promise<Slo
   return { ...slot, stored: stateOf(slot) };
 }
 
-/** Returns a text that is equal to an earlier one only if the value has not changed. */
+/** Returns a text that is equal to an earlier one only if the value has not changed. Two classes may have the same JSON. */
 function stateOf(slot: Slot): string {
-  return jsonOf(slot);
+  return `${jsonOf(slot)} ${classesIn(slot.value, "")}`;
+}
+
+function classesIn(value: unknown, path: string): string[] {
+  if (Array.isArray(value) || isObject(value)) return Object.entries(value).flatMap(([name, part]) => classesIn(part, `${path}.${name}`));
+  return typeof value === "object" && value ? [`${path}:${value.constructor?.name}`] : [];
 }
 
 function jsonOf({ kind, key, value }: Slot): string {

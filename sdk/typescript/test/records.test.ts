@@ -312,3 +312,10 @@ test("errors say what to do", async () => {
   await assert.rejects(new App({ gateways: ["http://127.0.0.1:7420"] }).start(), /host:port/);
   await assert.rejects(new App({ gateways: ["127.0.0.1:1"], signal: AbortSignal.timeout(100) }).start(), /sluice dev/);
 });
+
+test("a change in place that JSON hides is refused", async () => {
+  const at = new Date();
+  await app.run(() => anything.set("hidden", { at: at.toISOString() }));
+  const change = app.transactional("change", z.void(), async () => void ((await anything.get("hidden")).at = at));
+  await assert.rejects(app.run(change), /would come back from JSON as/);
+});

@@ -61,6 +61,15 @@ def types_in(value: Any) -> list[str]:
     )
 
 
+def contents(value: Any) -> dict[Path, tuple[type, Any]]:
+    """Returns something that changes with any part of a value, or with the class of one, even if its JSON does not."""
+    return {path: (type(part), None if _has_parts(part) else part) for path, part in parts(value)}
+
+
+def _has_parts(value: Any) -> bool:
+    return has_fields(value) or isinstance(value, Mapping | set | frozenset | list | tuple | deque)
+
+
 def _without(part: Any) -> list[str]:
     return [f"-{name}" for name in _unset_names(part)]
 

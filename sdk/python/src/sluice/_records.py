@@ -15,6 +15,7 @@ from ._errors import BadKey, Code, SluiceError
 from ._host import current_invocation
 from ._joining import must_be_awaited, outside_a_workflow, require_adapter
 from ._json import encode
+from ._parts import parts
 from ._search import as_stored
 from ._signature import Codec, plain
 from ._style import Awaiting, Blocking, Job, finish
@@ -276,6 +277,8 @@ def _unspent(tx: BaseTx, name: str, arguments: list[Any]) -> Iterator[None]:
 
 def _contents(value: Any) -> str | None:
     try:
+        if any(isinstance(part, Records) for _, part in parts(value)):  # to spell a collection would read it
+            return None
         return encode(plain(value))
     except (TypeError, ValueError, RecursionError):
         return None

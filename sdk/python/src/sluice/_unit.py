@@ -15,6 +15,7 @@ from ._activation import WAIT, Activation, current_activation, current_task, enc
 from ._errors import CallError, Code, SluiceError
 from ._event import Event
 from ._json import Verbatim, decode, encode, same_value
+from ._parts import contents
 from ._run import Entry, Run
 from ._signature import HOW_TO_KEEP, Codec, DoesNotFit, plain
 from ._step_record import record_activity, records_in_use
@@ -37,17 +38,17 @@ class Slot:
 
     codec: Codec
     value: Any
-    stored: str | None = None  # the value's JSON when it was read; None if it has been set since, or was not read
+    stored: object = None  # the value's state when it was read; None if it has been set since, or was not read
     original: Any = None  # the record's JSON as the run last saw it, with any members that the type does not know
     users: set[Activation | None] = dataclasses.field(default_factory=set)  # the functions that have had its value
 
     @classmethod
     def read(cls, codec: Codec, resource: str, document: Any) -> "Slot":
         if document is None:
-            return cls(codec, ABSENT, "null")
+            return cls(codec, ABSENT, cls(codec, ABSENT).state())
         try:
             slot = cls(codec, codec.load(encode(document, ordered=True)), original=document)
-            slot.stored = slot.json()
+            slot.stored = slot.state()
         except (ValueError, KeyError) as error:  # a validator's KeyError would say that there is no such record
             raise ValueError(f"the record {resource} does not fit its collection's type: {_reason(error)}") from error
         return slot
@@ -61,9 +62,15 @@ class Slot:
         return given and self.stored is not None
 
     def state(self) -> object:
-        """Returns something that is equal to an earlier result only if the value has not changed."""
+        """Returns something that is equal to an earlier result only if the value has not changed.
+
+        Its JSON is not enough: `Paid("ada")` may have that of `Requested("ada")`, and `document` must refuse it.
+        """
+        return self.json(), contents(self.value)
+
+    def state_if_whole(self) -> object:
         try:
-            return self.json()
+            return self.state()
         except (TypeError, ValueError):  # it is half changed
             return object()
 
@@ -169,7 +176,7 @@ class Unit:
                 self._watch(slot, error)
 
     def _watch(self, slot: Slot, error: Exception) -> None:
-        self._watched.append((Slot(slot.codec, slot.value), slot.state(), error))
+        self._watched.append((Slot(slot.codec, slot.value), slot.state_if_whole(), error))
 
     def _hand_out(self, collection: str, key: str) -> Any:
         slot = self._slots[collection, key]
@@ -184,7 +191,7 @@ class Unit:
         if self.failure:
             raise self.failure
         for slot, state, error in self._watched:
-            if slot.state() != state:
+            if slot.state_if_whole() != state:
                 raise error
 
     def close(self) -> None:
@@ -211,7 +218,7 @@ class Unit:
     def writes(self) -> object:
         """Returns something that is equal to an earlier result only if the same would be written."""
         try:
-            return {name: slot.json() for name, slot in self._changed()}
+            return {name: slot.state() for name, slot in self._changed()}
         except (TypeError, ValueError):  # a value is half changed
             return object()
 
@@ -267,7 +274,7 @@ class Unit:
         return {key: value for key, value in values if value is not ABSENT}
 
     def _changed(self) -> list[tuple[tuple[str, str], Slot]]:
-        return [(name, slot) for name, slot in self._slots.items() if slot.json() != slot.stored]
+        return [(name, slot) for name, slot in self._slots.items() if slot.state() != slot.stored]
 
     async def flush(self, style: Style) -> None:
         """Sends the writes. If only some of them are taken, `_Effects` keeps the run from committing."""
