@@ -6,6 +6,7 @@ import type { HostedFunction } from "./functions.js";
 import { currentInvocation } from "./host.js";
 import { decode, encode, snapshot } from "./json.js";
 import { jsonSchemaOf, type Schema, valueOf } from "./schema.js";
+import { objectsIn, withOwnRecords } from "./sharing.js";
 import type { Run } from "./tx.js";
 import { requireAdapter } from "./unadapted.js";
 import { currentUnit, type Kind, runAsUnit, type Unit } from "./unit.js";
@@ -143,27 +144,25 @@ export function addTransactional(app: App, name: string, schema: Schema<any, any
  * gives the parsed input then. A part that the schema does not copy may be a record, so it is shared, and must not have changed.
  */
 async function take(name: string, schema: Schema<any, unknown>, input: unknown): Promise<() => unknown> {
-  const [isNested, validated] = [currentUnit() !== undefined, schema["~standard"].validate(input)];
+  const [unit, validated] = [currentUnit(), schema["~standard"].validate(input)];
+  const share = (parsed: unknown) => (unit && unit.run === currentTx() ? withOwnRecords(unit, name, input, parsed) : parsed);
   const watched = validated instanceof Promise ? input : valueOf(validated);
-  const before = contentsOf(watched);
+  const [before, early] = [contentsOf(watched), validated instanceof Promise ? undefined : share(watched)];
   await undefined;
   const reusedAtOnce = contentsOf(watched) !== before;
   const parsed = valueOf(await validated);
   const [shared, after] = validated instanceof Promise ? [sharesAPart(parsed, input), contentsOf(parsed)] : [true, before];
+  const given = validated instanceof Promise ? share(parsed) : early;
   return () => {
     // A nested function's earlier siblings may change the records that it is given.
-    if ((reusedAtOnce && shared) || (!isNested && contentsOf(parsed) !== after)) throw new TypeError(`the input of ${name} was changed before its turn came: give each call its own object`);
-    return parsed;
+    if ((reusedAtOnce && shared) || (!unit && contentsOf(parsed) !== after)) throw new TypeError(`the input of ${name} was changed before its turn came: give each call its own object`);
+    return given;
   };
 }
 
 function sharesAPart(a: unknown, b: unknown): boolean {
-  const collect = (value: unknown, found = new Set<unknown>()): Set<unknown> => {
-    if (Object(value) === value && !found.has(value)) Object.values((found.add(value), value as object)).forEach((part) => collect(part, found));
-    return found;
-  };
-  const ours = collect(a);
-  return [...collect(b)].some((part) => ours.has(part));
+  const ours = objectsIn(a);
+  return [...objectsIn(b)].some((part) => ours.has(part));
 }
 
 /** For each input that a function has changed or used up, the run in which it did so. */

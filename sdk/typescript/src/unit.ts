@@ -93,9 +93,19 @@ export class Unit {
 
   #watch(slot: Slot, threw: Activation): void {
     const before = stateOf(slot);
-    this.#objections.push(() => {
+    this.checkAtEnd(() => {
       if (stateOf(slot) !== before) throw threw.failure!.error;
     });
+  }
+
+  /** Has a function called before the writes are sent. If it throws, they are dropped. */
+  checkAtEnd(objection: () => void): void {
+    this.#objections.push(objection);
+  }
+
+  /** Lists the records that its functions have. */
+  values(): unknown[] {
+    return [...this.#slots.values()].map((slot) => slot.value);
   }
 
   #handOut(kind: Kind, key: string): unknown {

@@ -319,3 +319,25 @@ test("a change in place that JSON hides is refused", async () => {
   const change = app.transactional("change", z.void(), async () => void ((await anything.get("hidden")).at = at));
   await assert.rejects(app.run(change), /would come back from JSON as/);
 });
+
+test("a nested function changes the very record that it is given", async () => {
+  const ship = (order: { shipped: boolean }) => void (order.shipped = true);
+  const Shipped = z.object({ shipped: z.boolean() });
+  const nested = <T>(schema: z.ZodType<T, any>, fn: (input: T) => unknown) => app.transactional("mark", schema, fn);
+  const cases: [call: (order: z.infer<typeof Order>) => Promise<unknown>, refused?: boolean][] = [
+    [nested(Order, ship)],
+    [nested(Order.refine(async () => true), ship)],
+    [(order) => nested(z.object({ all: z.array(Order), by: z.string().default("sea") }), ({ all }) => all.forEach(ship))({ all: [order] })],
+    [(order) => nested(z.map(z.string(), Order), (all) => all.forEach(ship))(new Map([["a", order]]))],
+    [(order) => nested(Shipped, ({ shipped }) => shipped)(order).then(() => ship(order))],
+    [nested(Order.extend({ by: z.string().default("sea") }), (order) => (ship(order), orders.set("given", order)))],
+    [nested(Shipped, ship), true],
+    [(order) => nested(z.object({ order: Order }).transform(({ order }) => [order]), (all) => all.forEach(ship))({ order }), true],
+  ];
+  for (const [call, refused] of cases) {
+    await app.run(() => orders.set("given", { to: { city: "Oslo" }, stops: [], shipped: false }));
+    const marking = app.run(app.transactional("outer", z.void(), async () => void (await call((await orders.get("given"))!))));
+    await (refused ? assert.rejects(marking, /a change to that would be lost/) : marking);
+    assert.equal((await app.run(app.transactional("read", z.void(), () => orders.get("given")))).value?.shipped, !refused);
+  }
+});
