@@ -158,6 +158,7 @@ type jsonField struct {
 	name        string
 	depth       int
 	tagged, set bool
+	declared    reflect.StructField
 }
 
 // jsonFields lists a struct's fields, with those of the structs that it inlines. It is inlined in the outer ones.
@@ -176,7 +177,7 @@ func jsonFields(v reflect.Value, outer []reflect.Type) (fields []jsonField) {
 			}
 		case field.IsExported():
 			omitted := strings.Contains(options, "omit") && isEmpty(member)
-			fields = append(fields, jsonField{cmp.Or(name, field.Name), len(outer), name != "", !member.IsZero() && !omitted})
+			fields = append(fields, jsonField{cmp.Or(name, field.Name), len(outer), name != "", !member.IsZero() && !omitted, field})
 		}
 	}
 	return fields

@@ -2,9 +2,13 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"reflect"
+	"slices"
+	"strings"
 	"time"
 
 	"sluice/api"
@@ -135,6 +139,11 @@ func (r Records[T]) Find(ctx context.Context, tx *Tx, s Search) (found []Record[
 		return nil, fmt.Errorf("sluice: %s cannot be searched for a time, since an equal one may be stored in another zone: "+
 			"index an integer, such as a timestamp, or search for the stored string", r.name)
 	}
+	if s.Field != "" {
+		if s.Equals, err = asStored[T](s.Field, s.Equals); err != nil {
+			return nil, fmt.Errorf("sluice: a search of %s: %w", r.name, err)
+		}
+	}
 	for page := s; ; page.After = found[len(found)-1].Key {
 		page.Limit = searchPage
 		if s.Limit > 0 {
@@ -152,4 +161,46 @@ func (r Records[T]) Find(ctx context.Context, tx *Tx, s Search) (found []Record[
 			return found, nil
 		}
 	}
+}
+
+// asStored returns a field's value as Set stores it, which the field's tag may change. It is an error if Set leaves it out.
+func asStored[T any](name string, value any) (any, error) {
+	t := reflect.TypeFor[T]()
+	for t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
+	if t.Kind() != reflect.Struct || marshalsItself(reflect.New(t).Elem()) {
+		return value, nil
+	}
+	fields := slices.DeleteFunc(jsonFields(reflect.Zero(t), nil), func(f jsonField) bool { return f.name != name })
+	if len(fields) == 0 {
+		return nil, fmt.Errorf("%v has no field named %q in JSON: use the name in the field's tag, or add the field", t, name)
+	}
+	field := slices.MinFunc(fields, func(a, b jsonField) int { return cmp.Compare(a.depth, b.depth) }).declared
+	_, options, _ := strings.Cut(field.Tag.Get("json"), ",")
+	if options == "" || value == nil {
+		return value, nil
+	}
+	tag := reflect.StructTag(`json:"Value,` + options + `"`)
+	alone := reflect.New(reflect.StructOf([]reflect.StructField{{Name: "Value", Type: field.Type, Tag: tag}}))
+	text, err := encode(value)
+	if err != nil {
+		return nil, err
+	}
+	// The value may be given as the field has it, or as it is stored. Any other can only be that of another worker's type.
+	if decode(text, alone.Elem().Field(0).Addr().Interface()) != nil && decode(fmt.Appendf(nil, `{"Value":%s}`, text), alone.Interface()) != nil {
+		return value, nil
+	}
+	if text, err = json.Marshal(alone.Interface()); err != nil {
+		return nil, err
+	}
+	var stored struct{ Value json.RawMessage }
+	if err := json.Unmarshal(text, &stored); err != nil || stored.Value == nil {
+		return nil, cmp.Or(err, fmt.Errorf("a record whose %s is %#v is stored without that field, and would not be found: "+
+			"take omitempty and omitzero out of its tag and set those records again, or find all and filter them", name, value))
+	}
+	if !slices.Contains(strings.Split(options, ","), "string") {
+		return value, nil
+	}
+	return stored.Value, nil
 }

@@ -120,3 +120,38 @@ func TestAnIteratorIsNotTakenForAResult(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestASearchFollowsItsFieldsTag(t *testing.T) {
+	type Owner struct {
+		Account int64 `json:"account,string"`
+	}
+	type order struct {
+		Owner
+		Shipped bool   `json:"shipped,omitempty"`
+		Paid    *bool  `json:"paid,omitempty"`
+		Crates  int    `json:"crates,omitzero"`
+		Port    string `json:"port,omitempty"`
+	}
+	var app client.App
+	orders := client.NewRecords[order](&app, client.Collection{Name: "orders", Index: []string{"account", "shipped", "paid", "crates", "port", "Port"}})
+	run := startApp(t, &app)
+	for _, c := range []struct {
+		field   string
+		equals  any
+		refusal string
+	}{
+		{"account", 7, ""}, {"account", "7", ""}, {"paid", false, ""}, {"port", "Oslo", ""},
+		{"shipped", false, "omitempty"}, {"crates", 0, "omitzero"}, {"Port", "Oslo", "no field"},
+	} {
+		var found []client.Record[order]
+		err := run(func(ctx context.Context, tx *client.Tx) (err error) {
+			if err = orders.Set(ctx, tx, "a", order{Owner: Owner{7}, Paid: new(false), Port: "Oslo"}); err == nil {
+				found, err = orders.Find(ctx, tx, client.Search{Field: c.field, Equals: c.equals})
+			}
+			return err
+		})
+		if refused := err != nil && strings.Contains(err.Error(), c.refusal); refused != (c.refusal != "") || err == nil && len(found) != 1 {
+			t.Errorf("a search for %s = %#v found %v, %v", c.field, c.equals, found, err)
+		}
+	}
+}
