@@ -13,6 +13,7 @@ The fix of [token-memory](token-memory.md) aborted an attempt that grew beyond i
 Such an attempt now aborts only once all tokens together keep half of the gateway's memory, so the tester's workflows all commit.
 
 Beyond that the promise is still broken. Attempts that have been admitted and outgrow the memory must abort, wait or end the process. Waiting was not built: an attempt that waits for room can hold what the others need in order to finish.
+Nor can admission prevent it. Attempts that will stay small and attempts that will grow look the same at their Begin, and room for the most that each may keep would admit only a handful. What is left is a disk for the gateway, which has not been tried.
 
 ## Tests
 

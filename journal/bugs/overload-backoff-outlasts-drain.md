@@ -22,3 +22,8 @@ The first used to have a worker abort with the words of a refusal, which no work
 
 A workflow that a hot record keeps refusing makes and undoes its calls every few seconds until its turn comes. `SubmissionRow` has a new field.
 The log cannot see an outage end, or a gateway's own bound ease, so the pause after those is as before.
+
+## The attempt to break it
+
+The finder's trial was run again with its seed, but on three cores of a busy machine, and it wants six. It did not drain with the fix or without it: 1,505 and 1,849 submissions were left.
+So that run shows nothing either way, and the trial is still to be repeated on enough cores.

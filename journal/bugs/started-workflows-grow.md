@@ -12,7 +12,8 @@ The bound stops only new work, and the log cannot know how large a workflow will
 ## Fix
 
 None. To refuse a later call would undo the earlier ones, and to drop a step could have a person asked the same thing for ever. To set aside the most that a workflow may keep, which is 80 MiB by default, would let only a few start.
-What is left is to store pending calls and the keys of steps on disk. Meanwhile, lower `max_arguments` and `max_calls` where tokens are not trusted.
+What is left is to store pending calls and the keys of steps on disk. That has not been tried. It would have to cover a call's arguments and its result, and the seals that wait: the keys alone are at most 128 KiB of a workflow's 80 MiB.
+Meanwhile, lower `max_arguments` and `max_calls` where tokens are not trusted.
 
 ## Tests
 
