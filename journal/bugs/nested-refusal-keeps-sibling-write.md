@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A tester of the clients and connectors found it, in Python and TypeScript. A nested transactional function gathered a debit and a credit. The debit was refused while the credit
+**One case is open.** A tester of the clients and connectors found it, in Python and TypeScript. A nested transactional function gathered a debit and a credit. The debit was refused while the credit
 was in a read. The caller caught the refusal and went on, the credit resumed and wrote, and the workflow committed "unpaid" with 100 more than it had begun with.
 
 ## Cause
@@ -17,16 +17,20 @@ if it uses a record, calls a transactional function or a tool that is not a read
 A change in place passes no check, so a nested function's error is followed by two more rules.
 
 - The records that only it has had get new objects, and the old ones must not change.
-- If it leaves behind work that the SDK can see, none of the objects that it could hold may change. That is a call, a step or a function in TypeScript, and a task that has used Sluice in Python.
+- If it leaves behind work that the SDK can see, none of the objects that it could hold may change. That is a call, a step or a function in TypeScript, and a task in Python.
 
 If one does change, the outermost function raises the nested one's error, as it does after a change that came before that error.
 
-One case remains, which is that of [unawaited-work](unawaited-work.md). The caller holds an object too, and the code that is left behind waits for something other than Sluice, unseen, and then changes it.
-The SDK sees just what it would if the caller had made that change after catching the error, which must commit.
+## What is still open
+
+The caller holds an object too, and the code that is left behind waits for something other than Sluice, and then changes that object in place. As in [unawaited-work](unawaited-work.md), the SDK cannot see
+such a promise or thread, nor a task of a loop whose task factory is the application's. So it sees just what it would if the caller had made that change after catching the error.
+To refuse both would refuse every caller that marks its order as failed. Only a proxy around each record could tell whose a change is. That was not built, since `structuredClone` refuses a proxy.
 
 ## Tests
 
 The two tests named "code that a failed function has left behind changes ...", in sdk/python/tests/test_tasks.py and in sdk/typescript/test/records.test.ts. Go has no transactional functions.
+`TestUnseenWorkChangesTheCallersObject`, in internal/lab/repro, shows what is open, and is expected to fail.
 
 ## Cost
 

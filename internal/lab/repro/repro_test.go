@@ -188,6 +188,13 @@ func TestUnawaitedWork(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unawaited_work_resumes_after_the_commit")
 }
 
+func TestUnseenWorkChangesTheCallersObject(t *testing.T) {
+	if knownbug.Open(t, "nested-refusal-keeps-sibling-write") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unseen_work_changes_the_callers_object")
+}
+
 func TestFrozenToolSet(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unadapted_agent_with_a_frozen_tool_set")
 }

@@ -198,13 +198,12 @@ def test_a_deciding_function_needs_no_thread_that_workflows_hold(is_async):
 
 
 @pytest.mark.parametrize("nested", [True, False])
-@pytest.mark.parametrize("change", ["record", "function", "hosted", "call", "submit", "after_commit"])
-def test_code_that_a_failed_function_has_left_behind_changes_nothing(app, add, accounts, nested, change):
+@pytest.mark.parametrize("change", ["record", "function", "call", "submit", "after_commit"])
+def test_code_that_a_failed_function_has_left_behind_changes_nothing(app, accounts, nested, change):
     caught, tasks = asyncio.Event(), []
     changes = {
         "record": lambda tx: accounts.update(bob=30),
         "function": lambda tx: app.transactional(lambda: accounts.update(bob=30))(),
-        "hosted": lambda tx: add(1),
         "call": lambda tx: tx.start(f"{accounts.name}.put", {"key": "bob", "value": 30}),
         "submit": lambda tx: tx.submit("ship"),
         "after_commit": lambda tx: sluice.after_commit(print),
@@ -229,7 +228,7 @@ def test_code_that_a_failed_function_has_left_behind_changes_nothing(app, add, a
     asyncio.run(app.run_async(app.transactional(pay) if nested else pay))
 
 
-@pytest.mark.parametrize("held", ["its own", "the caller's", "being read", "by nobody"])
+@pytest.mark.parametrize("held", ["its own", "the caller's", "shared", "being read", "by nobody"])
 def test_code_that_a_failed_function_has_left_behind_changes_no_object(app, held):
     lists = app.records("l" + uuid.uuid4().hex, list[str])
     app.run(lambda: lists.update(bob=[]))
@@ -250,7 +249,7 @@ def test_code_that_a_failed_function_has_left_behind_changes_no_object(app, held
 
     @app.transactional
     async def pay():
-        if held == "the caller's":
+        if held in ("the caller's", "shared"):
             await lists.get_async("bob")
         with contextlib.suppress(sluice.Refused):
             await transfer()

@@ -22,7 +22,7 @@ class Activation:
     name: str
     caller: "Activation | None"
     error: Exception | None = None  # set once the function has raised
-    tasks: set[asyncio.Task[Any] | None] = field(default_factory=set)  # in which its code has used Sluice
+    tasks: set[asyncio.Task[Any] | None] = field(default_factory=set)  # that it has started, or used Sluice in
 
     def with_callers(self) -> Iterator["Activation"]:
         yield self

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
+from ._activation import enclosing
 from ._run import Entry, Run
 
 
@@ -49,7 +50,10 @@ def _make_task(loop: asyncio.AbstractEventLoop, coroutine: Any, **options: Any) 
         return asyncio.Task(coroutine, loop=loop, **options)
     caller, options["context"] = _Caller(parent.run, parent.changed, parent), contextvars.copy_context()
     options["context"].run(_caller.set, caller)
-    return _WatchedTask(caller, coroutine, loop=loop, **options)
+    task = _WatchedTask(caller, coroutine, loop=loop, **options)
+    for activation in enclosing(parent.run):
+        activation.tasks.add(task)
+    return task
 
 
 class _WatchedTask(asyncio.Task[Any]):
