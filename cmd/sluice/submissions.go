@@ -51,10 +51,15 @@ func submissionsCommand() *cobra.Command {
 func submitCommand() *cobra.Command {
 	var id string
 	var delay time.Duration
-	cmd := adminCommand("add NAME JSON", "Submit a workflow with its input", 2,
+	var cmd *cobra.Command
+	cmd = adminCommand("add NAME JSON", "Submit a workflow with its input", 2,
 		func(ctx context.Context, o *admin.Operator, args []string) error {
-			id = cmp.Or(id, args[0]+"/"+rand.Text())
-			return o.Submit(ctx, &api.SubmitRequest{Workflow: id, Name: args[0], InputJson: args[1], DelayMs: delay.Milliseconds()})
+			r := &api.SubmitRequest{Workflow: cmp.Or(id, args[0]+"/"+rand.Text()), Name: args[0], InputJson: args[1], DelayMs: delay.Milliseconds()}
+			err := o.Submit(ctx, r)
+			if err != nil && id == "" { // a second run would draw another id
+				fmt.Fprintf(cmd.ErrOrStderr(), "To try again with no risk of submitting it twice, add --id %q\n", r.Workflow)
+			}
+			return err
 		})
 	cmd.Flags().StringVar(&id, "id", "", "the workflow's id; a random one by default")
 	cmd.Flags().DurationVar(&delay, "delay", 0, "how long from now it may start")
