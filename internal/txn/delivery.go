@@ -126,6 +126,8 @@ func (m *Machine) resolve(r *api.ResolveRequest) *wire.Reply {
 	switch {
 	case e == nil:
 		return cluster.Failure(api.Error_NOT_FOUND, "effect %d is not parked", r.Effect)
+	case m.dispatch.Unsettled(e.Links.Home) != nil:
+		return &wire.Reply{Error: m.dispatch.Unsettled(e.Links.Home)}
 	case m.dispatch.IsBeingResent(e):
 		return cluster.Failure(api.Error_NOT_FOUND, "effect %d is no longer parked: it is being resent with its service's backlog", r.Effect)
 	case r.Round == 0:

@@ -36,6 +36,9 @@ func (m *Machine) resend(r *api.ResolveRequest) *wire.Reply {
 	if r.Effect != 0 {
 		return cluster.Failure(api.Error_INVALID, "RESEND is for all that a service is owed: name the service and no effect")
 	}
+	if err := m.dispatch.AnyUnsettled(); err != nil {
+		return &wire.Reply{Error: err}
+	}
 	if !m.dispatch.Resend(r) {
 		return cluster.Failure(api.Error_NOT_FOUND, "no effects from the latest restore or recovery are withheld from a service named %.100q", r.Service)
 	}

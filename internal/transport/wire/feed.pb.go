@@ -42,6 +42,7 @@ const (
 	Item_PARKED    Item_Kind = 8  // `effect` needs an operator
 	Item_LOAD      Item_Kind = 9  // `services`
 	Item_RECOVERED Item_Kind = 12 // the home has lost a history of its own, and asks for a RESTORED with the same `loss`
+	Item_DOUBTED   Item_Kind = 34 // the home has taken the RESTORED with this `loss`, and has returned all that it parked for it
 )
 
 // Enum value maps for Item_Kind.
@@ -60,6 +61,7 @@ var (
 		8:  "PARKED",
 		9:  "LOAD",
 		12: "RECOVERED",
+		34: "DOUBTED",
 	}
 	Item_Kind_value = map[string]int32{
 		"UNSPECIFIED": 0,
@@ -75,6 +77,7 @@ var (
 		"PARKED":      8,
 		"LOAD":        9,
 		"RECOVERED":   12,
+		"DOUBTED":     34,
 	}
 )
 
@@ -281,10 +284,11 @@ func (x *Item) GetLastFed() uint64 {
 // Loss describes a restore or a recovery of one group.
 type Loss struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	History       uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`                             // a number that no other history of that group has
-	SinceWallMs   int64                  `protobuf:"varint,2,opt,name=since_wall_ms,json=sinceWallMs,proto3" json:"since_wall_ms,omitempty"` // nothing of the lost history happened before this
-	Certain       uint64                 `protobuf:"varint,3,opt,name=certain,proto3" json:"certain,omitempty"`                              // effects above this may have been committed again there, under other keys
-	Later         bool                   `protobuf:"varint,870,opt,name=later,proto3" json:"later,omitempty"`                                // from level 3: what the group still withholds is from a loss that came before this one's backup
+	History       uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`                              // a number that no other history of that group has
+	SinceWallMs   int64                  `protobuf:"varint,2,opt,name=since_wall_ms,json=sinceWallMs,proto3" json:"since_wall_ms,omitempty"`  // nothing of the lost history happened before this
+	Certain       uint64                 `protobuf:"varint,3,opt,name=certain,proto3" json:"certain,omitempty"`                               // effects above this may have been committed again there, under other keys
+	Later         bool                   `protobuf:"varint,870,opt,name=later,proto3" json:"later,omitempty"`                                 // from level 3: what the group still withholds is from a loss that came before this one's backup
+	WantsAnswer   bool                   `protobuf:"varint,3400,opt,name=wants_answer,json=wantsAnswer,proto3" json:"wants_answer,omitempty"` // from level 3: the home is to return DOUBTED
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +347,13 @@ func (x *Loss) GetCertain() uint64 {
 func (x *Loss) GetLater() bool {
 	if x != nil {
 		return x.Later
+	}
+	return false
+}
+
+func (x *Loss) GetWantsAnswer() bool {
+	if x != nil {
+		return x.WantsAnswer
 	}
 	return false
 }
@@ -590,15 +601,17 @@ func (x *DispatchRow) GetEra() uint32 {
 }
 
 type HomeRow struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Home            *Home                  `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
-	Load            []*api.ServiceStatus   `protobuf:"bytes,2,rep,name=load,proto3" json:"load,omitempty"`                                               // as it last said
-	MustAcknowledge uint64                 `protobuf:"varint,3,opt,name=must_acknowledge,json=mustAcknowledge,proto3" json:"must_acknowledge,omitempty"` // the first chunk after the orderer's last restore
-	Resent          []string               `protobuf:"bytes,4,rep,name=resent,proto3" json:"resent,omitempty"`                                           // from level 3, the services of the RESENDs that it has been fed since its last RESTORED
-	Superseded      bool                   `protobuf:"varint,870,opt,name=superseded,proto3" json:"superseded,omitempty"`                                // from level 3: there has been a later loss since its last RESTORED, so it is fed no RESEND
-	FedBeforeLoss   uint64                 `protobuf:"varint,880,opt,name=fed_before_loss,json=fedBeforeLoss,proto3" json:"fed_before_loss,omitempty"`   // from level 3, the number of its last chunk when the orderer heard of the loss that a RESEND speaks for
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Home             *Home                  `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
+	Load             []*api.ServiceStatus   `protobuf:"bytes,2,rep,name=load,proto3" json:"load,omitempty"`                                                       // as it last said
+	MustAcknowledge  uint64                 `protobuf:"varint,3,opt,name=must_acknowledge,json=mustAcknowledge,proto3" json:"must_acknowledge,omitempty"`         // the first chunk after the orderer's last restore
+	Resent           []string               `protobuf:"bytes,4,rep,name=resent,proto3" json:"resent,omitempty"`                                                   // from level 3, the services of the RESENDs that it has been fed since its last RESTORED
+	Superseded       bool                   `protobuf:"varint,870,opt,name=superseded,proto3" json:"superseded,omitempty"`                                        // from level 3: there has been a later loss since its last RESTORED, so it is fed no RESEND
+	FedBeforeLoss    uint64                 `protobuf:"varint,880,opt,name=fed_before_loss,json=fedBeforeLoss,proto3" json:"fed_before_loss,omitempty"`           // from level 3, the number of its last chunk when the orderer heard of the loss that a RESEND speaks for
+	UnansweredLoss   uint64                 `protobuf:"fixed64,3400,opt,name=unanswered_loss,json=unansweredLoss,proto3" json:"unanswered_loss,omitempty"`        // from level 3, unless 0, the history of its last RESTORED, for which it has yet to return DOUBTED
+	AskedForRestored bool                   `protobuf:"varint,3401,opt,name=asked_for_restored,json=askedForRestored,proto3" json:"asked_for_restored,omitempty"` // from level 3: its last RESTORED answers its own RECOVERED
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HomeRow) Reset() {
@@ -671,6 +684,20 @@ func (x *HomeRow) GetFedBeforeLoss() uint64 {
 		return x.FedBeforeLoss
 	}
 	return 0
+}
+
+func (x *HomeRow) GetUnansweredLoss() uint64 {
+	if x != nil {
+		return x.UnansweredLoss
+	}
+	return 0
+}
+
+func (x *HomeRow) GetAskedForRestored() bool {
+	if x != nil {
+		return x.AskedForRestored
+	}
+	return false
 }
 
 // MapRow is a period in which outcomes and effects were spread over a certain number of homes.
@@ -1086,7 +1113,7 @@ var File_internal_transport_wire_feed_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/transport/wire/feed.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a#internal/transport/wire/state.proto\"\xbf\x06\n" +
+	"\"internal/transport/wire/feed.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a#internal/transport/wire/state.proto\"\xcc\x06\n" +
 	"\x04Item\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.sluice.wire.Item.KindR\x04kind\x12+\n" +
 	"\x06effect\x18\x02 \x01(\v2\x13.sluice.wire.EffectR\x06effect\x12\x1a\n" +
@@ -1106,7 +1133,7 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\bservices\x18\x0e \x03(\v2\x18.sluice.v1.ServiceStatusR\bservices\x12%\n" +
 	"\x04loss\x18\x0f \x01(\v2\x11.sluice.wire.LossR\x04loss\x12+\n" +
 	"\x06loaded\x18\x10 \x01(\v2\x13.sluice.wire.ResultR\x06loaded\x12\x1a\n" +
-	"\blast_fed\x18\xf0\x06 \x01(\x04R\alastFed\"\xac\x01\n" +
+	"\blast_fed\x18\xf0\x06 \x01(\x04R\alastFed\"\xb9\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03OWE\x10\x01\x12\v\n" +
@@ -1123,12 +1150,14 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\n" +
 	"\x06PARKED\x10\b\x12\b\n" +
 	"\x04LOAD\x10\t\x12\r\n" +
-	"\tRECOVERED\x10\f\"u\n" +
+	"\tRECOVERED\x10\f\x12\v\n" +
+	"\aDOUBTED\x10\"\"\x99\x01\n" +
 	"\x04Loss\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\"\n" +
 	"\rsince_wall_ms\x18\x02 \x01(\x03R\vsinceWallMs\x12\x18\n" +
 	"\acertain\x18\x03 \x01(\x04R\acertain\x12\x15\n" +
-	"\x05later\x18\xe6\x06 \x01(\bR\x05later\"\xa5\x02\n" +
+	"\x05later\x18\xe6\x06 \x01(\bR\x05later\x12\"\n" +
+	"\fwants_answer\x18\xc8\x1a \x01(\bR\vwantsAnswer\"\xa5\x02\n" +
 	"\n" +
 	"ChannelRow\x12'\n" +
 	"\x04sent\x18\x01 \x01(\v2\x13.sluice.wire.CursorR\x04sent\x127\n" +
@@ -1157,7 +1186,7 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"unlistFrom\x12\x16\n" +
 	"\x06sweeps\x18\x0f \x01(\x04R\x06sweeps\x12%\n" +
 	"\x0elisted_wall_ms\x18\xdc\x06 \x01(\x03R\flistedWallMs\x12\x11\n" +
-	"\x03era\x18\xdd\x06 \x01(\rR\x03era\"\xeb\x01\n" +
+	"\x03era\x18\xdd\x06 \x01(\rR\x03era\"\xc4\x02\n" +
 	"\aHomeRow\x12%\n" +
 	"\x04home\x18\x01 \x01(\v2\x11.sluice.wire.HomeR\x04home\x12,\n" +
 	"\x04load\x18\x02 \x03(\v2\x18.sluice.v1.ServiceStatusR\x04load\x12)\n" +
@@ -1166,7 +1195,9 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\xe6\x06 \x01(\bR\n" +
 	"superseded\x12'\n" +
-	"\x0ffed_before_loss\x18\xf0\x06 \x01(\x04R\rfedBeforeLoss\"X\n" +
+	"\x0ffed_before_loss\x18\xf0\x06 \x01(\x04R\rfedBeforeLoss\x12(\n" +
+	"\x0funanswered_loss\x18\xc8\x1a \x01(\x06R\x0eunansweredLoss\x12-\n" +
+	"\x12asked_for_restored\x18\xc9\x1a \x01(\bR\x10askedForRestored\"X\n" +
 	"\x06MapRow\x12\x14\n" +
 	"\x05homes\x18\x01 \x01(\rR\x05homes\x12\x19\n" +
 	"\bended_at\x18\x02 \x01(\x04R\aendedAt\x12\x1d\n" +

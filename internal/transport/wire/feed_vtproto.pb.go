@@ -278,6 +278,20 @@ func (m *Loss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WantsAnswer {
+		i--
+		if m.WantsAnswer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd4
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Later {
 		i--
 		if m.Later {
@@ -576,6 +590,30 @@ func (m *HomeRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AskedForRestored {
+		i--
+		if m.AskedForRestored {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd4
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.UnansweredLoss != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnansweredLoss))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd4
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.FedBeforeLoss != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FedBeforeLoss))
@@ -1128,6 +1166,9 @@ func (m *Loss) SizeVT() (n int) {
 	if m.Later {
 		n += 3
 	}
+	if m.WantsAnswer {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1268,6 +1309,12 @@ func (m *HomeRow) SizeVT() (n int) {
 	}
 	if m.FedBeforeLoss != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FedBeforeLoss))
+	}
+	if m.UnansweredLoss != 0 {
+		n += 11
+	}
+	if m.AskedForRestored {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2208,6 +2255,26 @@ func (m *Loss) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Later = bool(v != 0)
+		case 3400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantsAnswer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WantsAnswer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3058,6 +3125,36 @@ func (m *HomeRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3400:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnansweredLoss", wireType)
+			}
+			m.UnansweredLoss = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnansweredLoss = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskedForRestored", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AskedForRestored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

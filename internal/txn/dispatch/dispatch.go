@@ -159,6 +159,10 @@ func (d *Dispatcher) takeReturn(home uint32, item *wire.Item) {
 		d.row.Homes[home-1].Load = item.Services
 	case wire.Item_RECOVERED:
 		d.takeRecovery(home, item.Loss, item.LastFed)
+	case wire.Item_DOUBTED:
+		if row := d.row.Homes[home-1]; row.UnansweredLoss == item.Loss.History {
+			row.UnansweredLoss = 0
+		}
 	default:
 		panic(fmt.Sprintf("dispatch: home %d returned an item of kind %v", home, item.Kind))
 	}

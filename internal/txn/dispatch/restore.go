@@ -49,6 +49,7 @@ func (d *Dispatcher) Restored(loss *wire.Loss) {
 	d.row.Superseded = false
 	for i := range d.feeds {
 		d.feedLoss(uint32(i+1), loss)
+		d.row.Homes[i].AskedForRestored = false
 	}
 	d.EndEntry(loss.History)
 	for i, f := range d.feeds {
@@ -67,6 +68,7 @@ func (d *Dispatcher) takeRecovery(home uint32, loss *wire.Loss, lastFed uint64) 
 		d.supersede(loss)
 	}
 	d.feedLoss(home, loss)
+	d.row.Homes[home-1].AskedForRestored = d.owner.Level() >= 3
 }
 
 // supersede has a RESEND speak for a new loss, and no longer for what any home withholds now: see outbox/inherited.go.
@@ -84,6 +86,9 @@ func (d *Dispatcher) supersede(loss *wire.Loss) {
 func (d *Dispatcher) feedLoss(home uint32, loss *wire.Loss) {
 	row, fed := d.row.Homes[home-1], wire.Copy(loss)
 	fed.Later = row.Superseded
+	if d.owner.Level() >= 3 {
+		fed.WantsAnswer, row.UnansweredLoss = true, loss.History
+	}
 	d.send(home, &wire.Item{Kind: wire.Item_RESTORED, Loss: fed})
 	row.Resent, row.Superseded = nil, false
 	for _, t := range d.row.Tallies {
@@ -91,6 +96,29 @@ func (d *Dispatcher) feedLoss(home uint32, loss *wire.Loss) {
 			d.row.Withheld = append(d.row.Withheld, t.Service)
 		}
 	}
+}
+
+// Unsettled says why a home cannot take an operator's word yet, or returns nil. Otherwise:
+//
+//	all groups are restored, and an operator gives up a mail that the backup lists     the home takes its RESTORED, and starts a new round
+//	the operator is told that the mail is given up                                     the home drops a decision about the old round
+func (d *Dispatcher) Unsettled(home uint32) *api.Error {
+	if home == BuiltIn || d.row.Homes[home-1].UnansweredLoss == 0 {
+		return nil
+	}
+	return api.Errorf(api.Error_UNAVAILABLE, "home %d has not yet listed what it owes after the restore or recovery, so nothing was done: "+
+		"see that it runs, look at `sluice parked` anew, and try again", home)
+}
+
+// AnyUnsettled is Unsettled for a RESEND, which names no round, and so need only follow each home's last RESTORED in its feed.
+// A home that has yet to return its RECOVERED will get another, and would then withhold its effects again.
+func (d *Dispatcher) AnyUnsettled() *api.Error {
+	for i := range d.inForce().Homes {
+		if err := d.Unsettled(i + 1); err != nil && !d.row.Homes[i].AskedForRestored {
+			return err
+		}
+	}
+	return nil
 }
 
 // Resend is Outbox.Resend for all homes that had the latest loss.

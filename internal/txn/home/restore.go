@@ -54,4 +54,7 @@ func (m *Machine) doubt(loss *wire.Loss) {
 		e.Links.Resends++
 		owner{m}.Parked(e)
 	}
+	if loss.WantsAnswer {
+		m.orderer.Send(&wire.Item{Kind: wire.Item_DOUBTED, Loss: loss})
+	}
 }
