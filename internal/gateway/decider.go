@@ -429,16 +429,13 @@ func (t *Attempt) awaitUnlocked(ctx context.Context, v *wire.Verdict, c *Call, s
 		return &api.Error{Code: api.Error_SERVICE_FAILED, Message: message, Retryable: true}
 	}
 	t.verdicts.busy++
-	var tool, resource string
-	if c != nil {
-		tool = c.Tool.Name
-	}
+	var resource string
 	if c != nil && c.Op != nil {
 		resource = c.Resources[0]
 	}
 	var err *api.Error
 	began := t.gateway.Clock.Now()
-	t.unlocked(func() { err = t.gateway.Relay.AwaitUnlocked(ctx, service, tool, resource, t.verdicts.busy) })
+	t.unlocked(func() { err = t.gateway.Relay.AwaitUnlocked(ctx, service, resource, t.verdicts.busy) })
 	if !v.AwaitsShare {
 		t.verdicts.blocked += t.gateway.Clock.Now().Sub(began)
 	}

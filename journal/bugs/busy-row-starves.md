@@ -1,6 +1,6 @@
 # busy-row-starves: no workflow can write a row that other programs keep busy
 
-This bug is open in part.
+This bug is open.
 
 ## How it showed
 
@@ -15,34 +15,28 @@ PostgreSQL grants a lock in the order of its queue. The lane leaves that queue a
 
 The lane's wait doubled with each new holder. That let the workflows commit, but it [held up those on other rows](patience-starves-bystanders.md), and was undone. Any wait in the lane does that.
 
-## Fix
+Then the wait was moved out of the lane. Once a step had been blocked for 800 ms, another session queued for its lock, and the lane decided the waiting workflows in that session's open transaction.
+The finder's workflows then committed in 1 to 3 s. But a tester of the PostgreSQL driver's fixes found four faults, and the first is a wrong answer, which is worse than this hang. So that fix was undone too.
 
-The wait is now outside the lane, and keeps its place. Once a step has been blocked for 800 ms, another session queues for its lock. That is a record's row or table, or else the lock that the canceller saw a statement or a trigger wait for.
-When the session has the lock it takes an advisory lock too, which wakes the waiting workflows on every gateway. They seal again, and the lane decides them in that session's open transaction. See `pgdriver/turns.go`.
+- **The lane's `now()` went back.** The queueing transaction began up to 1.3 s before others that committed first. A workflow redeemed an offer that had been withdrawn before it began, and another was refused for good by `CHECK (paid >= created)`.
+  A workflow on the locked row itself got the old time too, so a stricter choice of the workflows for that transaction would not have cured it.
+- Workflows that called the same tool on other rows took that transaction, and the one that waited still starved.
+- The session could not lock a row that the workflow reached through a `SECURITY DEFINER` function, or under a tenant's row policy.
+- Four rows that one long transaction held took up all the queueing sessions.
 
-The session applies nothing before it has the lane's row. To apply the intent while it queues would serve any lock, but the intent would not see what the lane has committed meanwhile, and would still come after that.
-Neither the log nor the protocol changes, so the fix applies at every level.
+It also left out a table's stronger locks, two busy locks in one workflow, and rehearsals.
 
-The first finder's workflows now commit in 1 to 3 s, and those behind one session's advisory lock in about 2 s. With 80 clients on one row behind three sessions, on two gateways, none failed in 20 s.
-The slowest record took 6 s and the slowest statement 15 s, while workflows on other rows took at most 0.2 s.
+## What is left to try
 
-## What is still open
+A place in a row's queue belongs to a transaction, whose `now()` is fixed when it begins. So the transaction that waits can be the one that decides only if the lane commits nothing meanwhile, which is the first attempt, or if the workflow cannot see the time.
+That is known only of plain writes to tables with no default, check or trigger that reads it. A second session could queue for those alone.
+For the rest, the session would have to hand its lock to a fresh transaction of the lane's, and PostgreSQL gives a row to whoever has queued meanwhile.
 
-- **A table's stronger locks,** as `TRUNCATE` and `REFRESH MATERIALIZED VIEW` take behind a busy reader. To queue for one would shut every other workflow out of that table, and a materialized view cannot be locked by itself.
-- **Two locks that are both never free.** The session queues for one, since it could otherwise make another program the victim of a deadlock. For that reason too it waits only 800 ms at a time, so a strict queue that takes longer still starves it.
-- **A rehearsal,** which waits 50 ms for a lock on one of the pool's sessions.
-
-In those cases leave gaps between the other programs' transactions, or use a reversible or irreversible statement, which has a transaction of its own and stays in the queue.
+Until then, leave gaps between the other programs' transactions, or write such a row with a reversible or irreversible statement, which has a transaction of its own and stays in the queue.
 
 ## Tests
 
-`TestABusyRowStarvesNobody`, `TestOneSessionsTransactionsStarveNobody` and `TestATurn` are in `internal/gateway/driver/pgdriver`. `TestABusyRowStarvesNoRehearsal` is expected to fail, unless a try falls just before the lock changes hands.
-The case of `TestLane` that counts the sessions which wait for a locked row now runs without turns, since on a slow machine its lock would last long enough for one.
-
-## Cost
-
-Each turn opens a connection, and up to four are open at once. Other programs wait until the workflow has come back, which takes about 50 ms, or for 500 ms if it does not come.
-The `now()` of a workflow that commits in a turn is that of the wait's start. A gateway reads `pg_locks` twenty times a second while any of its workflows waits for a lock.
+`TestABusyRowStarvesNobody` and `TestOneSessionsTransactionsStarveNobody`, in `internal/gateway/driver/pgdriver`, are expected to fail. A try that falls just before the lock changes hands lets them pass.
 
 ## The attempt to break it
 

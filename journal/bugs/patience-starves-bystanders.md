@@ -10,7 +10,7 @@ The fix of [busy-row-starves](busy-row-starves.md) doubled the lane's wait for a
 
 ## Fix
 
-That fix is undone, and another, which waits outside the lane, has since taken its place. The lane waits about 20 ms for any lock.
+That fix is undone, and its bug is open again. The lane waits about 20 ms for any lock.
 
 A repair was tried first, which forgot a row once it was written and charged no such wait to the kind. It cured the case above. But with six programs queueing for two rows, workflows on other rows and other tables
 still waited for 2.7 s, and some on the busy rows aborted. A queue on one row must not hold up the workflows that do not use it.
@@ -21,4 +21,4 @@ still waited for 2.7 s, and some on the busy rows aborted. A queue on one row mu
 
 ## Cost
 
-Until that other fix, a workflow waited for as long as other programs kept a lock that it needed busy.
+A workflow waits for as long as other programs keep a lock that it needs busy.

@@ -28,13 +28,6 @@ type Decider interface {
 	AwaitUnlocked(ctx context.Context, deadline time.Time, records *catalog.Records, key string) Answer
 }
 
-// Queuer is a Decider that gets its lane a turn at a lock which other programs never leave free.
-type Queuer interface {
-	// OnTurn returns a channel that is closed when a workflow should seal again at once. The workflow
-	// was answered BUSY at a record, or at a call of the tool if records is nil. It calls stop when it has done waiting.
-	OnTurn(tool string, records *catalog.Records, key string) (come <-chan struct{}, stop func())
-}
-
 // Rehearser is a Decider that can try writes out. Every service that decides has one.
 type Rehearser interface {
 	// Rehearse applies the steps and rolls them back. The last is a get, and Done's Value is what that finds.

@@ -141,30 +141,9 @@ func (c *Relay) Varies(ctx context.Context, service *catalog.Service, steps []*w
 }
 
 // AwaitUnlocked returns when a workflow that met another program's lock, for the given number of times,
-// should ask again: when the lane has a turn at that lock, or else as awaitFree says. tool is that of the blocked call, or "".
-func (c *Relay) AwaitUnlocked(ctx context.Context, service *catalog.Service, tool, resource string, times int) *api.Error {
+// should ask again. It backs off, and then waits for the record to be free, unless resource is "".
+func (c *Relay) AwaitUnlocked(ctx context.Context, service *catalog.Service, resource string, times int) *api.Error {
 	e := c.newRead(service)
-	queuer, queues := e.driver.(driver.Queuer)
-	if !queues || tool == "" {
-		return e.awaitFree(ctx, resource, times)
-	}
-	records, key := e.config.Catalog.RecordsOf(resource)
-	turn, stop := queuer.OnTurn(tool, records, key)
-	defer stop()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	free := make(chan *api.Error, 1)
-	go func() { free <- e.awaitFree(ctx, resource, times) }()
-	select {
-	case <-turn:
-		return nil
-	case err := <-free:
-		return err
-	}
-}
-
-// awaitFree backs off, and then waits for the record to be free, unless resource is "".
-func (e *retryLoop) awaitFree(ctx context.Context, resource string, times int) *api.Error {
 	if err := e.config.Clock.Sleep(ctx, e.jitter(min(firstBackoff<<min(times, 16)/8, maxBackoff))); err != nil {
 		return e.failed(true, "%v", err)
 	}

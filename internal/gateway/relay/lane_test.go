@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"sluice/internal/catalog"
@@ -123,30 +122,4 @@ func TestALaneStopsIfItsDatabaseHasLeftTheConfiguration(t *testing.T) {
 	if len(db.reports) != 1 || !db.reports[0].Diverged {
 		t.Errorf("the reports are %v", db.reports)
 	}
-}
-
-// queuer always has a turn for the tool "take".
-type queuer struct{ driver.Decider }
-
-func (queuer) OnTurn(tool string, _ *catalog.Records, _ string) (<-chan struct{}, func()) {
-	come := make(chan struct{})
-	if tool == "take" {
-		close(come)
-	}
-	return come, func() {}
-}
-
-// A turn lasts for less than the longest backoff.
-func TestATurnCutsABackoffShort(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		service := &catalog.Service{Name: "db", Decides: true, HasLane: true, RetryTimeout: time.Minute}
-		tools := &catalog.Catalog{Services: map[string]*catalog.Service{"db": service}}
-		c := New(Config{Catalog: tools, Drivers: map[string]driver.Driver{"db": queuer{}}, Clock: SystemClock{}})
-		for tool, waits := range map[string]bool{"take": false, "other": true} {
-			began := time.Now()
-			if err := c.AwaitUnlocked(t.Context(), service, tool, "", 20); err != nil || time.Since(began) > 0 != waits {
-				t.Errorf("%s waited for %v, and got %v", tool, time.Since(began), err)
-			}
-		}
-	})
 }

@@ -27,10 +27,10 @@ import (
 // A handler can still name query_canceled. So nothing is kept of a request that was cancelled and did not fail of that,
 // and where any code has such a handler, nothing is kept of a step that lasted until its statement_timeout.
 
-// lockWaitSQL describes the lock that session $1 waits for, lists the sessions in its way, says how to take it, and cancels it if that lock is $2.
+// lockWaitSQL describes the lock that session $1 waits for, lists the sessions in its way, and cancels it if that lock is $2.
 // It reads pg_locks, which is costly, only if the session waits.
 const lockWaitSQL = `WITH waiting AS MATERIALIZED (SELECT pid FROM pg_stat_activity WHERE $1::int IN (pid, leader_pid) AND wait_event_type = 'Lock')
-	SELECT lock, array_to_string(pg_blocking_pids($1::int), ' '), ` + takeLockSQL + `, CASE WHEN lock = $2 THEN pg_cancel_backend($1::int) END
+	SELECT lock, array_to_string(pg_blocking_pids($1::int), ' '), CASE WHEN lock = $2 THEN pg_cancel_backend($1::int) END
 	FROM (SELECT l::text AS lock FROM pg_locks l
 		WHERE EXISTS (SELECT FROM waiting) AND NOT granted AND pid IN (TABLE waiting) ORDER BY pid LIMIT 1) awaited`
 
@@ -77,7 +77,6 @@ func blockersOf(err error) []string {
 // lockError stands for the error that lock_timeout would have raised.
 type lockError struct {
 	blockers []string // the process ids of the sessions that were in the way
-	take     string   // see takeLockSQL
 }
 
 func (e lockError) Error() string { return e.Unwrap().Error() }
@@ -97,7 +96,6 @@ type lockWait struct {
 	cancels  int
 	first    time.Time // when the first cancellation was asked for
 	blockers []string
-	take     string
 	inDoubt  bool // a cancellation may still be on its way
 }
 
@@ -116,7 +114,7 @@ func (d *Driver) limitLockWaits(ctx context.Context, conn *pgconn.PgConn, limit 
 	case w.cancels == 0 || conn.IsClosed():
 		return err
 	case w.cancels == 1 && ranOutOfTime(err) && time.Since(w.first) < d.limitFor(false): // too soon for a later statement's time-out
-		return lockError{w.blockers, w.take}
+		return lockError{w.blockers}
 	}
 	return unseenCancel{w.blockers}
 }
@@ -172,8 +170,8 @@ func (d *Driver) look(w *lockWait, last string) (lock string, err error) {
 			return "", err
 		}
 	}
-	var blockers, take, cancelled string
-	look := query{sql: lockWaitSQL, params: texts(w.pid, last), onRow: scan(&lock, &blockers, &take, &cancelled)}
+	var blockers, cancelled string
+	look := query{sql: lockWaitSQL, params: texts(w.pid, last), onRow: scan(&lock, &blockers, &cancelled)}
 	defer func() { w.inWay = strings.Fields(blockers) }()
 	if last == "" {
 		_, err = exchange(ctx, conn, look)
@@ -193,7 +191,7 @@ func (d *Driver) look(w *lockWait, last string) (lock string, err error) {
 	_, err = exchange(ctx, conn, look)
 	w.inDoubt = w.inDoubt || err != nil && causeOf(err) == causeSession
 	if cancelled == "t" {
-		w.cancels, w.take = w.cancels+1, take
+		w.cancels++
 		w.blockers, lock = slices.Concat(w.blockers, w.inWay, strings.Fields(blockers)), ""
 	}
 	return lock, err
@@ -208,7 +206,7 @@ func (t *transaction) failUnwatched(a *attempt, step int, err error) *wire.Verdi
 	if failure == nil || t.lockLimit == nil || !ranOutOfTime(err) {
 		return nil
 	}
-	d.noteBlocked(a.Steps, step, err)
+	d.noteBlocked(a.Steps, step)
 	d.long.postpone(a.Steps)
 	return &wire.Verdict{Kind: wire.Verdict_BUSY, Step: uint32(step + 1), Reason: "it ran out of time, and may have waited for a lock. " +
 		`The session that ends such waits has failed (see "Privileges" in docs/configuration.md): ` + d.reason(*failure)}

@@ -12,6 +12,3 @@ func (d *Driver) LaneTraffic() (roundTrips, statements int) {
 
 // Unration lets every slow intent have its long attempt at once.
 func (d *Driver) Unration() { d.long.unrationed = true }
-
-// TakeNoTurns leaves locks to the probes, however long they last.
-func (d *Driver) TakeNoTurns() { d.turns.off = true }

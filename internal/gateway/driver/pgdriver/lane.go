@@ -66,7 +66,6 @@ type laneSession struct {
 	fingerprints []string // and the tables that they all started from
 	lastUsed     time.Time
 	notifiers    notifiers
-	queuedAt     time.Time // when the transaction of its turn began, if it is a turn's (turns.go)
 }
 
 // maxRedescribed tells a migration from an intent whose own statement alters a table.
@@ -96,16 +95,13 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 	for _, intent := range batch.Intents {
 		d.settingReaders.note(intent.Steps...)
 	}
-	var err error
-	session, most := d.turns.take(batch)
-	if session == nil {
-		if session, err = d.takeSession(ctx, batch); err != nil {
-			return nil, d.failed(driver.Retry, err)
-		}
+	session, err := d.takeSession(ctx, batch)
+	if err != nil {
+		return nil, d.failed(driver.Retry, err)
 	}
 	for replaced := 0; ; {
 		began := time.Now()
-		verdicts, answer, err := d.decideOnce(ctx, session, batch, most, replaced < maxReplaced)
+		verdicts, answer, err := d.decideOnce(ctx, session, batch, replaced < maxReplaced)
 		if answer.Kind == driver.Done && answer.Reason == "" {
 			answer.Reason = d.explainDelay(ctx, session.conn, time.Since(began), len(batch.Intents)-len(verdicts))
 		}
@@ -140,13 +136,10 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 	}
 }
 
-// decideOnce makes one transaction, of at most so many intents. It may leave that open, for the caller to roll back.
+// decideOnce makes one transaction. It may leave that open, for the caller to roll back.
 // With mayAge it fails if it would run the user's code in a session that has aged.
-func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.Batch, most int, mayAge bool) ([]*wire.Verdict, driver.Answer, error) {
+func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.Batch, mayAge bool) ([]*wire.Verdict, driver.Answer, error) {
 	t := &transaction{driver: d, conn: s.conn, began: time.Now(), tables: map[*catalog.Records]*table{}, guesses: map[*usage]*stored{}}
-	if t.hasTurn = s.conn.TxStatus() == 'T'; t.hasTurn {
-		t.queued = time.Since(s.queuedAt)
-	}
 	at, unnamable, err := s.begin(ctx, t, len(batch.Intents) > 1)
 	if err != nil {
 		return nil, driver.Answer{}, err
@@ -163,7 +156,7 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 		return verdicts, answer, nil
 	}
 
-	intents := batch.Intents[:most]
+	intents := batch.Intents
 	suspicion := d.suspects.of(batch)
 	if unnamable != "" {
 		answer.Reason = "each workflow has a transaction of its own, because SET CONSTRAINTS cannot name " + unnamable +
@@ -190,7 +183,7 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 	if err := t.decide(ctx, attempts); err != nil {
 		if errors.Is(err, errCancelUnseen) && !s.conn.IsClosed() {
 			if len(attempts) == 1 {
-				d.noteBlocked(attempts[0].Steps, -1, err)
+				d.noteBlocked(attempts[0].Steps, -1)
 			}
 			d.suspects.commitFailed(batch, len(attempts), d.verdictFor(wire.Verdict_BUSY, -1, lockError{}))
 			return nil, driver.Answer{}, errRedo
@@ -213,11 +206,7 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 // whose declared mode could not be restored after an intent, if there is one. shared says that several intents are waiting.
 func (s *laneSession) begin(ctx context.Context, t *transaction, shared bool) (at *progress, unnamable string, err error) {
 	var immediate []string
-	var queries []query
-	if !t.hasTurn {
-		queries = []query{{sql: "BEGIN"}}
-	}
-	queries = append(queries, t.driver.renewPlans(s.conn)...)
+	queries := append([]query{{sql: "BEGIN"}}, t.driver.renewPlans(s.conn)...)
 	if !s.rowCreated {
 		queries = append(queries, query{sql: createLaneSQL, params: texts(s.lane)})
 	}
@@ -460,8 +449,7 @@ func (d *Driver) replaceSession(ctx context.Context, old *laneSession, batch *dr
 
 func (d *Driver) returnSession(s *laneSession) {
 	s.lastUsed = time.Now()
-	if s.conn.IsClosed() || !s.queuedAt.IsZero() {
-		s.close()
+	if s.conn.IsClosed() {
 		return
 	}
 	d.idleSession.Swap(s).close()

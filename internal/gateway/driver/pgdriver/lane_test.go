@@ -265,7 +265,6 @@ func (l *lab) eventually(steps ...driver.Step) {
 
 func lockedRow(l *lab) {
 	l.start(stockSchema, stockConfig)
-	l.driver.TakeNoTurns() // on a slow machine the lock would last long enough for one, whose session is counted below
 	other := l.outsider("UPDATE stock SET n = 1 WHERE k = 'a'")
 	blocked, free := steps{l.atLeast("stock/b", 0), l.add("stock/a", 1)}, steps{l.add("stock/b", -1)}
 	began := time.Now()

@@ -2,7 +2,6 @@ package pgdriver
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -59,7 +58,6 @@ type watch struct {
 	ended    bool
 	// blocking says that a lock has been met. A probe that a waiter asked for has met none at first.
 	blocking bool
-	inLane   bool // the lane has turned an intent away, and no session has begun to queue for it since (turns.go)
 	backoff  time.Duration
 	probed   time.Time // when the probe began that found no lock. It stays zero if the watch is abandoned
 	wanted   time.Time // the probe stops once nobody has asked about the lock for a while after this
@@ -93,7 +91,6 @@ func (l *locks) blocks(name lockName) bool {
 	if w == nil || w.ended || !w.blocking {
 		return false
 	}
-	w.inLane = true
 	w.wantUntil(time.Now())
 	return true
 }
@@ -115,22 +112,15 @@ func (l *locks) verdict(steps []driver.Step) *wire.Verdict {
 }
 
 // noteBlocked records that a step timed out on a lock. If step is -1, a deferred constraint did, and the last write is blamed.
-func (d *Driver) noteBlocked(steps []driver.Step, step int, err error) {
+func (d *Driver) noteBlocked(steps []driver.Step, step int) {
 	d.locks.mu.Lock()
 	defer d.locks.mu.Unlock()
 	d.locks.stalled = time.Now()
 	for i, s := range slices.Backward(steps) {
 		if i == step || step < 0 && (s.Call != nil || record.Writes(s.Op)) {
-			d.watch(nameOf(&s), s.Records, true).inLane = true
+			d.watch(nameOf(&s), s.Records, true)
 			if s.Call == nil {
-				d.watch(tableName(s.Records), s.Records, false).inLane = true
-			}
-			switch lock, _ := errors.AsType[lockError](err); {
-			case !d.turns.isStarved(nameOf(&s)):
-			case lock.take != "":
-				d.queueFor(nameOf(&s).turnName(), query{sql: lock.take, parseAgain: true})
-			case s.Call == nil:
-				d.queueForRecord(nameOf(&s), s.Records)
+				d.watch(tableName(s.Records), s.Records, false)
 			}
 			return
 		}
@@ -158,7 +148,7 @@ func (d *Driver) watch(name lockName, records *catalog.Records, blocking bool) *
 
 func (d *Driver) runWatch(name lockName, records *catalog.Records, w *watch) {
 	l := &d.locks
-	seen, started := false, time.Now()
+	seen := false
 	for {
 		if began := time.Now(); records == nil || d.background.Err() != nil || !d.probe(name, records) {
 			w.probed = began
@@ -167,9 +157,6 @@ func (d *Driver) runWatch(name lockName, records *catalog.Records, w *watch) {
 		seen = true
 		l.mu.Lock()
 		w.blocking, w.backoff = true, 0
-		if w.inLane && time.Since(started) > starvedAfter {
-			w.inLane = !d.queueForRecord(name, records)
-		}
 		abandoned := time.Since(w.wanted) > maxBackoff
 		l.mu.Unlock()
 		if abandoned {

@@ -56,7 +56,6 @@ type Driver struct {
 	putOff      atomic.Uint64 // the ID of the last intent that errNotFirst left to the next transaction
 	suspects    suspects
 	locks       locks
-	turns       turns
 	long        longAttempts
 	explanation atomic.Pointer[explanation]
 
@@ -96,7 +95,6 @@ func New(service *catalog.Service) (*Driver, error) {
 		return nil, fmt.Errorf("services.%s: %w", service.Name, err)
 	}
 	d.locks.watches, d.locks.probes = map[lockName]*watch{}, make(chan struct{}, max(1, service.Postgres.Connections/4))
-	d.turns.blocked, d.turns.queued, d.turns.waiters = map[lockName]blockage{}, map[lockName]*turn{}, map[chan struct{}][]string{}
 	d.settingReaders.statements = map[string]bool{}
 	d.canceller = make(chan *pgconn.PgConn, 1)
 	d.canceller <- nil

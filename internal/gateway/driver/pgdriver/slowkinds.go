@@ -132,7 +132,7 @@ type stopwatch struct {
 }
 
 func (t *transaction) newStopwatch() *stopwatch {
-	return &stopwatch{began: time.Now(), limit: t.queued + time.Since(t.began) + quickLimit}
+	return &stopwatch{began: time.Now(), limit: time.Since(t.began) + quickLimit}
 }
 
 // read returns a query that takes a reading. If mayStop is set, the query fails once the pipeline has taken

@@ -31,9 +31,6 @@ type transaction struct {
 	conn   *pgconn.PgConn
 	began  time.Time
 	tables map[*catalog.Records]*table
-	// hasTurn says that it has a lock already, for which it has been open for so much longer (turns.go).
-	hasTurn bool
-	queued  time.Duration
 	// restoreModes undoes checkConstraintsSQL, which would otherwise outlast its intent
 	// and refuse a successor that relies on a deferred constraint.
 	restoreModes []query
@@ -304,7 +301,7 @@ func (t *transaction) advance(ctx context.Context, attempts []*attempt) error {
 	var sent []*attempt
 	watch := t.newStopwatch()
 	for _, a := range attempts {
-		if a.foregone == nil && !t.hasTurn {
+		if a.foregone == nil {
 			a.foregone = t.driver.locks.verdict(a.Steps)
 		}
 		slow, due := t.driver.long.isSlow(a.Steps)
@@ -408,10 +405,7 @@ func (t *transaction) fail(a *attempt, step int, err error) error {
 	case cause == causeSession:
 		return err
 	case cause == causeLock:
-		if t.hasTurn {
-			t.driver.turns.forget(a.Steps, 0) // or it would have one useless turn after another
-		}
-		t.driver.noteBlocked(a.Steps, step, err)
+		t.driver.noteBlocked(a.Steps, step)
 		t.conclude(a, t.driver.verdictFor(wire.Verdict_BUSY, step, err))
 	case !a.replanned && t.driver.doubtsPlans(err):
 		a.replanned = true
@@ -439,9 +433,6 @@ func (t *transaction) hasAccepted() bool {
 }
 
 func (t *transaction) conclude(a *attempt, verdict *wire.Verdict) {
-	if verdict.Kind != wire.Verdict_BUSY && !t.hasTurn {
-		t.driver.turns.forget(a.Steps, starvedAfter) // not at once, since others with the same step may have been less lucky
-	}
 	verdict.Number = a.Number
 	t.verdicts = append(t.verdicts, verdict)
 }
