@@ -188,7 +188,8 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 			d.suspects.commitFailed(batch, len(attempts), d.verdictFor(wire.Verdict_BUSY, -1, lockError{}))
 			return nil, driver.Answer{}, errRedo
 		}
-		if causeOf(err) == causeSession && !errors.Is(err, errAgedSession) && !errors.Is(ctx.Err(), context.Canceled) {
+		replaces := errors.Is(err, errAgedSession) || errors.Is(err, errSettingDefined)
+		if causeOf(err) == causeSession && !replaces && !errors.Is(ctx.Err(), context.Canceled) {
 			d.suspects.sessionLost(batch, len(attempts), d.reason(withoutControl(err)))
 		}
 		return nil, driver.Answer{}, err

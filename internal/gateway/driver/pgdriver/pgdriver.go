@@ -53,7 +53,7 @@ type Driver struct {
 	settingReaders settingReaders
 
 	idleSession atomic.Pointer[laneSession]
-	putOff      atomic.Uint64 // the ID of the last intent that errNotFirst left to the next transaction
+	putOff      atomic.Pointer[putOff]
 	suspects    suspects
 	locks       locks
 	long        longAttempts

@@ -177,7 +177,7 @@ func (s *readSettings) areAsOpened(conn *pgconn.PgConn) bool {
 	return !slices.ContainsFunc(s.defined, func(name string) bool { return !slices.Contains(state.definedAtFirst, name) })
 }
 
-var errSettingDefined = errors.New("an earlier workflow may have defined a setting in the session")
+var errSettingDefined = errors.New("an earlier workflow or try may have defined a setting in the session")
 
 // watchSettings finds the settings that must stay undefined for a transaction to go on, and fails if one is defined already.
 // It returns those of the attempts that may share the session. One of them runs the user's code.
@@ -190,7 +190,8 @@ func (t *transaction) watchSettings(ctx context.Context, attempts []*attempt) ([
 		return nil, errSettingDefined
 	}
 	preparedOn(t.conn).ranUserCode = true
-	if settings.areUnwatched() {
+	t.unwatched = settings.areUnwatched()
+	if t.unwatched {
 		return attempts[:1+slices.IndexFunc(attempts, (*attempt).mayRunUserCode)], nil
 	}
 	t.undefined = strings.Join(slices.DeleteFunc(settings.undefined, func(name string) bool { return name == unwatched }), " ")
@@ -210,13 +211,35 @@ func retire(ctx context.Context, conn *pgconn.PgConn) error {
 	return nil
 }
 
-// hasDefinedASetting reports whether the transaction must end, so that the next intent gets a new session.
-func (t *transaction) hasDefinedASetting(ctx context.Context) (bool, error) {
-	if t.undefined == "" {
+// mayDefineASetting reports whether a try of an attempt could define a setting that the user's code reads.
+func (t *transaction) mayDefineASetting(a *attempt) bool {
+	return (t.undefined != "" || t.unwatched) && !a.isPlain()
+}
+
+// hasDefinedASetting reports whether the transaction must end, so that the next try gets a new session.
+// A rollback leaves a setting defined, so an intent's own earlier try counts as another intent's does.
+func (t *transaction) hasDefinedASetting(ctx context.Context, next *attempt) (bool, error) {
+	again := next.tried && t.mayDefineASetting(next)
+	if t.unwatched {
+		return again, nil // only the last of the attempts runs the user's code
+	}
+	if t.undefined == "" || len(t.verdicts) == 0 && !again {
 		return false, nil
 	}
 	var defined string
 	t.pending = append(t.pending, query{sql: anyDefinedSQL, params: texts(t.undefined), onRow: scan(&defined)})
 	_, err := t.send(ctx)
 	return defined == "t", err
+}
+
+// leaveToNewSession ends the transaction before an attempt's next try. It fails if there is no verdict to commit.
+// The tries so far still count in the new session, or a slow intent would get first attempts for ever.
+func (t *transaction) leaveToNewSession(next *attempt) error {
+	if next.tried {
+		t.driver.putOff.Store(&putOff{next.ID, next.tries})
+	}
+	if len(t.verdicts) == 0 {
+		return errSettingDefined
+	}
+	return nil
 }

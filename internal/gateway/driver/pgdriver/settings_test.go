@@ -3,6 +3,7 @@
 package pgdriver_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -147,4 +148,31 @@ func inThePool(read string) func(*lab) {
 			l.wantIn(string(l.read("who").Result.Value), "system")
 		}
 	}
+}
+
+func TestASecondTryDoesNotFindItsOwnSetting(t *testing.T) {
+	// A sequence counts the tries, since no rollback undoes it.
+	const firstTry = "CREATE SEQUENCE tries; CREATE FUNCTION stumble() RETURNS void LANGUAGE plpgsql AS $$ BEGIN IF nextval('tries') = 1 THEN %s; END IF; END $$"
+	cases := map[string]func(*lab){}
+	for name, read := range map[string]string{"by name": authorSQL, "computed": computedAuthorSQL} {
+		for why, stumble := range map[string]string{
+			"slow":        "PERFORM pg_sleep(60)",
+			"asked again": "RAISE serialization_failure",
+			"replanned":   "RAISE datatype_mismatch",
+		} {
+			cases[name+", "+why] = func(l *lab) {
+				l.start(notesSchema(read)+fmt.Sprintf(firstTry, stumble), notesConfig, statement("stumble", "bufferable", "SELECT stumble()", ""))
+				l.eventually(l.put("notes/a", `{}`), l.call("act", "{}"), l.call("stumble", "{}"))
+				l.want("SELECT author FROM notes", "system")
+			}
+		}
+		for verdict, sql := range map[string]string{"accepted": "SELECT pg_sleep(0.3)", "refused": "DO $$ BEGIN RAISE serialization_failure; END $$"} {
+			cases[name+", and one that always stumbles is "+verdict] = func(l *lab) {
+				l.start(notesSchema(read), notesConfig, statement("s", "bufferable", sql, ""))
+				intent := steps{l.call("act", "{}"), l.call("s", "{}")}
+				l.wantVerdicts(l.settle(l.finish(l.batch(intent)), intent), verdict)
+			}
+		}
+	}
+	runAll(t, cases)
 }

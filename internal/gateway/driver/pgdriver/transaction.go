@@ -39,6 +39,7 @@ type transaction struct {
 	notifiers    *notifiers // see notify.go
 	typeChecks   []query    // before and after its intents, if those run the user's code (types.go)
 	undefined    string     // the names of the settings that it watches, with spaces between them (settings.go)
+	unwatched    bool       // the user's code may define one that it cannot watch
 	plain        bool       // all its intents are, so none needs a reset (plain.go)
 	// lockLimit is set while the user's code may run, and says how long that may wait for a lock (cancel.go).
 	lockLimit func() time.Duration
@@ -50,17 +51,29 @@ type transaction struct {
 // attempt is an intent on its way through one transaction.
 type attempt struct {
 	driver.Intent
+	tries
 	uses, distinct []*usage
 	plan           *plan         // nil if it must be applied stepwise
 	foregone       *wire.Verdict // if it is decided without being applied
-	failedBefore   bool          // with a transient error
-	replanned      bool          // after an error that an aged plan may have caused
-	long           bool          // it has been given a long attempt (budget.go)
-	keepsTurn      bool          // the driver has interrupted it, so it does not wait for the slow intents' share again
+	tried          bool          // it has been applied stepwise in this transaction
 	userSteps      int           // how many of its steps run the user's code
 	userWrites     bool          // some of those are not reads
 	readsTwice     bool          // see stepper.readCommitted
-	lockedFirst    []*table      // see stepper.readFirst
+}
+
+// tries is what an intent's earlier tries mean for its next one.
+type tries struct {
+	failedBefore bool     // with a transient error
+	replanned    bool     // after an error that an aged plan may have caused
+	long         bool     // it has been given a long attempt (budget.go)
+	keepsTurn    bool     // the driver has interrupted it, so it does not wait for the slow intents' share again
+	lockedFirst  []*table // see stepper.readFirst
+}
+
+// putOff is the last intent whose next try was left to the next transaction.
+type putOff struct {
+	id uint64
+	tries
 }
 
 // classify notes what the attempt's steps may do besides using their own rows.
@@ -170,7 +183,11 @@ func (t *transaction) admit(ctx context.Context, intents []driver.Intent) (attem
 	}
 	subtransactions, notified := 0, false
 	for _, intent := range intents {
-		a := &attempt{Intent: intent, keepsTurn: len(attempts) == 0 && intent.ID == t.driver.putOff.Load()}
+		a := &attempt{Intent: intent}
+		if last := t.driver.putOff.Load(); len(attempts) == 0 && last != nil && last.id == intent.ID {
+			a.tries = last.tries
+			a.lockedFirst = slices.Clone(a.lockedFirst)
+		}
 		if intent.Revoked {
 			a.foregone = &wire.Verdict{Kind: wire.Verdict_REVOKED}
 			attempts = append(attempts, a)
@@ -207,7 +224,7 @@ func (t *transaction) admitSlow(a *attempt) *wire.Verdict {
 	if waiting && !due && !a.keepsTurn {
 		return busyWithSlowIntents()
 	}
-	a.long = waiting
+	a.long = a.long || waiting
 	return nil
 }
 
@@ -239,7 +256,7 @@ func (t *transaction) decide(ctx context.Context, attempts []*attempt) error {
 		if a.foregone == nil && !a.long && a.userSteps <= maxPipelinedCalls && !t.mayCatchCancels(a) {
 			a.plan = planOf(a, t.guesses)
 		}
-		if t.undefined != "" && !a.isPlain() {
+		if t.mayDefineASetting(a) {
 			a.plan = nil // in a pipeline, its successor would run before its settings are looked at
 		}
 	}
@@ -247,14 +264,15 @@ func (t *transaction) decide(ctx context.Context, attempts []*attempt) error {
 		if len(t.verdicts) > 0 && time.Since(t.began) > maxBatchTime {
 			return nil
 		}
-		if len(t.verdicts) > 0 {
-			if defined, err := t.hasDefinedASetting(ctx); defined || err != nil {
-				return err
-			}
+		next := attempts[len(t.verdicts)]
+		if defined, err := t.hasDefinedASetting(ctx, next); err != nil {
+			return err
+		} else if defined {
+			return t.leaveToNewSession(next)
 		}
 		err := t.advance(ctx, attempts[len(t.verdicts):])
 		if errors.Is(err, errNotFirst) {
-			t.driver.putOff.Store(attempts[len(t.verdicts)].ID)
+			t.driver.putOff.Store(&putOff{attempts[len(t.verdicts)].ID, tries{keepsTurn: true}})
 			return nil
 		} else if err != nil {
 			return err
@@ -268,6 +286,9 @@ func (t *transaction) guess(ctx context.Context, attempts []*attempt) error {
 	var queries []query
 	var read []*usage
 	for _, a := range attempts {
+		if t.mayDefineASetting(a) {
+			continue // it gets no plan, and the read would run its table's policies
+		}
 		for _, u := range a.distinct {
 			first := &a.Steps[u.firstStep]
 			overwrites := first.Op.Kind == wire.Op_PUT || first.Op.Kind == wire.Op_DELETE
@@ -366,6 +387,7 @@ func (t *transaction) advanceStepwise(ctx context.Context, a *attempt, later []*
 		return nil
 	}
 	began := time.Now()
+	a.tried = true
 	verdict, step, err := t.stepwise(ctx, a)
 	t.driver.long.charge(a.Steps, time.Since(began))
 	if a.long {
