@@ -9,6 +9,7 @@ It is fixed for the arguments of functions and workflows. **It is still open** i
 - The model is a record.
 - It is a result, and the field's default is not `None`, or only its unset fields tell it from another class of its union, or it is an irreversible function's.
 - It is given to the client's own methods, such as `tx.call`, which know no type.
+- It is an item of a list that only the worker's release sorts or filters. There a field that was given its default [can also arrive as unset](unset-marks-the-wrong-item.md).
 - It is an item of a set, and JSON changes its `repr`, as that of a time's zone.
 
 ## Cause
@@ -28,7 +29,7 @@ A result need not be an object, and its readers include models, placeholders and
 ## Tests
 
 `TestMadeDefaultArrivesSet` and `TestFixedDefaultArrivesSet` in internal/lab/repro, `test_an_unset_field_arrives_unset_and_with_the_senders_value` and the four tests after it in sdk/python/tests/test_value_meaning.py, and `TestOnlyAWorkerThatReadsUnsetFieldsIsGivenTheirList` in internal/gateway.
-`TestDefaultOfAResultOrARecordArrivesSet` in internal/lab/repro is expected to fail.
+`TestDefaultOfAResultOrARecordArrivesSet` in internal/lab/repro is expected to fail, and so is `test_a_validator_that_only_the_worker_has_sets_no_default`.
 
 ## Cost
 

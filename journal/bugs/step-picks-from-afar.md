@@ -4,7 +4,7 @@
 
 This is what remained of [step-picks-from-closure](step-picks-from-closure.md), and the author of that fix found it. A Python step returned an object that it had reached through a global, an attribute of a plain class, or another function's closure. The first run got that very object, and a later run a copy, so a change to it was lost.
 
-That is fixed. **It is still open** for an object that lies behind an object or the code of a library, such as a `UserList` or an ORM's session, or behind 10,000 nearer values. Give the step what it picks from as its input, or have it return a key.
+That is fixed. **It is still open** for an object that lies behind an object or the code of a library, such as a `UserList` or an ORM's session, in a container of over 100 items, or behind 500 nearer values. Give the step what it picks from as its input, or have it return a key.
 
 ## Cause
 
@@ -29,4 +29,4 @@ A count of references could show that something else holds the result, but a fut
 
 ## Cost
 
-Each step that runs is surveyed once. That took 0.05 ms for a function that calls a model through a helper, and 22 ms for one that names a global table of 100,000 rows.
+Each step that runs is surveyed once. That took 0.05 ms for a function that calls a model through a helper. The limits keep it short for one that [names a large table](step-surveys-a-global-table.md).

@@ -35,6 +35,12 @@ func Without(text string) string {
 	return "{" + strings.Join(others, ",") + "}"
 }
 
+// HasEarlierForm reports whether the list's entries are [path, names]. Earlier builds of the Python SDK write those when
+// they fill in a call's defaults. They expect them back, and do not say that they read the list.
+func HasEarlierForm(text string) bool {
+	return strings.Contains(text, Member) && gjson.Get(text, gjson.Escape(Member)+".0.0.0").Type == gjson.String
+}
+
 // isList is false of a member of any other shape, which is the function's own, as in an update in MongoDB's style.
 func isList(value gjson.Result) bool {
 	entries := value.Array()

@@ -22,6 +22,7 @@ import sluice
 from sluice._assignment import Assignment, _key
 from sluice._json import decode, encode
 from sluice._signature import Codec, Signature
+from sluice._surroundings import Surroundings
 from sluice._unset import split_unset
 
 # ruff: noqa: F811
@@ -149,6 +150,65 @@ def test_an_empty_default_is_the_senders_too(holder):
         first, second = sorted(worker.load(arguments).args[0], key=lambda each: each.share)
         assert (first.currency, given(first), second.currency) == (None, {"share": 1}, "USD")
     assert stricter.misfit(text) and not worker.misfit(text)
+
+
+class Account(pydantic.BaseModel, frozen=True):
+    id: int
+    email: str | None = None
+    active: bool = True
+
+
+def by_id(accounts):
+    return sorted(accounts, key=lambda account: account.id)
+
+
+def taking(hint):
+    def apply(accounts: hint) -> None:
+        pass
+
+    return Signature(apply)
+
+
+ACCOUNTS = [Account(id=2, email="new"), Account(id=3, active=True), Account(id=1, active=False)]
+
+
+@pytest.mark.parametrize("arrange", [by_id, lambda accounts: accounts[1:], lambda accounts: accounts[::-1], frozenset])
+def test_unset_fields_follow_their_item_if_a_type_moves_it(arrange):
+    signature = taking(Annotated[list[Account], pydantic.AfterValidator(arrange)])
+    arguments = signature.dump([ACCOUNTS], {})[0]
+    for sent in arguments, signature.with_defaults(arguments), signature.with_defaults(arguments, whole=True):
+        (loaded,) = signature.load(encode(sent)).args
+        assert list(map(given, loaded)) == list(map(given, arrange(ACCOUNTS)))
+
+
+def closing_in_a_worker_that_sorts():
+    sent = taking(list[Account]).dump([ACCOUNTS], {})[0]
+    return taking(Annotated[list[Account], pydantic.AfterValidator(by_id)]).load(encode(sent)).args[0]
+
+
+def test_a_validator_that_only_the_worker_has_unsets_no_value():
+    assert given(closing_in_a_worker_that_sorts()[0]) == {"id": 1, "active": False}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/made-default-arrives-set.md")
+def test_a_validator_that_only_the_worker_has_sets_no_default():
+    assert list(map(given, closing_in_a_worker_that_sorts())) == list(map(given, by_id(ACCOUNTS)))
+
+
+def test_the_list_of_an_earlier_build_is_read():
+    logged = '{"$unset":[[["accounts",0],["email"]]],"accounts":[{"id":1,"email":null,"active":true}]}'
+    assert given(taking(list[Account]).load(logged).args[0][0]) == {"id": 1, "active": True}
+
+
+def test_a_repeat_is_seen_whichever_defaults_were_set():
+    app = new_app()
+
+    @app.irreversible(name=unique(), **HELD)
+    def reopen(account: Account) -> None:
+        pass
+
+    with app, pytest.raises(sluice.AbortedError, match="twice"):
+        app.run(lambda: (reopen(Account(id=1)), reopen(Account(id=1, active=True))))
 
 
 def test_a_workflow_without_types_is_not_given_the_list_of_unset_fields():
@@ -426,6 +486,14 @@ def test_a_reused_step_gives_the_object_that_it_reached_through_other_code(app, 
     picks.clear()
     result = app.run(trip)
     assert (result.value, result.repairs, len(picks)) == ([True] * 4, 1, 4)
+
+
+def test_a_step_does_not_survey_a_table():
+    table, team = {f"sku{i}": {"tags": []} for i in range(5000)}, [{"name": "ann"}]
+    surveyed = Surroundings(lambda: (table, team)).survey()
+    assert id(team[0]) in surveyed and len(surveyed) < 10
+    grid = [[[] for _ in range(100)] for _ in range(100)]
+    assert len(Surroundings(lambda: grid).survey()) <= 500
 
 
 def test_a_reused_step_is_not_given_what_another_workflow_has_left_in_its_place():

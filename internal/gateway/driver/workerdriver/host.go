@@ -172,9 +172,9 @@ func (h *Host) skipsCompletion(r *request) bool {
 // fields, so the undo of a newer worker's call would be parked. One in another language could take it for an argument.
 func (h *Host) understood(invocation *api.Invocation) *api.Invocation {
 	h.workers.mu.Lock()
-	readsUnset := h.readsUnset
+	readsUnset, completes := h.readsUnset, h.completes
 	h.workers.mu.Unlock()
-	if readsUnset {
+	if readsUnset || completes && unset.HasEarlierForm(invocation.ArgumentsJson) {
 		return invocation
 	}
 	arguments := unset.Without(invocation.ArgumentsJson)

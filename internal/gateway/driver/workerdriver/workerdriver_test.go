@@ -268,6 +268,18 @@ func TestAHeldCallDoesNotPassUncheckedByAWorkerOfTheLastRelease(t *testing.T) {
 	})
 }
 
+func TestAWorkerOfAnEarlierBuildGetsItsOwnListOfUnsetFieldsBack(t *testing.T) {
+	const earlier, present = `{"$unset":[[["seat"],["meal"]]],"seat":{}}`, `{"$unset":[[[["seat"]],["meal"]]],"seat":{}}`
+	for logged, want := range map[string]string{earlier: earlier, present: `{"seat":{}}`} {
+		play(t, func(t *testing.T, r *rig) {
+			r.host.Completes(true)
+			if given := r.host.understood(&api.Invocation{ArgumentsJson: logged}).ArgumentsJson; given != want {
+				t.Errorf("the worker is given %s, and not %s", given, want)
+			}
+		})
+	}
+}
+
 func TestAnOlderWorkerIsNotGivenTheListOfUnsetFields(t *testing.T) {
 	const filled, own = `{"$unset":[[["seat"],["meal"]]],"seat":{"row":12345678901234567890}}`, `{"$unset":{"meal":1}}`
 	for _, c := range []struct {

@@ -15,6 +15,7 @@ from ._json import same_value
 from ._link import log
 from ._shortcut import Shortcut
 from ._stream import Stream
+from ._unset import without_unset
 
 
 @dataclass(slots=True)
@@ -151,10 +152,9 @@ class Run:
 
     def has_made(self, tool: str, arguments_json: str, before: int | None = None) -> bool:
         """Reports whether the same call has taken effect in this run, or still may."""
-        return any(
-            entry.made.tool == tool and entry.may_stand() and same_value(entry.made.arguments_json, arguments_json)
-            for entry in self.calls[:before]
-        )
+        made = [e.made.arguments_json for e in self.calls[:before] if e.made.tool == tool and e.may_stand()]
+        bare = without_unset(arguments_json) if made else ""  # two equal models may differ in which fields were set
+        return any(same_value(without_unset(each), bare) for each in made)
 
     def late_repeat(self) -> SluiceError | None:
         """Finds a change that was made twice by a tool which the client did not know to change anything.

@@ -19,7 +19,7 @@ from ._aliases import Aliases
 from ._assignment import is_plain
 from ._json import Omit, decode, dump_by_name, encode
 from ._parts import mark_unset, parts, unset_fields
-from ._unset import UNSET, put_back, split_unset, with_unset
+from ._unset import UNSET, put_back, split_unset, with_unset, without_moved
 from ._values import as_declared, difference, has_empty_default, is_none, rounded_number, with_defaults
 
 _PLACEHOLDER = "{{sluice:"  # a parameter that holds one cannot be checked, since its value is not known yet
@@ -93,11 +93,30 @@ class Codec:
         # What the type would make of a value anyway is no change, as when a dict is given for a dataclass.
         if changed and not is_plain(value):
             with contextlib.suppress(TypeError, ValueError):
-                converted = self._adapter.validate_python(copy.deepcopy(value), by_alias=False, by_name=True)
-                if not difference(converted, back, what, plain):
+                if not difference(self._converted(value), back, what, plain):
                     return text, back
             raise TypeError(f"{changed}: {HOW_TO_KEEP}")
         return text, back
+
+    def _converted(self, value: Any) -> Any:
+        return self._adapter.validate_python(copy.deepcopy(value), by_alias=False, by_name=True)
+
+    def arranged(self, value: Any, back: Any) -> tuple[Any, Any]:
+        """Returns what to send for a value that loads as `back`, and the value whose unset fields go with that.
+
+        Those are listed by their places in what is loaded, and a type may sort or filter a list of models.
+        """
+        if not unset_fields(value) or not difference(value, back, "", plain):
+            return value, value
+        loaded = dict(parts(back))
+        models = [(path, part) for path, part in parts(value) if isinstance(part, pydantic.BaseModel)]
+        if any(difference(model, loaded.get(path), "", plain) for path, model in models):
+            with contextlib.suppress(TypeError, ValueError):
+                converted = self._converted(value)
+                with contextlib.suppress(TypeError, ValueError):  # what a validator makes need not be JSON
+                    value = converted if self._restores(self.shortened(converted), converted) else value
+                return value, converted
+        return value, value
 
     def dump_for_an_undo(self, value: Any) -> str:
         """Returns the JSON of a result that `round_trip` refuses, or "" if an undo could take it for another.
@@ -184,14 +203,16 @@ class Signature:
         Those that the call leaves out get their defaults where the function runs. The result lists the unset fields.
         """
         arguments, misfit = dict(self._signature.bind(*args, **kwargs).arguments), None
+        listed = dict(arguments)
         for name, value in arguments.items():
             try:
-                self.parameters[name].round_trip(value)
+                _, back = self.parameters[name].round_trip(value)
+                arguments[name], listed[name] = self.parameters[name].arranged(value, back)
             except DoesNotFit as error:
                 if _PLACEHOLDER not in self.parameters[name].dump(value):
                     misfit = f"{name}: {error}"
         sent = {name: self.parameters[name].shortened(value) for name, value in arguments.items()}
-        return _with_unset(sent, arguments), misfit
+        return with_unset(sent, listed, _whole(arguments)) if unset_fields(listed) else sent, misfit
 
     def misfit(self, text: str) -> str | None:
         """Says why the function could not be given some arguments, whatever their placeholders stand for."""
@@ -223,7 +244,8 @@ class Signature:
                     filled = with_defaults(arguments[name], complete) if name in arguments else complete
                     if not difference(value, self.parameters[name].load(encode(filled)), name, plain):
                         arguments = {**arguments, name: filled}
-            arguments = _with_unset(split_unset(arguments)[0], loaded)
+            bare = split_unset(arguments)[0]
+            arguments = with_unset(bare, loaded, _whole(loaded)) if unset_fields(loaded) else bare
         return arguments
 
     def load(self, text: str) -> inspect.BoundArguments:
@@ -237,16 +259,13 @@ class Signature:
             return self._arguments.load(text)
         arguments, unset, omitted = split_unset(decode(text))
         loaded = self._arguments.load(encode(arguments, ordered=True))
-        mark_unset(loaded, unset)
-        if omitted and put_back(arguments, omitted, _whole(loaded)):  # this process has another default
+        whole = _whole(loaded)
+        mark_unset(loaded, without_moved(unset, arguments, loaded, whole))
+        if omitted and put_back(arguments, omitted, whole):  # this process has another default
             unset += unset_fields(loaded)
             loaded = self._arguments.load(encode(arguments, ordered=True))
-            mark_unset(loaded, unset)
+            mark_unset(loaded, without_moved(unset, arguments, loaded, _whole(loaded)))
         return loaded
-
-
-def _with_unset(sent: dict[str, Any], values: dict[str, Any]) -> dict[str, Any]:
-    return with_unset(sent, values, _whole(values)) if unset_fields(values) else sent
 
 
 def _whole(values: dict[str, Any]) -> dict[str, Any]:

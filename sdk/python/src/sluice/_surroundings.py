@@ -21,7 +21,11 @@ import pydantic
 
 from ._parts import Path, parts
 
-MAX_REFERENCES = 10_000  # that one walk looks at, the nearest first
+MAX_REFERENCES = 10_000  # that a walk through a result looks at, the nearest first
+
+# Every step pays for its survey, and a hundred threads that walk a table keep the heartbeat from the interpreter.
+MAX_SURVEYED = 500  # references
+MAX_ITEMS = 100  # of a container that a survey looks into
 
 Held = Iterable[tuple[str | int, Any]]
 
@@ -70,7 +74,8 @@ class Surroundings:
 
     def _walk(self, start: Path, root: Any, with_code: bool) -> Iterator[tuple[Path, Any]]:
         """Takes shared data last. A global list of all runs' fleets may have another's at the same place next time."""
-        near, far, left = deque([(start, root)]), deque[tuple[Path, Any]](), MAX_REFERENCES
+        near, far = deque([(start, root)]), deque[tuple[Path, Any]]()
+        left = MAX_SURVEYED if with_code else MAX_REFERENCES
         seen = {}  # which keeps each object, and so its id
         while near or far:
             path, part = (near or far).popleft()
@@ -78,7 +83,7 @@ class Surroundings:
                 continue
             seen[id(part)] = part
             yield path, part
-            held = self._held_by(part, with_code, left) if left else []
+            held = self._held_by(part, with_code, left) if left and not (with_code and _is_large(part)) else []
             left -= len(held)
             for step, each in held:
                 if type(each) not in _SCALARS:
@@ -168,6 +173,11 @@ def _class_members(kind: type) -> Held:
 def _names_in(code: types.CodeType) -> list[str]:
     inner = [name for each in code.co_consts if isinstance(each, types.CodeType) for name in _names_in(each)]
     return sorted({*code.co_names, *inner})
+
+
+def _is_large(part: Any) -> bool:
+    kind = type(part)
+    return any(issubclass(kind, base) and base.__len__(part) > MAX_ITEMS for base in _CONTAINERS)
 
 
 def _has_fields(kind: type) -> bool:

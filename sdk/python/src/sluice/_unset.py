@@ -8,7 +8,10 @@ reader needs, and this list has the rest. `Lease.carries_unset` in api/sluice.pr
 from collections.abc import Iterator
 from typing import Any
 
-from ._parts import Path, Unset, unset_fields
+import pydantic
+
+from ._json import decode, encode
+from ._parts import Path, Unset, parts, unset_fields
 
 UNSET = "$unset"
 
@@ -30,16 +33,44 @@ def with_unset(sent: dict[str, Any], values: dict[str, Any], whole: dict[str, An
 def split_unset(document: Any) -> tuple[Any, Unset, Omitted]:
     """Returns some JSON without its list, and the two parts of that. A member of another shape is not the list."""
     entries = document.get(UNSET) if isinstance(document, dict) else None
-    if not (entries and isinstance(entries, list) and all(map(_is_entry, entries))):
+    entries = list(map(_with_paths, entries)) if isinstance(entries, list) else []
+    if not (entries and all(map(_is_entry, entries))):
         return document, [], []
     bare = {name: member for name, member in document.items() if name != UNSET}
     unset = [(path, entry[1]) for entry in entries for path in entry[0]]
     return bare, unset, [(path, entry[2]) for entry in entries if entry[2:] for path in entry[0]]
 
 
+def without_unset(text: str) -> str:
+    return encode(split_unset(decode(text))[0]) if UNSET in text else text
+
+
 def as_carried(sent: dict[str, Any], carries_unset: bool) -> Any:
     """Drops the list while the cluster is being upgraded, since a gateway of the last release would refuse it."""
     return sent if carries_unset else split_unset(sent)[0]
+
+
+def without_moved(unset: Unset, sent: Any, loaded: Any, whole: Any) -> Unset:
+    """Leaves out each field that has neither its default nor the value that was sent at its place.
+
+    A validator that the sender lacks has put another item there, whose caller has set that field.
+    """
+    models = {path: part for path, part in parts(loaded) if isinstance(part, pydantic.BaseModel)}
+
+    def has_moved(path: list[str | int], name: str) -> bool:
+        model, ours, theirs = models.get(tuple(path)), _object_at(sent, path), _object_at(whole, path)
+        if model is None or ours is None or theirs is None or name not in type(model).model_fields:
+            return False
+        if name in ours and not (_is_scalar(ours[name]) and ours[name] != theirs.get(name)):
+            return False
+        return name in model.model_fields_set and bool(getattr(model, name) != type(model).model_fields[name].default)
+
+    return [(path, [name for name in names if not has_moved(path, name)]) for path, names in unset]
+
+
+def _is_scalar(member: Any) -> bool:
+    """An object may lack its empty members, and so differ from the JSON of what it has loaded as."""
+    return not isinstance(member, dict | list)
 
 
 def put_back(sent: Any, omitted: Omitted, whole: Any) -> bool:
@@ -70,6 +101,14 @@ def _omitted(sent: Any, whole: Any, path: Path) -> Iterator[tuple[Path, dict[str
 def _is_empty(member: Any) -> bool:
     """Nothing else is put back, since no schema has checked the list."""
     return member is None or member == [] or (isinstance(member, dict) and all(map(_is_empty, member.values())))
+
+
+def _with_paths(entry: Any) -> Any:
+    """Earlier builds wrote `[path, names]`, and a call that they have logged may still need its undo."""
+    match entry:
+        case [[str(), *_] as path, names]:
+            return [[path], names]
+    return entry
 
 
 def _is_entry(entry: Any) -> bool:
