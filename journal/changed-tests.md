@@ -59,6 +59,7 @@ A second reader, who wrote none of these changes, compared each test with its ea
 | The scenarios' `pause`, in 65a2e8e7 | It is as strict. A host that has ended used to fail the test by a time-out, and now fails it at once |
 | `TestAResendSpeaksOnlyForTheLatestRecoveryOfAHome`, in 2e94dbfe | It is as strict. Two cases expected a resend that was [the bug](bugs/resend-after-a-quick-recovery.md), and now forbid it. Two new cases pin both outcomes for a home that was cut off. No case expects a resend after the same home is recovered twice any more |
 | `TestABusyRowStarvesNobody`, in 2b4a5473 and 7b948b56 | It is weaker, since the fix that it guarded was undone. Its mark lets it pass or fail, so it cannot fail CI, and would not announce a cure either. The README lists [busy-row-starves](bugs/busy-row-starves.md) as open. `TestALockThatChangesHandsHoldsUpNobodyElse`, which has no mark, guards what the undo restored |
+| The same test and `TestOneSessionsTransactionsStarveNobody`, in 36356d48 and a746c724 | A second fix took their marks off, and its undo put them back as they were. The tests of that fix went with its code |
 | `decideUnderOwnLock`, in d00de1d9 | It is stricter, since an intent is sent again only if it was rationed |
 | `withoutCanceller`, in b2bfb88d | Its expectations are unchanged, but it now runs without rationing. So it does not show how long a workflow waits for its long attempt while the canceller fails |
 
