@@ -16,7 +16,7 @@ The language need not tell the SDK that a race is lost. These two executions mak
 The commonest forms are caught, by one rule: a change that a wait has given up on, and that nothing comes back to, aborts the attempt. Execution 2 comes back to it, and commits.
 
 - **TypeScript** catches `Promise.race([charge(card), timer])`, also through a helper such as `withTimeout`. A call's promise sees that `Promise.race` or `Promise.any` is what subscribes to it, and learns whether it won from whether the race looks at its value.
-- **Python** catches a task that `asyncio.wait`, `as_completed` or `shield` has given up on, however deep within it the change is. Each of those withdraws its callback from the task. An ordinary task that has ended does not show whether it is awaited, so the SDK sets the loop's task factory, and a workflow's tasks are of a class that does.
+- **Python** catches a task that `asyncio.wait`, `as_completed` or `shield` has given up on, however deep within it the change is. Each of those withdraws its callback from the task, except [after a `break`](as-completed-break-commits-loser.md). An ordinary task that has ended does not show whether it is awaited, so the SDK sets the loop's task factory, and a workflow's tasks are of a class that does.
 
 Every documented way to limit a call's time cancels the call, and so aborts the attempt. The one that did not is fixed in [timeout-around-thread](timeout-around-thread.md). A repeat with the same arguments aborts too.
 

@@ -29,7 +29,13 @@ async def take_as_completed(task):
         await next(iter(asyncio.as_completed([task], timeout=0)))
 
 
-GIVING_UP = [wait_with_a_timeout, wait_for_the_first, wait_for_a_shield, take_as_completed]
+async def take_the_first_completed(task):
+    for answer in asyncio.as_completed([task, asyncio.sleep(0)]):
+        await answer
+        break
+
+
+GIVING_UP = [wait_with_a_timeout, wait_for_the_first, wait_for_a_shield, take_as_completed, take_the_first_completed]
 
 
 async def outlast(give_up, first, second):
@@ -59,6 +65,29 @@ def test_a_task_that_has_lost_a_race_does_not_commit_with_its_replacement(app, a
     with pytest.raises(sluice.AbortedError, match="lost a race"):
         asyncio.run(app.run_async(workflow))
     assert count_of(app, add) == 0
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_a_task_loses_a_race_with_the_changes_of_a_bound_function(app, add, is_async):
+    async def add_one():
+        await sluice.to_thread(add, 1)
+
+    async def workflow():
+        job = sluice.bind(add_one if is_async else lambda: sluice.to_thread(add, 1))
+        await outlast(wait_with_a_timeout, job, lambda: sluice.to_thread(add, 2))
+
+    with pytest.raises(sluice.AbortedError, match="lost a race"):
+        asyncio.run(app.run_async(workflow))
+    assert count_of(app, add) == 0
+
+
+def test_tasks_that_are_all_taken_as_completed_commit(app, add):
+    async def workflow():
+        for answer in asyncio.as_completed([sluice.bind(sluice.to_thread)(add, 1), sluice.to_thread(add, 2)]):
+            await answer
+
+    asyncio.run(app.run_async(workflow))
+    assert count_of(app, add) == 3
 
 
 async def read_the_result(task):

@@ -178,7 +178,8 @@ def test_unset_fields_follow_their_item_if_a_type_moves_it(arrange):
     arguments = signature.dump([ACCOUNTS], {})[0]
     for sent in arguments, signature.with_defaults(arguments), signature.with_defaults(arguments, whole=True):
         (loaded,) = signature.load(encode(sent)).args
-        assert list(map(given, loaded)) == list(map(given, arrange(ACCOUNTS)))
+        assert loaded == arrange(ACCOUNTS)
+        assert list(map(given, by_id(loaded))) == list(map(given, by_id(arrange(ACCOUNTS))))
 
 
 def closing_in_a_worker_that_sorts():
@@ -549,6 +550,15 @@ def test_a_field_that_is_given_by_its_alias_does_not_get_its_default():
             app.run(lambda: (book(aliased), 1 / 0))
         until(lambda: len(seen) == 3)
     assert seen == [Shipment(**aliased)] * 3
+
+
+def test_an_alias_counts_in_any_class_of_a_union_and_in_an_item_that_is_moved():
+    insured, plain = {"isInsured": True}, {"is_insured": False}
+    assert Codec(Address | Shipment).load(encode(insured)) == Shipment(**insured)
+    codec = Codec(Annotated[list[Shipment], pydantic.AfterValidator(lambda shipments: shipments[1:])])
+    assert codec.load(encode([plain, insured])) == [Shipment(**insured)]
+    with pytest.raises(ValueError, match="give each field by its name"):
+        codec.load(encode([plain | insured, insured]))
 
 
 def test_the_name_of_a_field_counts_before_any_alias():

@@ -10,7 +10,7 @@ from typing import Any
 
 import pydantic
 
-from ._parts import has_fields, members
+from ._parts import has_fields, members, parts
 
 Alias = list[str | int]  # a path, which is usually one name
 
@@ -20,6 +20,7 @@ class Aliases:
 
     def __init__(self, core_schema: Any):
         self._classes: dict[type, dict[str, list[Alias]]] = {}  # for each, all its fields by name
+        self._names: set[str] = set()  # of the fields of every class, even one that has no alias
         self._collect(core_schema, dict)
 
     def __bool__(self) -> bool:
@@ -37,6 +38,7 @@ class Aliases:
             fields = schema["fields"]
             fields = fields if isinstance(fields, dict) else {field["name"]: field for field in fields}
             aliases = {name: _paths(field.get("validation_alias")) for name, field in fields.items()}
+            self._names.update(aliases)
             if any(aliases.values()):
                 self._classes[owner] = aliases
             self._collect(list(fields.values()), owner)
@@ -57,6 +59,28 @@ class Aliases:
                     given[name] = found[0]
                     added.append(True)
         return any(added)
+
+    def are_left(self, given: Any) -> bool:
+        """Reports whether some JSON still has a member that is an alias, and no field's name, and lacks that name.
+
+        `add_names` misses those of a class that the union has not picked, and of an item that a validator has moved.
+        """
+        return any(name not in part and alias[0] not in self._names for part, name, alias in self._used_in(given))
+
+    def are_ambiguous(self, given: Any) -> bool:
+        """Reports whether Pydantic, which lets an alias win, could take another value than a field's name has."""
+        return any(
+            alias[0] in self._names or (name in part and [part[name]] != _at(part, alias))
+            for part, name, alias in self._used_in(given)
+        )
+
+    def _used_in(self, given: Any) -> list[tuple[dict[str, Any], str, Alias]]:
+        named = [(name, alias) for fields in self._classes.values() for name in fields for alias in fields[name]]
+        aliases = [(name, alias) for name, alias in named if alias != [name]]
+        objects = [part for _, part in parts(given) if isinstance(part, dict)]
+        return [
+            (part, name, alias) for part in objects for name, alias in aliases if alias[0] in part and _at(part, alias)
+        ]
 
     def _fields_of(self, loaded: Any) -> list[dict[str, list[Alias]]]:
         if type(loaded) is dict:  # a TypedDict's value does not say which class it has

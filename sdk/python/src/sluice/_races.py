@@ -2,6 +2,7 @@
 
 `asyncio.wait` times out without cancelling a charge, and the workflow charges another card. Such a wait withdraws its
 callback from the task, as `shield` and `as_completed` do. A workflow that means both charges comes back to the task.
+After a `break`, `as_completed` withdraws nothing, so its tasks count as given up until it hands over their results.
 An ordinary task that has ended does not show whether it is awaited, so a workflow's tasks are of a class that does.
 """
 
@@ -23,6 +24,7 @@ class _Caller:
     run: Run
     changed: Callable[[list[Entry]], bool]  # reports whether any of some calls has changed something
     parent: "_Caller | None" = None
+    runner: "_Caller | None" = None  # of a bound function, whose parent is where it was bound
     calls: list[Entry] = field(default_factory=list)  # with those of the tasks and threads that it has started
 
 
@@ -38,10 +40,21 @@ def watch_tasks(run: Run, changed: Callable[[list[Entry]], bool]) -> None:
 
 
 def note_call(entry: Entry) -> None:
-    caller = _caller.get()
-    while caller and caller.parent and not caller.run.sealed:
-        caller.calls.append(entry)
-        caller = caller.parent
+    waiting, seen = [_caller.get()], set()
+    while waiting:
+        caller = waiting.pop()
+        if caller and caller.parent and not caller.run.sealed and caller not in seen:
+            seen.add(caller)
+            caller.calls.append(entry)
+            waiting += caller.parent, caller.runner
+
+
+def copy_for_this_task(bound: contextvars.Context) -> contextvars.Context:
+    """Copies the context of a bound function, whose calls are also those of the task that runs it."""
+    context, binder, runner = bound.copy(), bound.get(_caller), _caller.get()
+    if binder and runner and runner.run is binder.run:
+        context.run(_caller.set, _Caller(binder.run, binder.changed, binder, runner))
+    return context
 
 
 def _make_task(loop: asyncio.AbstractEventLoop, coroutine: Any, **options: Any) -> asyncio.Task[Any]:
@@ -66,11 +79,14 @@ class _WatchedTask(asyncio.Task[Any]):
     def remove_done_callback(self, callback: Callable[[Any], object], /) -> int:
         removed = super().remove_done_callback(callback)
         if removed and not self.done() and not self._callbacks:
-            self._caller.run.losers[self] = partial(self._caller.changed, self._caller.calls)
+            self._note_given_up()
         return removed
 
     def add_done_callback(self, callback: Callable[[Any], object], /, **options: Any) -> None:
-        self._note_wanted()
+        if _is_of_as_completed(callback) and not self.done() and not self._callbacks:
+            self._note_given_up()
+        else:
+            self._note_wanted()
         super().add_done_callback(callback, **options)
 
     def __await__(self) -> Generator[Any, None, Any]:
@@ -85,5 +101,13 @@ class _WatchedTask(asyncio.Task[Any]):
         self._note_wanted()
         return super().exception()
 
+    def _note_given_up(self) -> None:
+        self._caller.run.losers[self] = partial(self._caller.changed, self._caller.calls)
+
     def _note_wanted(self) -> None:
         self._caller.run.losers.pop(self, None)
+
+
+def _is_of_as_completed(callback: object) -> bool:
+    owner = getattr(callback, "__qualname__", "").partition(".")[0]
+    return owner in ("as_completed", "_AsCompletedIterator")  # the second from Python 3.13

@@ -18,7 +18,7 @@ import typing_extensions  # Pydantic needs its TypedDict before Python 3.12
 from ._aliases import Aliases
 from ._assignment import is_plain
 from ._json import Omit, decode, dump_by_name, encode
-from ._parts import mark_unset, parts, unset_fields
+from ._parts import mark_unset, parts, types_in, unset_fields
 from ._unset import UNSET, put_back, split_unset, with_unset, without_moved
 from ._values import as_declared, difference, has_empty_default, is_none, rounded_number, with_defaults
 
@@ -78,9 +78,18 @@ class Codec:
         while self._aliases and self._aliases.add_names(loaded, document := decode(text)):
             text = encode(document, ordered=True)
             loaded = self._adapter.validate_python(document, by_alias=False, by_name=True)
+        if self._aliases and self._aliases.are_left(document := decode(text)):
+            loaded = self._load_by_alias(document, loaded)
         if (number := rounded_number(text, loaded)) is not None:
             raise ValueError(f"a float would round {number}: declare it as a Decimal")
         return loaded
+
+    def _load_by_alias(self, document: Any, by_name: Any) -> Any:
+        is_ambiguous = self._aliases.are_ambiguous(document)
+        loaded = self._adapter.validate_python(document, by_alias=True, by_name=True)
+        if is_ambiguous and types_in(loaded) != types_in(by_name):
+            raise ValueError("it mixes the names of its fields with their aliases: give each field by its name")
+        return by_name if is_ambiguous else loaded
 
     def round_trip(self, value: Any, what: str = "") -> tuple[str, Any]:
         """Returns a value's JSON, and what that loads as. Raises a `TypeError` if that is another value."""

@@ -14,6 +14,7 @@ from ._agent import async_tool, running
 from ._current import current_tx
 from ._errors import Code, SluiceError
 from ._joining import must_be_awaited
+from ._races import copy_for_this_task
 from ._tx import AsyncTx, BaseTx
 
 P = ParamSpec("P")
@@ -32,13 +33,13 @@ def bind(function: F) -> F:
     context = contextvars.copy_context()
 
     async def in_a_task(job: Coroutine[Any, Any, Any]) -> Any:
-        return await asyncio.create_task(job, context=context.copy())
+        return await asyncio.create_task(job, context=copy_for_this_task(context))
 
     async def call_async(*args: Any, **kwargs: Any) -> Any:
         return await call(*args, **kwargs)
 
     def call(*args: Any, **kwargs: Any) -> Any:
-        value = context.copy().run(function, *args, **kwargs)
+        value = copy_for_this_task(context).run(function, *args, **kwargs)
         return in_a_task(value) if inspect.iscoroutine(value) else value
 
     return cast(F, functools.wraps(function)(call_async if inspect.iscoroutinefunction(function) else call))
