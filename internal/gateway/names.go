@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"sluice/api"
+	"sluice/internal/catalog/unset"
 )
 
 // Four things are compared by a short signature: receipts, calls, answers and a workflow's input.
@@ -123,10 +124,13 @@ func (t *Attempt) tagValue(answer *api.Answer) *api.Answer {
 
 // inputDigest stands for the input of a workflow id, and for the name under which it was submitted, if any. It is never 0.
 // Without the name, a "refund" of an order under the id of its "charge" would be told that it had committed.
+// A submission's list of unset fields has no part in it, since most workers begin with an input that lacks the list (F7).
 func (g *Gateway) inputDigest(workflow, name, input string) uint64 {
-	text := canonical(input)
-	if name != "" {
-		text = append(append(text, 0), name...) // no JSON has that byte
+	var text []byte
+	if name == "" {
+		text = canonical(input)
+	} else {
+		text = append(append(canonical(unset.Without(input)), 0), name...) // no JSON has that byte
 	}
 	sum := g.sign(forInput, workflow, 0, text)
 	return binary.BigEndian.Uint64(sum[:]) | 1

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"errors"
+	"strings"
 	"testing"
 
 	"sluice/api"
@@ -34,5 +36,37 @@ func TestALeaseAllowsTheListOfUnsetFieldsOnlyFromLevelThree(t *testing.T) {
 			r.must(err)
 			r.want("the lease allows it", lease.CarriesUnset, want)
 		})
+	}
+}
+
+func TestTheListOfUnsetFieldsHasNoPartInASubmissionsIdentity(t *testing.T) {
+	const listed, bare = `{"$unset":[[[["order"]],[],{"note":null}]],"order":{"id":7}}`, `{"order":{"id":7}}`
+	for _, reads := range []bool{true, false} {
+		for _, inputs := range [][]string{{listed, bare}, {bare, listed}} {
+			onRig(t, "", func(r *rig) {
+				submit := func(input string) error {
+					_, err := r.gateway.Submit(r.Context(), &api.SubmitRequest{Workflow: "a", Name: "job", InputJson: input})
+					return err
+				}
+				lease, err := r.gateway.Grant(r.Context(), "worker", "")
+				r.must(err)
+				take := &api.Take{Lease: lease.Id, Names: []string{"job"}, ReadsUnset: reads}
+				_, err = r.gateway.Take(r.Context(), take, "")
+				r.must(err)
+				r.must(submit(inputs[0]))
+				take.Slots = 1
+				assignments, err := r.gateway.Take(r.Context(), take, "")
+				r.must(err)
+				given := assignments[0]
+				a := &agent{rig: r, run: 1, request: &api.BeginRequest{
+					Workflow: "a", Name: "job", InputJson: given.InputJson, Attempt: given.Start, Lease: lease.Id, Grant: given.Grant,
+				}}
+				a.open()
+				r.want("the run", a.commit(), "COMMITTED")
+				r.must(submit(inputs[1]))
+				refusal, _ := errors.AsType[*api.Error](submit(strings.Replace(listed, "7", "8", 1)))
+				r.want("the error of another order", refusal.GetCode(), api.Error_ID_REUSED)
+			})
+		}
 	}
 }

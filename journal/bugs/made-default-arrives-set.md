@@ -34,5 +34,5 @@ A result need not be an object, and its readers include models, placeholders and
 ## Cost
 
 The API has three more fields, and the list is sent only from level 3. It counts towards `max_arguments`, by about 12 bytes for each model in a list, and shows in approvals, and in a history that has no `redact`. With `redact`, any member named `$unset` is hidden, since the paths may have a redacted mapping's keys. A value with unset fields is dumped once more by its sender, and by its worker.
-The list is a part of a submitted input. So an id is `ID_REUSED` if it is submitted again with other fields set, or from another language, or across `sluice upgrade finish`.
+The list at first counted as a part of a submitted input, which caused [unset-input-fails-in-other-languages](unset-input-fails-in-other-languages.md).
 A field that was changed in place, and a union's tag, now arrive as unset if they were so in the caller.

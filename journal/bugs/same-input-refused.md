@@ -22,4 +22,4 @@ Such an input has a new digest. An id that an older SDK ran with it is `ID_REUSE
 
 ## The attempt to break it
 
-The finder's script passes. A submitted model that is dumped to JSON, loaded again and submitted under the same id is ID_REUSED although the two are equal, since other fields are set. That is an error and never a second commit.
+The finder's script passes. A submitted model that is dumped to JSON, loaded again and submitted under the same id is ID_REUSED if it had an unset field that is `None` or empty, since only then does the JSON omit that field. That is an error and never a second commit.

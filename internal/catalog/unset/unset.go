@@ -2,7 +2,7 @@
 //
 // A Pydantic model knows which of its fields were given, and its JSON does not say. So the Python SDK adds the member
 // "$unset", which Lease.carries_unset in api/sluice.proto describes. It is logged with the rest. No schema is asked
-// about it, and only a worker that has said that it reads the list is given it.
+// about it, it has no part in an input's digest, and only a worker that has said that it reads the list is given it.
 package unset
 
 import (
