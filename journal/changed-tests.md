@@ -87,4 +87,6 @@ and `test_the_tag_of_a_union_and_the_name_of_a_resource_are_sent_though_unset` c
 ## Two scenarios that called a function with no worker
 
 With the fix of [unchecked-without-a-worker](bugs/unchecked-without-a-worker.md), such a call waits for a worker. `a-caller-without-the-code` and `workers-disagree` stopped the function's last worker before the call.
-They now make the call as a plain caller, and stop the worker before the commit, so each still commits while nobody offers the function, and keeps every assertion.
+They now stop the worker between the call and the commit, so each still commits while nobody offers the function, and keeps every assertion.
+At first they did so as a plain caller. The second reader, a tester of recent fixes, found that this lost the coverage of an SDK's caller, so both use the Go SDK again.
+They pad the arguments, so that the SDK sends the call at once. A call that an SDK answers by itself is checked at its commit, which then waits for a worker: `TestAHeldCallIsCheckedWhileItsFunctionHasNoWorker` covers that.

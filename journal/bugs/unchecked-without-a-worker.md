@@ -16,7 +16,7 @@ A worker of the last release cannot be asked, which is [unchecked-by-an-old-work
 ## Tests
 
 `TestAHeldCallIsCheckedWhileItsFunctionHasNoWorker` in internal/node, and `TestACheckWaitsWhileItsOnlyWorkerIsPaused` in internal/gateway/driver/workerdriver.
-Two scenarios in sdk/scenarios/hosted_test.go, `a-caller-without-the-code` and `workers-disagree`, stopped a function's last worker and then called it. They now make that call as a plain caller, stop the worker before the commit, and assert all that they did.
+Two scenarios in sdk/scenarios/hosted_test.go, `a-caller-without-the-code` and `workers-disagree`, stopped a function's last worker and then called it. They now stop the worker between that call and the commit, and assert all that they did.
 
 ## Cost
 

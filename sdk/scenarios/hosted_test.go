@@ -193,21 +193,19 @@ func (s hostStage) commitAs(c *client.Client, functions ...string) (values []any
 	return result.Value
 }
 
-// commitAfter makes a held call as a plain caller, which unlike an SDK waits for its answer, and does something before the commit.
-func (s hostStage) commitAfter(meanwhile func(), function string) {
+// commitAfter has a stranger make a held call, and do something before the commit. The arguments are padded beyond what
+// an SDK answers by itself, so a worker has checked them by then. Otherwise the commit would wait for one.
+func (s hostStage) commitAfter(c *client.Client, meanwhile func(), function string) {
 	s.t.Helper()
-	conn, err := codec.Dial(s.rig.Gateways[1].Addr, nil, "")
+	arguments := fmt.Appendf(nil, `{"order":%q,%s"text":"hi"}`, s.order, strings.Repeat(" ", 1<<15))
+	_, err := client.Run(s.t.Context(), c, client.Workflow{ID: s.order, MaxAttempts: 1}, func(ctx context.Context, tx *client.Tx) (any, error) {
+		_, err := tx.Call(ctx, function, arguments)
+		if err == nil && tx.Run() == 1 {
+			meanwhile()
+		}
+		return nil, err
+	})
 	must(s.t, err)
-	defer conn.Close()
-	plain, ctx := api.NewSluiceClient(conn), s.t.Context()
-	_, err = plain.Begin(ctx, &api.BeginRequest{Workflow: s.order, Attempt: 1})
-	must(s.t, err)
-	_, err = plain.Call(ctx, &api.CallRequest{Workflow: s.order, Attempt: 1, Tool: function, ArgumentsJson: fmt.Sprintf(`{"order":%q,"text":"hi"}`, s.order)})
-	must(s.t, err)
-	meanwhile()
-	done, err := plain.Commit(ctx, &api.CommitRequest{Workflow: s.order, Attempt: 1, Calls: new(uint32(1))})
-	must(s.t, err)
-	equal(s.t, "the outcome", done.GetOutcome().GetState(), api.Outcome_COMMITTED)
 }
 
 func (r *runner) kill()   { must(r.t, r.process.Kill()) }
@@ -434,7 +432,7 @@ func aCallerWithoutTheCode(s hostStage) {
 	stranger := s.stranger(s.rig.Gateways[1].Addr)
 	waiting := s.of("waiting")
 	Await(s.t, "the tools", func() bool { return len(s.stranger(s.rig.Gateways[1].Addr).Tools()) > 0 })
-	waiting.commitAfter(first.stop, "email") // while nobody offers it
+	waiting.commitAfter(stranger, first.stop, "email") // while nobody offers it
 
 	s.tryHost("b", s.rig.Gateways[0].Addr)
 	equal(s.t, "the answers", s.commitAs(stranger, "price", "charge", "book")[:2], []any{"price of " + s.order, "charge of " + s.order})
@@ -490,7 +488,7 @@ func workersDisagree(s hostStage) {
 
 	// With a higher version both run, and each call goes to its own.
 	next := s.host("next", "HOST_NUMBERED=1", "HOST_VERSION=2")
-	s.commitAfter(old.stop, "book")
+	s.commitAfter(s.stranger(s.rig.GatewayAddrs()...), old.stop, "book")
 	second := s.of("second")
 	equal(s.t, "the error", next.play(second.order, "commit", call("book", object{"order": second.order, "text": 2})).done().Error, failure{})
 	second.awaitRuns("book", 1)
