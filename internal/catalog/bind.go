@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -90,6 +91,14 @@ func (t *Tool) validate(arguments string) error {
 		arguments = unset.Without(arguments)
 	}
 	return t.schema.validate(arguments)
+}
+
+// HasStrayList reports whether a tool that is no function would be given a list of unset fields (F7).
+func (c *Call) HasStrayList() bool {
+	if c.Tool.Request != nil && c.Tool.Request.Hosted || !bytes.Contains(c.Arguments, []byte(unset.Member)) {
+		return false
+	}
+	return len(unset.Without(string(c.Arguments))) < len(c.Arguments)
 }
 
 // compactObject refuses duplicate names, invalid UTF-8 and lone surrogates, on

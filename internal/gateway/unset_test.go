@@ -70,3 +70,20 @@ func TestTheListOfUnsetFieldsHasNoPartInASubmissionsIdentity(t *testing.T) {
 		}
 	}
 }
+
+// A function's name may pass to a configured tool while one of its callers is cut off.
+func TestAServiceIsNeverSentTheListOfUnsetFields(t *testing.T) {
+	const listed, own = `{"$unset":[[[["patch"]],["active"]]],"key":"a"}`, `{"$unset":["active"],"key":"a"}`
+	for _, tool := range []string{"profile", "open_order", "ship"} {
+		for arguments, want := range map[string]bool{listed: true, own: false} {
+			onRig(t, "", func(r *rig) {
+				attempt := r.begin("w").attempt
+				call, err := attempt.Accept(&api.CallRequest{Run: 1, Tool: tool, ArgumentsJson: arguments})
+				r.must(err)
+				response, err := attempt.Answer(r.Context(), call)
+				r.must(err)
+				r.want(tool+" refuses "+arguments, response.Answer.GetError().GetCode() == api.Error_INVALID, want)
+			})
+		}
+	}
+}
