@@ -240,7 +240,7 @@ func (e *retryLoop) park() *wire.Result {
 func (e *retryLoop) handBack(pause time.Duration) {
 	first, f := e.job.Effects[0], &e.failing
 	postponement := &wire.Postponement{
-		PauseUs: pause.Microseconds(), NoEffect: !e.uncertain, NeverSent: f.Count > 0 && !f.Sent, Failing: f,
+		PauseUs: pause.Microseconds(), NoEffect: !e.uncertain, NeverSent: !f.Sent, Failing: f,
 		Stalled: f.LastWallMs-f.FirstWallMs > e.service.RetryTimeout.Milliseconds(), Overdue: e.overdue,
 	}
 	report := &wire.Report{Effect: first.Id, Grant: e.job.Grant, Generation: first.Generation, Postponement: postponement, Home: e.job.Home}

@@ -87,6 +87,35 @@ func TestAJobThatWasOnceSentIsNeverHandedBackAsUnsent(t *testing.T) {
 	}
 }
 
+// takeProbes opens a breaker, and has other jobs take all its probes for a while.
+func (w *world) takeProbes(b *breaker, duration time.Duration) {
+	for range failuresToOpen {
+		b.record(w.now, false)
+	}
+	for at := time.Duration(0); at < duration; at += probeInterval / 2 {
+		w.pending = append(w.pending, landing{w.now.Add(at), func() driver.Answer { b.lastProbe = w.now; return driver.Answer{} }})
+	}
+	b.lastProbe = w.now
+}
+
+func TestAnUnsentJobDoesNotSpendItsKeyWaitingForAProbe(t *testing.T) {
+	for _, by := range []waiter{pooled, caller} {
+		w := newWorld(t, "key", true)
+		w.service.KeyLifetime, w.job.Effects[0].Grants = time.Minute, 1
+		c, began := w.relay(), w.now
+		b := &c.breakers["s"].firstAttempts
+		if by == caller { // whose first request needs no probe
+			b, w.fates, w.refusesConnections = &c.breakers["s"].retries, []fate{unavailable}, true
+		}
+		w.takeProbes(b, 2*time.Minute)
+		_, _, _ = c.deliver(t.Context(), w.job, by)
+		p, waited := w.report.GetPostponement(), w.now.Sub(began)
+		if !p.GetNeverSent() || !p.NoEffect || waited > w.service.KeyLifetime/4 {
+			t.Errorf("after %v the relay reported %v", waited, w.report)
+		}
+	}
+}
+
 func TestEffectsThatAreAllTurnedAwayAreBlamedOnlyOnceAnotherIsAnswered(t *testing.T) {
 	w := newWorld(t, "key", true)
 	c := w.relay()

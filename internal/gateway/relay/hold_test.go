@@ -104,14 +104,7 @@ func TestAJobThatWaitsForAProbeIsHandedBackWhenItsHoldNeedsIt(t *testing.T) {
 	wanted := w.now.Add(time.Minute)
 	w.job.Effects[0].HandBackWallMs = wanted.UnixMilli()
 	c := w.relay()
-	b := &c.breakers["s"].firstAttempts
-	for range failuresToOpen {
-		b.record(w.now, false)
-	}
-	for at := time.Duration(0); at < 2*time.Minute; at += probeInterval / 2 {
-		w.pending = append(w.pending, landing{w.now.Add(at), func() driver.Answer { b.lastProbe = w.now; return driver.Answer{} }})
-	}
-	b.lastProbe = w.now
+	w.takeProbes(&c.breakers["s"].firstAttempts, 2*time.Minute)
 	_, _, _ = c.deliver(t.Context(), w.job, pooled)
 	if late := w.now.Sub(wanted); !w.report.GetPostponement().GetNoEffect() || late < 0 || late > maxBreakerWait {
 		t.Errorf("%v after it was wanted back, the relay reported %v", late, w.report)

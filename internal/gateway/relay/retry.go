@@ -90,11 +90,22 @@ func (e *retryLoop) awaitRetry(ctx context.Context) error {
 			return postponed(0)
 		case e.isWantedBack():
 			return postponed(e.jitter(pause))
+		case e.spendsUnsentKey():
+			return postponed(maxBackoff)
 		}
 		if err := e.sleep(ctx, e.jitter(pause)); err != nil {
 			return err
 		}
 	}
+}
+
+// spendsUnsentKey reports whether a job that has never been sent has waited here for an eighth of its key's lifetime.
+// That runs from the grant, and starts again only if the job is handed back. Otherwise:
+//
+//	a thousand effects wait for the probes of a service that cannot be reached     one gets no probe for a whole key_lifetime
+//	the service comes back                                                         that effect is parked in doubt, unsent
+func (e *retryLoop) spendsUnsentKey() bool {
+	return e.waiter != untilDone && !e.uncertain && !e.failing.Sent && e.now().Sub(e.given) > e.keyLifetime()/8
 }
 
 func (e *retryLoop) backOff(ctx context.Context) error {

@@ -224,8 +224,8 @@ func (d *delivery) remembered(refusal driver.Answer) bool {
 	return d.service.RemembersRefusals && (refusal.Balance != nil || !refusal.StatusOnly)
 }
 
-func (d *delivery) keyLifetime() time.Duration {
-	return d.config.Catalog.KeyLifetime(d.service, neededVersion(d.job))
+func (e *retryLoop) keyLifetime() time.Duration {
+	return e.config.Catalog.KeyLifetime(e.service, neededVersion(e.job))
 }
 
 // forgottenBy reports whether the service may have forgotten the key by then.
