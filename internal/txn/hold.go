@@ -52,6 +52,24 @@ func (m *Machine) describeHold(e *wire.Effect, t *attempts.Attempt, held *wire.H
 	}
 }
 
+// resourcesOwed returns the resources on which others wait for a held call's effect. A renewal takes no lock,
+// so they include those of a hold that may be made again. Otherwise:
+//
+//	A's hold names a hall, and its purchase a seat     the purchase waits, and its expired hold is undone
+//	B holds the hall's last seat                       A's hold is refused, and its purchase is parked
+func resourcesOwed(e *wire.Effect, held *wire.Held) []string {
+	names := slices.Clip(held.Resources)
+	if e.Links.Hold.GetFreshForMs() == 0 {
+		return names
+	}
+	for _, name := range e.Links.Hold.Resources {
+		if !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // homeOfHeld returns the home of a committed run's held effects.
 func (m *Machine) homeOfHeld(t *attempts.Attempt, seal *wire.Seal) uint32 {
 	if slices.ContainsFunc(t.PendingCalls, func(c *attempts.Call) bool { return m.outbox.IsRenewing(c.StandIn) }) {

@@ -122,7 +122,7 @@ func (v *venue) pass(d time.Duration, fateOf func(*wire.Effect) fate) {
 			}
 			f := fateOf(head)
 			w.printf("at %d, %s in round %d is %s", v.now(), name, head.Generation, fates[f])
-			if isPurchase(head) && (f != turnedAway || head.Grants > 1) {
+			if isPurchase(head) && f != turnedAway {
 				v.sentWith[holdOf(head)] = true
 			}
 			switch f {
@@ -302,6 +302,39 @@ func TestAnotherWorkflowCannotHoldASeatWhileItsPurchaseIsOwed(t *testing.T) {
 		if got := w.playSeam("b: call hold seat/1 fresh=30s"); len(v.live()) > 0 || strings.Contains(got, "to send") {
 			w.t.Errorf("the venue has the holds %v, and:\n%s", v.live(), got)
 		}
+	})
+}
+
+// The hold names the hall, and the purchase only a seat in it.
+func TestOthersWaitOnTheResourcesOfAHoldThatMayBeMadeAgain(t *testing.T) {
+	for _, c := range []struct {
+		hold  string
+		waits bool
+	}{{"a: call hold hall/1 fresh=30s", true}, {"a: call hold hall/1", false}} {
+		inEachHome(t, func(w *world, withHome bool) {
+			w.playSeam("a: has timeout=1h", c.hold, "deliver e1")
+			if withHome {
+				w.step("add-home")
+			}
+			w.playSeam("a: hold seat/1 with=e1 is=irreversible", "a: seal", "tick 1s")
+			if got := w.playSeam("b: call hold hall/1"); strings.Contains(got, "to send") == c.waits {
+				w.t.Fatalf("after %q:\n%s", c.hold, &w.out)
+			}
+			if got := w.playSeam("deliver e2", "tick 1s"); strings.Contains(got, "to send") != c.waits {
+				w.t.Fatalf("after %q and its purchase:\n%s", c.hold, &w.out)
+			}
+		})
+	}
+}
+
+// Only the first hold may have been used. Each later one has been named by requests that had no effect.
+func TestHoldsAreUndoneAgainOnceAnUnansweredPurchaseIsOnlyTurnedAway(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		v := sellSeat(w, false, withHome)
+		v.pass(3*time.Second, only(isPurchase, requestLost))
+		v.pass(85*time.Second, only(isPurchase, turnedAway))
+		v.pass(5*time.Second, allAnswered)
+		v.wantOneBooking()
 	})
 }
 

@@ -242,6 +242,7 @@ func (e *retryLoop) handBack(pause time.Duration) {
 	postponement := &wire.Postponement{
 		PauseUs: pause.Microseconds(), NoEffect: !e.uncertain, NeverSent: !f.Sent, Failing: f,
 		Stalled: f.LastWallMs-f.FirstWallMs > e.service.RetryTimeout.Milliseconds(), Overdue: e.overdue,
+		HoldUnused: first.RenewedHold != nil && !e.holdUsed,
 	}
 	report := &wire.Report{Effect: first.Id, Grant: e.job.Grant, Generation: first.Generation, Postponement: postponement, Home: e.job.Home}
 	e.config.Log.Send(&wire.Command{Body: &wire.Command_Report{Report: report}})

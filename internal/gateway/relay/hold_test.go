@@ -119,3 +119,19 @@ func TestAJobThatIsWantedBackIsSentOnceAndNotRetried(t *testing.T) {
 		t.Errorf("after %d requests the relay reported %v", len(w.requests), w.report)
 	}
 }
+
+func TestAResentPurchaseIsHandedBackWithWordOfWhetherItMayHaveUsedItsHold(t *testing.T) {
+	for _, c := range []struct {
+		dedupe catalog.Dedupe
+		first  fate
+		unused bool
+	}{{"key", unavailable, true}, {"key", lostReply, false}, {"lookup", unavailable, false}} {
+		w := newWorld(t, c.dedupe, true)
+		w.job.Effects[0].RenewedHold, w.job.Effects[0].Grants = []byte(`{"id":"second"}`), 2
+		w.fates = []fate{c.first, unavailable, unavailable}
+		_, _, _ = w.relay().deliver(t.Context(), w.job, pooled)
+		if p := w.report.GetPostponement(); p == nil || p.NoEffect || p.HoldUnused != c.unused {
+			t.Errorf("%+v: the relay reported %v", c, w.report)
+		}
+	}
+}

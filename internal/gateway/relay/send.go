@@ -431,5 +431,8 @@ func (d *delivery) sendOnce(ctx context.Context, deadline time.Time) driver.Answ
 			d.call.Deadline = d.logged.Add(-early)
 		}
 	}
-	return d.ask(ctx, deadline, func(deadline time.Time) driver.Answer { return d.driver.Send(ctx, deadline, d.call) })
+	answer := d.ask(ctx, deadline, func(deadline time.Time) driver.Answer { return d.driver.Send(ctx, deadline, d.call) })
+	harmless := answer.NotSent || answer.Kind == driver.Retry && d.call.Tool.Dedupe != catalog.DedupeLookup // see withLookup
+	d.holdUsed = d.holdUsed || !harmless
+	return answer
 }

@@ -7049,7 +7049,8 @@ type Links struct {
 	InheritedEarlier  bool                   `protobuf:"varint,870,opt,name=inherited_earlier,json=inheritedEarlier,proto3" json:"inherited_earlier,omitempty"` // it was still withheld at a later loss, so no RESEND lets it go
 	HoldWaived        bool                   `protobuf:"varint,844,opt,name=hold_waived,json=holdWaived,proto3" json:"hold_waived,omitempty"`                   // an operator has said that it may go without a good hold
 	HoldLingers       bool                   `protobuf:"varint,861,opt,name=hold_lingers,json=holdLingers,proto3" json:"hold_lingers,omitempty"`                // the undo of its last hold failed, so that may be in the way of the next
-	HoldUnsent        bool                   `protobuf:"varint,931,opt,name=hold_unsent,json=holdUnsent,proto3" json:"hold_unsent,omitempty"`                   // its hold is a renewal's, and no relay has been given it since
+	HoldUnsent        bool                   `protobuf:"varint,931,opt,name=hold_unsent,json=holdUnsent,proto3" json:"hold_unsent,omitempty"`                   // its hold is a renewal's, and no request that may take effect has named it
+	HoldWasUnsent     bool                   `protobuf:"varint,932,opt,name=hold_was_unsent,json=holdWasUnsent,proto3" json:"hold_was_unsent,omitempty"`        // so it was when the effect was last given to a relay
 	Loose             bool                   `protobuf:"varint,845,opt,name=loose,proto3" json:"loose,omitempty"`                                               // it is a renewal that its purchase does not wait for
 	StandIn           bool                   `protobuf:"varint,3400,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`                           // it is never sent, and only keeps a hold for a purchase that has yet to commit
 	Renewal           uint64                 `protobuf:"varint,3401,opt,name=renewal,proto3" json:"renewal,omitempty"`                                          // unless 0, the id of its renewals, which it has from its stand-in
@@ -7159,6 +7160,13 @@ func (x *Links) GetHoldLingers() bool {
 func (x *Links) GetHoldUnsent() bool {
 	if x != nil {
 		return x.HoldUnsent
+	}
+	return false
+}
+
+func (x *Links) GetHoldWasUnsent() bool {
+	if x != nil {
+		return x.HoldWasUnsent
 	}
 	return false
 }
@@ -7926,7 +7934,8 @@ type Postponement struct {
 	Stalled       bool                   `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"`                   // it has been failing for longer than a caller would wait
 	Overdue       bool                   `protobuf:"varint,860,opt,name=overdue,proto3" json:"overdue,omitempty"`                 // it is a reversible call that keeps failing, and an outage may not be the reason. Ignored below level 3
 	Failing       *Failing               `protobuf:"bytes,4,opt,name=failing,proto3" json:"failing,omitempty"`
-	NeverSent     bool                   `protobuf:"varint,215,opt,name=never_sent,json=neverSent,proto3" json:"never_sent,omitempty"` // no byte left this relay, nor one that handed the job back before
+	NeverSent     bool                   `protobuf:"varint,215,opt,name=never_sent,json=neverSent,proto3" json:"never_sent,omitempty"`    // no byte left this relay, nor one that handed the job back before
+	HoldUnused    bool                   `protobuf:"varint,932,opt,name=hold_unused,json=holdUnused,proto3" json:"hold_unused,omitempty"` // no request that named this job's hold took effect, whatever became of earlier jobs' requests
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7999,6 +8008,13 @@ func (x *Postponement) GetFailing() *Failing {
 func (x *Postponement) GetNeverSent() bool {
 	if x != nil {
 		return x.NeverSent
+	}
+	return false
+}
+
+func (x *Postponement) GetHoldUnused() bool {
+	if x != nil {
+		return x.HoldUnused
 	}
 	return false
 }
@@ -8970,7 +8986,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\xb2\f\n" +
+	"\x12_version_at_commit\"\xdb\f\n" +
 	"\x05Links\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12,\n" +
 	"\x11inherited_earlier\x18\xe6\x06 \x01(\bR\x10inheritedEarlier\x12 \n" +
@@ -8978,7 +8994,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"holdWaived\x12\"\n" +
 	"\fhold_lingers\x18\xdd\x06 \x01(\bR\vholdLingers\x12 \n" +
 	"\vhold_unsent\x18\xa3\a \x01(\bR\n" +
-	"holdUnsent\x12\x15\n" +
+	"holdUnsent\x12'\n" +
+	"\x0fhold_was_unsent\x18\xa4\a \x01(\bR\rholdWasUnsent\x12\x15\n" +
 	"\x05loose\x18\xcd\x06 \x01(\bR\x05loose\x12\x1a\n" +
 	"\bstand_in\x18\xc8\x1a \x01(\bR\astandIn\x12\x19\n" +
 	"\arenewal\x18\xc9\x1a \x01(\x04R\arenewal\x12\x1b\n" +
@@ -9069,7 +9086,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\x18\x84\x02 \x01(\x06H\x00R\n" +
 	"leadership\x88\x01\x01\x12\x12\n" +
 	"\x04home\x18\x05 \x01(\rR\x04homeB\r\n" +
-	"\v_leadership\"\xcb\x01\n" +
+	"\v_leadership\"\xed\x01\n" +
 	"\fPostponement\x12\x19\n" +
 	"\bpause_us\x18\x01 \x01(\x03R\apauseUs\x12\x1b\n" +
 	"\tno_effect\x18\x02 \x01(\bR\bnoEffect\x12\x18\n" +
@@ -9077,7 +9094,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aoverdue\x18\xdc\x06 \x01(\bR\aoverdue\x12.\n" +
 	"\afailing\x18\x04 \x01(\v2\x14.sluice.wire.FailingR\afailing\x12\x1e\n" +
 	"\n" +
-	"never_sent\x18\xd7\x01 \x01(\bR\tneverSent\"\x97\x01\n" +
+	"never_sent\x18\xd7\x01 \x01(\bR\tneverSent\x12 \n" +
+	"\vhold_unused\x18\xa4\a \x01(\bR\n" +
+	"holdUnused\"\x97\x01\n" +
 	"\aFailing\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\"\n" +
 	"\rfirst_wall_ms\x18\x02 \x01(\x03R\vfirstWallMs\x12 \n" +

@@ -7569,6 +7569,18 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.HoldWasUnsent {
+		i--
+		if m.HoldWasUnsent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3a
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.HoldUnsent {
 		i--
 		if m.HoldUnsent {
@@ -8436,6 +8448,18 @@ func (m *Postponement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HoldUnused {
+		i--
+		if m.HoldUnused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3a
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Overdue {
 		i--
@@ -12144,6 +12168,9 @@ func (m *Links) SizeVT() (n int) {
 	if m.HoldUnsent {
 		n += 3
 	}
+	if m.HoldWasUnsent {
+		n += 3
+	}
 	if m.StandIn {
 		n += 4
 	}
@@ -12335,6 +12362,9 @@ func (m *Postponement) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Overdue {
+		n += 3
+	}
+	if m.HoldUnused {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -30945,6 +30975,26 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HoldUnsent = bool(v != 0)
+		case 932:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldWasUnsent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldWasUnsent = bool(v != 0)
 		case 3400:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StandIn", wireType)
@@ -32151,6 +32201,26 @@ func (m *Postponement) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Overdue = bool(v != 0)
+		case 932:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldUnused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldUnused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,7 +31,7 @@ func (o *Outbox) Doubt(grants uint64, loss *wire.Loss) {
 		if o.owner.Level() >= 3 {
 			e.InheritedSend = e.Sends
 			e.Links.FirstClockUs = 0 // a restore moves the log's clock on by more than has passed
-			e.Links.HoldUnsent = false
+			e.Links.HoldUnsent, e.Links.HoldWasUnsent = false, false
 			o.skipHoldRounds(e)
 			o.doubtHold(e)
 		}

@@ -149,7 +149,7 @@ func (o *Outbox) Reclaim(gateway uint64, workflow string, payload []byte) {
 func (o *Outbox) grant(e *wire.Effect, gateway uint64, direct bool) (grant uint64) {
 	o.resume(e)
 	e.Grants++
-	e.Links.HoldUnsent = false
+	e.Links.HoldWasUnsent, e.Links.HoldUnsent = e.Links.HoldUnsent, false
 	o.correctHoldExpiry(e)
 	if e.FirstWallMs == 0 {
 		e.FirstWallMs = o.owner.WallMs()

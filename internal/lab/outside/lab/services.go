@@ -313,7 +313,7 @@ func (w *world) apply(tool string, args object, arrived float64) reply {
 	case "book":
 		hold := w.effects[number(args["hold"])]
 		if hold.undone || (w.HoldLifetime > 0 && now()-hold.at > w.HoldLifetime) {
-			w.note("unheld", object{"args": args, "undone": hold.undone})
+			w.note("unheld", object{"args": args, "undone": hold.undone, "arrived": arrived})
 			return reply{422, object{"why": "the hold is gone"}}
 		}
 	}
