@@ -79,6 +79,9 @@ When the check of a decline [stopped making calls again](bugs/decline-commits-on
 - `TestNoRunCommitsOnARefusalThatItsDeclinesCheckHasCaused` has another program change the read, since the function no longer meets the refusal without that.
 - The body of `TestAPersonWhoSaysNoIsNotAskedAgainThoughOneOfTwoReadsHasAVersion` is now `TestAWorkflowEndsWithItsOwnErrorAfterANoThoughOneOfTwoReadsHasAVersion`, and is still expected to fail. The old name checks what it says.
 
+A second reader found those as strict, with two remarks. In `TestADeclineWithAFreshRequestIDIsRepairedIfItsRefusalIsLifted` the later read now has a fresh id, since otherwise the second run's refusal comes last and is rightly spared.
+And `TestADeclineEndsThoughALaterCallIsRefusedOnceAnEarlierIDIsGone` no longer has a change at a later pass, which `TestADeclineDoesNotRestOnWordsThatALaterPassFindsChanged` has.
+
 ## The list of unset fields
 
 The fix of [made-default-arrives-set](bugs/made-default-arrives-set.md) adds a member to the arguments that `Signature.dump` returns. `test_unset_fields_are_sent_if_only_they_tell_a_union_apart` now expects it,

@@ -7,7 +7,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidwall/gjson"
+
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/record"
 )
 
 // Silence is not taken for safety. A tool that changes something must state how it can be refused, how it
@@ -81,8 +84,28 @@ const (
 	atMostOnce  = `dedupe = "none", with which a call whose answer is lost is parked in doubt`
 )
 
-// listField matches the fields that sjson does not take for members of objects.
-var listField = regexp.MustCompile(`(^|\.)(-1|[\\\d]+|[:@].*)(\.|$)|(^|[^\\])[*?#|]`)
+// namesMembers reports whether two adds to a record that lacks a field leave objects with its parts as names, and 2 in the last.
+// The library that sets a field takes many spellings for a list or a pattern, and for some it does nothing and reports no error.
+func namesMembers(field string) bool {
+	if field == "" {
+		return true
+	}
+	if longNumber.MatchString(field) { // the trial would make a list of that length
+		return false
+	}
+	add := &wire.Op{Kind: wire.Op_ADD, Field: field, Delta: 1}
+	value, accepted := record.Replay(nil, []*wire.Op{add, add})
+	found, path := gjson.ParseBytes(value), ""
+	for found.IsObject() && len(found.Map()) == 1 {
+		for name, member := range found.Map() {
+			found, path = member, path+"."+name
+		}
+	}
+	unescaped := func(text string) string { return strings.ReplaceAll(text, `\`, "") }
+	return accepted && found.Raw == "2" && unescaped(path) == unescaped("."+field)
+}
+
+var longNumber = regexp.MustCompile(`(^|\.)[\\\d]{4,}(\.|$)`)
 
 func (t *Tool) unstated() (missing []string) {
 	add := func(path, format string, args ...any) {
@@ -98,9 +121,9 @@ func (t *Tool) unstated() (missing []string) {
 		}
 		return missing
 	case records != nil:
-		if t.op.kind == wire.Op_ADD && listField.MatchString(t.op.field) {
-			add(tool, "cannot add to the field %q, since a number or a pattern in it would make a list of a record that lacks the field. "+
-				"Give each part of it a name, or change the record with get and put", t.op.field)
+		if t.op.kind == wire.Op_ADD && !namesMembers(t.op.field) {
+			add(tool, "cannot add to the field %q, since it has a number, a pattern or an empty part, and could not be set in a record that lacks it. "+
+				"Give each part a name, with a backslash before each of @*?#|!, or change the record with get and put", t.op.field)
 		}
 		if t.Refusable() && t.Service.refusal == unstated {
 			add(service, "must say how its writes can be refused: give it a decide request, so that it answers before the commit, "+

@@ -79,6 +79,7 @@ func TestEachStatementIsAskedFor(t *testing.T) {
 func TestAnAddMayNotMakeAListOfItsRecord(t *testing.T) {
 	for field, refused := range map[string]bool{
 		"stars.5": true, "2027": true, "5.stars": true, "all.-1": true, "a*": true, "lines.#": true, "": false, "stars.s5": false, "größe": false, `a\.b`: false,
+		"hits@10": true, "a..b": true, "a.": true, "a.[b]": true, "!7": true, "a.99999999999": true, `ada\@home`: false, "é x-y": false,
 	} {
 		tool := strings.Replace(storeTool, "op = 'put'\nvalue = 'v'", "op = 'add'\namount = 'n'\nfield = '"+field+"'", 1)
 		err := parseStated(t, plainService+"decide.path = '/'", tool).CheckStated("f")

@@ -28,7 +28,7 @@ func (t *Attempt) Commit(ctx context.Context, r *api.CommitRequest) (*api.Commit
 	before := t.mark()
 	if err := t.endRun(r); err != nil {
 		t.restore(before)
-		return nil, err
+		return nil, t.unlessProvisional(err)
 	}
 	t.sealed = true
 	sealedUs := t.gateway.clockUs.Load()
@@ -126,13 +126,13 @@ func (t *Attempt) checkCount(r *api.CommitRequest) *api.Error {
 // decide seals the run until it is decided or needs repair. If fresh facts give
 // every call the answer it had, the workflow need not hear of them.
 func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) {
-	t.forgetProvisionalReads()
 	if err := t.resumeApprovalRequest(ctx, r); err != nil {
 		return err
 	}
 	if err := t.checkSubmissionIDs(ctx, r); err != nil {
-		return err
+		return t.unlessProvisional(err)
 	}
+	t.forgetProvisionalReads()
 	t.declining = r.Decline != ""
 	defer func() { t.declining = false }()
 	for {
@@ -148,7 +148,7 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 		if t.repair != nil {
 			return t.countRepair()
 		}
-		if err := t.checkUndisturbed(t.declining); err != nil {
+		if err := t.checkUndisturbed(r.Decline); err != nil {
 			return err
 		}
 		seal, opaqueReads := t.footprint()
@@ -186,7 +186,7 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 			return err
 		}
 		if reply.Stale.GetChecked() {
-			if err := t.finishDecline(ctx, seal, recheck, r.Decline); err != nil {
+			if err := t.finishDecline(ctx, seal, recheck); err != nil {
 				return err
 			}
 			continue

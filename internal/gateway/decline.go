@@ -15,7 +15,7 @@ import (
 // run needs a pass over its answers, the seal only checks, and finishDecline follows.
 func (t *Attempt) prepareDecline(ctx context.Context, seal *wire.Seal, reason string) (p *pass, ready bool, err error) {
 	t.noteAnswers()
-	if moved, err := t.reloadOldBalances(ctx, reason); moved || err != nil {
+	if moved, err := t.reloadOldBalances(ctx); moved || err != nil {
 		return nil, false, err
 	}
 	decline(seal, reason)
@@ -25,12 +25,12 @@ func (t *Attempt) prepareDecline(ctx context.Context, seal *wire.Seal, reason st
 	case p.wantsClaims:
 		seal.WantsClaims = true
 	case t.gateway.atLevel(3):
-		seal.OnlyChecks = true
+		seal.OnlyChecks, seal.KeepsClaims, seal.Standing = true, t.rechecks.passes > 0, p.standing
 	default:
 		// At level 2 no seal only checks. The one that asked for claims has validated what the pass may undo.
 		seal.OpaqueReads, seal.PendingCalls, seal.Refusals = nil, nil, nil
 		seal.Records = slices.DeleteFunc(seal.Records, (*wire.Access).GetAccount)
-		ready, err = t.runPass(ctx, p, reason)
+		ready, err = t.runPass(ctx, p)
 		return nil, ready, err
 	}
 	return p, true, nil
@@ -38,8 +38,8 @@ func (t *Attempt) prepareDecline(ctx context.Context, seal *wire.Seal, reason st
 
 // finishDecline follows a seal that only checked, and was valid. If every answer comes again, a seal
 // with nothing to validate ends the attempt. So no busy record can cause a repair once a call has been undone.
-func (t *Attempt) finishDecline(ctx context.Context, checked *wire.Seal, p *pass, reason string) error {
-	if stands, err := t.runPass(ctx, p, reason); !stands {
+func (t *Attempt) finishDecline(ctx context.Context, checked *wire.Seal, p *pass) error {
+	if stands, err := t.runPass(ctx, p); !stands {
 		return err
 	}
 	t.seals++
@@ -170,8 +170,15 @@ func (t *Attempt) submitWithBalances(ctx context.Context, seal *wire.Seal) (*wir
 		seal.Number, seal.ValidAt = t.seals, reply.Stale.ValidAt
 	}
 	for _, c := range accounts {
-		if _, err := t.readBalance(ctx, c, true); err != nil {
+		b, err := t.readBalance(ctx, c, true)
+		if err != nil {
 			return nil, err
+		}
+		if t.hasMoved(b) && t.gateway.atLevel(3) {
+			if t.rechecks.moves++; t.rechecks.moves > maxMoves {
+				return nil, recurring{api.Errorf(api.Error_OVERLOADED, "workflow %q gave up for a reason that could not be validated, because balances had moved each of the "+
+					"%d times that they were asked for again. Have it return its reason as a result. It was %s", t.id.Workflow, maxMoves, seal.Decline.Message)}
+			}
 		}
 	}
 	reply, err := t.submit(ctx, seal)
@@ -195,7 +202,26 @@ func (t *Attempt) balancesToConfirm(seal *wire.Seal) (accounts []*Call) {
 	if seal.Decider == nil && len(accounts)+len(seal.OpaqueReads)+len(seal.Refusals) < 2 {
 		return nil
 	}
+	// A balance that keeps moving need not come twice, if it was loaded after all the other answers had come. The pass repeats those.
+	if len(accounts) == 1 && seal.Decider == nil && t.rechecks.moves > 0 {
+		resource := accounts[0].Resources[0]
+		other := func(c *Call) bool {
+			return c.repeatedForDecline() || c.changedByPrograms() && c.Resources[0] != resource
+		}
+		if !t.cameAfter(t.rechecks.loaded[resource], nil, other) {
+			return nil
+		}
+	}
 	return accounts
+}
+
+// maxMoves ends a decline on several balances that other programs keep changing.
+const maxMoves = 2 * maxRechecks
+
+// hasMoved reports whether a balance would change one of the run's answers.
+func (t *Attempt) hasMoved(b *wire.Base) bool {
+	had := t.bases[b.Resource]
+	return had != nil && !record.StillValid(had.Value, b.Value, t.opsOn(b.Resource))
 }
 
 func (t *Attempt) firstUse(resource string) *Call {

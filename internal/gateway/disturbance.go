@@ -1,91 +1,112 @@
 package gateway
 
 import (
-	"maps"
+	"bytes"
+	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
 )
 
-// If an answer does not come again, the function runs again, though nobody else may have done anything. A read may
-// show the time, or the trace of the very undo that uncovered it. The gateway cannot tell that from another program's change:
+// If an answer does not come again, the function runs again, though nobody else may have done anything. A read may show the time.
+// A call that stood may then be gone, undone by the pass or replaced by the repair, and the gateway cannot tell its trace from another program's change:
 //
 //	a run finds no order 1, opens it, and declines     the check cancels the order, and now the read finds one
 //	the next run takes that for "ordered already"      it commits, and mails the customer of an order that is cancelled
 //
-// So no later run goes on unless it has made such a call again, and the service has accepted that. Calls are
-// counted by their tools, since arguments may differ in each run. The error is final, as a new attempt would know nothing of this.
+// So a run that may have seen such a trace commits only if it has made that very call again, and the service has accepted it.
+// The log keeps what this needs, since the attempt may move. The error is final, as a new attempt would know nothing of it.
 
-// disturbance is what the passes have done to an attempt's reversible calls.
-type disturbance struct {
-	stood  map[string]int  // the most calls of each tool that stood when one began
-	undone map[string]bool // the tools of those that one undid
-	reason string          // of the first decline
-}
-
-// standingCalls returns the tool of each reversible call that stands.
-func (t *Attempt) standingCalls() map[*wire.PendingCall]string {
-	standing := map[*wire.PendingCall]string{}
+// standingBeforePass adds a declining run's calls to those that stood before earlier passes. It returns nil if there are none.
+func (t *Attempt) standingBeforePass(reason string) *wire.Standing {
+	s, first := &wire.Standing{Reason: shortReason(reason)}, t.rechecks.standing == nil
+	if !first {
+		s = wire.Copy(t.rechecks.standing)
+	}
+	s.Passes++
 	for _, c := range t.calls {
-		if c.reversible != nil && c.stands() {
-			standing[t.pendingCall(c)] = c.asked.tool
-		}
-	}
-	return standing
-}
-
-func (t *Attempt) noteDisturbance(stood map[*wire.PendingCall]string, reason string) {
-	d := &t.rechecks.disturbance
-	if d.stood == nil {
-		*d = disturbance{map[string]int{}, map[string]bool{}, reason}
-	}
-	count := map[string]int{}
-	for p, tool := range stood {
-		count[tool]++
-		d.stood[tool] = max(d.stood[tool], count[tool])
-		if !slices.Contains(t.pendingCalls.list, p) {
-			d.undone[tool] = true
-		}
-	}
-}
-
-// checkUndisturbed returns an error if a run may have acted on what the check of an earlier decline has left.
-// A run that declines again changes nothing, so it only must not report a refusal that the check has caused.
-func (t *Attempt) checkUndisturbed(declines bool) *api.Error {
-	d := &t.rechecks.disturbance
-	for _, tool := range slices.Sorted(maps.Keys(d.stood)) {
-		standing, refused := 0, false
-		for _, c := range t.calls {
-			switch {
-			case c == nil || c.asked.tool != tool || !c.counts():
-			case c.stands():
-				standing++
-			case c.Op == nil:
-				refused = true
+		switch {
+		case first && c.opaqueRead():
+			s.Answers = append(s.Answers, t.signedAnswer(c))
+		case c.reversible != nil && c.stands():
+			p := t.pendingCall(c)
+			if s.Passes <= maxRechecks && !slices.ContainsFunc(s.Calls, func(old *wire.Standing_Call) bool { return old.Effect == p.Effect }) {
+				s.Calls = append(s.Calls, &wire.Standing_Call{Effect: p.Effect, Pass: s.Passes, Tool: c.asked.tool, Digest: t.signedCall(c), Resources: p.Resources})
 			}
 		}
-		if standing < d.stood[tool] && (d.undone[tool] && refused || !declines && (d.undone[tool] || refused)) {
-			return t.disturbed("its call of " + tool + " was undone in order to validate that, and does not stand in its next run")
+	}
+	if len(s.Calls) == 0 {
+		return nil
+	}
+	return s
+}
+
+func (t *Attempt) signedCall(c *Call) []byte {
+	signature := t.sign(forName, c.digest[:])
+	return signature[:]
+}
+
+func (t *Attempt) signedAnswer(c *Call) []byte {
+	return binary.BigEndian.AppendUint64(t.signedCall(c), uint64(c.told))
+}
+
+// checkUndisturbed returns an error if a run may have acted on what the check of an earlier decline has left. Its reason is empty
+// unless it declines again. That changes nothing, so it is enough to have the first reason, or as many calls of the tool.
+func (t *Attempt) checkUndisturbed(reason string) *api.Error {
+	s := t.rechecks.standing
+	if s == nil || reason != "" && shortReason(reason) == s.Reason {
+		return nil
+	}
+	for _, gone := range s.Calls {
+		if slices.ContainsFunc(t.pendingCalls.list, func(p *wire.PendingCall) bool { return p.Effect == gone.Effect }) {
+			continue
+		}
+		like := func(tool string, digest []byte) bool {
+			return tool == gone.Tool && (reason != "" || bytes.Equal(digest, gone.Digest))
+		}
+		sawTrace, missing := false, 0
+		for _, c := range t.calls {
+			switch {
+			case c == nil || !c.counts():
+			case c.opaqueRead():
+				known := func(answer []byte) bool { return bytes.Equal(answer, t.signedAnswer(c)) }
+				sawTrace = sawTrace || overlap(c.Resources, gone.Resources) && !slices.ContainsFunc(s.Answers, known)
+			case c.repeatedForDecline():
+				sawTrace = sawTrace || c.asked.tool == gone.Tool || overlap(c.touches(), gone.Resources)
+			case c.reversible != nil && c.stands() && like(c.asked.tool, t.signedCall(c)):
+				missing--
+			}
+		}
+		for _, old := range s.Calls {
+			if old.Pass == gone.Pass && like(old.Tool, old.Digest) {
+				missing++
+			}
+		}
+		if sawTrace && missing > 0 {
+			return t.disturbed("its call of " + gone.Tool + " was undone in order to validate that, and does not stand in its next run")
 		}
 	}
 	return nil
 }
 
-// checkPause is checkUndisturbed for a run that pauses, after which no gateway would remember the check. An attempt
-// that has waited before may not pause at all. Its new calls have new ids, and it would put its question again after each no.
+// checkPause is checkUndisturbed for a run that pauses. If the attempt has waited before, and a pass here has undone
+// a call, it may not pause at all. Its new calls have new ids, and it would put its question again after each no.
 func (t *Attempt) checkPause() *api.Error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.adopted && len(t.rechecks.undone) > 0 {
+	if t.adopted && t.rechecks.undid {
 		return t.disturbed("its calls were undone in order to validate that, and its next run would ask a person anew")
 	}
-	return t.checkUndisturbed(false)
+	return t.checkUndisturbed("")
 }
 
 func (t *Attempt) disturbed(how string) *api.Error {
 	err := api.Errorf(api.Error_SERVICE_FAILED, "workflow %q gave up, %s. It may have seen only the trace of that undo, so it cannot go on. "+
-		"Run it again, or have it return its reason as a result. The reason, which could not be validated, was: %.256s", t.id.Workflow, how, t.rechecks.reason)
+		"Run it again, or have it return its reason as a result. The reason, which could not be validated, was: %s", t.id.Workflow, how, t.rechecks.standing.GetReason())
 	err.Retryable = false
 	return err
 }
+
+func shortReason(reason string) string { return fmt.Sprintf("%.256s", reason) }

@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"errors"
 	"maps"
 
+	"sluice/api"
 	"sluice/internal/transport/wire"
 )
 
@@ -15,6 +17,7 @@ import (
 // is over, and no receipt carries it to another gateway. A run that comes to commit or to decline has the read made anew,
 // which undoes the charge once, and is then repaired. One that would ask a person, or make another reversible call, starts
 // another attempt first. The repair would change the ids in its question, and would undo and repeat that call too.
+// So does one that would fail for good before its review, as when the old value makes its result too large.
 
 const startsAfresh = "its reads are from before an outage, so it starts afresh"
 
@@ -31,6 +34,14 @@ func (t *Attempt) pausesOnProvisionalRead() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.hasProvisionalRead()
+}
+
+// unlessProvisional makes an error retryable if it came before the review, and may follow from a provisional read.
+func (t *Attempt) unlessProvisional(err error) error {
+	if failure, failed := errors.AsType[*api.Error](err); failed && !failure.Retryable && t.hasProvisionalRead() {
+		return api.Errorf(api.Error_SERVICE_FAILED, "%s: %s", startsAfresh, failure.Message)
+	}
+	return err
 }
 
 // readsToKeepOverOutage returns the run's buried reads, as far as they fit.

@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/transport/wire"
-	"sluice/internal/txn/record"
 )
 
 // The log cannot see other programs, so it cannot validate a declining run's opaque reads, or the refusals that no balance explains:
@@ -38,13 +38,14 @@ type toldAnswer struct {
 
 // rechecks is what an attempt remembers of its declines. Its times are those of Attempt.answers.
 type rechecks struct {
-	passes  int                // not counting those that other workflows may have spoiled, apart from the latest
-	claimed bool               // the log has given the attempt claims for its next pass
-	since   map[toldAnswer]int // when the last declining run's answers first came
-	asked   map[uint64]int     // when each call that was not accepted went to its service, by its effect
-	loaded  map[string]int     // when the service was last asked for each balance
-	moved   bool               // a balance that was asked for again had changed
-	disturbance
+	passes   int                // not counting those that other workflows may have spoiled, apart from the latest
+	claimed  bool               // the log has given the attempt claims for its next pass
+	since    map[toldAnswer]int // when the last declining run's answers first came
+	asked    map[uint64]int     // when each call that was not accepted went to its service, by its effect
+	loaded   map[string]int     // when the service was last asked for each balance
+	moves    int                // how often a balance that was asked for again had changed
+	standing *wire.Standing     // see disturbance.go
+	undid    bool               // a pass on this gateway has undone a call that stood
 }
 
 // pass is the calls that must be made again before a decline is accepted.
@@ -56,6 +57,7 @@ type pass struct {
 	// wantsClaims is set for every pass but the first. Otherwise quick workflows that keep changing what a slow one
 	// has read would spoil each of its passes. It is also set for a pass that undoes a call, which would let others in.
 	wantsClaims bool
+	standing    *wire.Standing
 }
 
 // planPass returns nil if the log can validate a declining run alone.
@@ -73,6 +75,7 @@ func (t *Attempt) planPass(reason string) (*pass, error) {
 	if len(p.calls) == 0 {
 		return nil, nil
 	}
+	p.standing = t.standingBeforePass(reason)
 	p.wantsClaims = !t.rechecks.claimed && (t.rechecks.passes > 0 || slices.ContainsFunc(p.calls, t.buried) || !t.gateway.atLevel(3))
 	if t.rechecks.passes == maxRechecks && !p.wantsClaims {
 		return nil, recurring{api.Errorf(api.Error_OVERLOADED, "workflow %q gave up for a reason that could not be validated, because its services' "+
@@ -138,10 +141,9 @@ func (t *Attempt) askedAt(c *Call) int {
 }
 
 // runPass reports whether every answer has come again. If not, the run must be reviewed, and finds what has changed.
-func (t *Attempt) runPass(ctx context.Context, p *pass, reason string) (stands bool, err error) {
+func (t *Attempt) runPass(ctx context.Context, p *pass) (stands bool, err error) {
 	t.rechecks.passes++
-	t.rechecks.claimed = false
-	defer t.noteDisturbance(t.standingCalls(), reason)
+	t.rechecks.claimed, t.rechecks.standing = false, p.standing
 	var refusals, buried []*Call
 	stands = true
 	for _, c := range p.calls {
@@ -163,6 +165,8 @@ func (t *Attempt) runPass(ctx context.Context, p *pass, reason string) (stands b
 			stands, err = t.comesAgain(ctx, c, c == p.last, t.makeAnew)
 		}
 	}
+	gone := func(c *Call) bool { return c.reversible != nil && c.stands() && t.pendingCall(c) == nil }
+	t.rechecks.undid = t.rechecks.undid || slices.ContainsFunc(t.calls, gone)
 	return stands, err
 }
 
@@ -176,8 +180,7 @@ func (t *Attempt) comesAgain(ctx context.Context, c *Call, last bool, ask func(c
 		return true, nil
 	}
 	if last && second.kind() == c.told.kind() {
-		third, err := ask(ctx, c)
-		if err != nil || third != second && third.kind() == second.kind() {
+		if varies, err := t.keepsVarying(ctx, c, second, ask); varies || err != nil {
 			return err == nil, err
 		}
 	}
@@ -186,6 +189,20 @@ func (t *Attempt) comesAgain(ctx context.Context, c *Call, last bool, ask func(c
 		delete(t.opaqueReads, t.name(c))
 	}
 	return false, nil
+}
+
+// keepsVarying reports whether a call that has just got a new answer gets yet another: at once, as with a request id, or after
+// a second, as with the time. It waits only if a repair could replace a call of the run, which its service may then refuse as a duplicate.
+func (t *Attempt) keepsVarying(ctx context.Context, c *Call, second tag, ask func(context.Context, *Call) (tag, error)) (bool, error) {
+	third, err := ask(ctx, c)
+	if err == nil && third == second && t.rechecks.standing != nil && c.reversible == nil {
+		t.unlocked(func() { err = t.gateway.Relay.Sleep(ctx, time.Second) })
+		if err != nil {
+			return false, unavailable(err)
+		}
+		third, err = ask(ctx, c)
+	}
+	return third != second && third.kind() == second.kind(), err
 }
 
 // readTwice makes an opaque read again, and keeps nothing of it. It need not queue for its
@@ -220,11 +237,11 @@ func (t *Attempt) makeAnew(ctx context.Context, c *Call) (tag, error) {
 // stands. It reports whether it did, and the run must be reviewed. A run with more such answers is left to submitWithBalances.
 //
 // A balance that has moved is not asked for a third time, or no workflow could decline on an account that is always busy.
-func (t *Attempt) reloadOldBalances(ctx context.Context, reason string) (reloaded bool, err error) {
+func (t *Attempt) reloadOldBalances(ctx context.Context) (reloaded bool, err error) {
 	other := func(c *Call) bool {
 		return c.counts() && c.changedByPrograms() && (c.Op == nil || !c.Tool.Records.Account)
 	}
-	if t.rechecks.moved || slices.ContainsFunc(t.calls, other) || !t.gateway.atLevel(3) {
+	if t.rechecks.moves > 0 || slices.ContainsFunc(t.calls, other) || !t.gateway.atLevel(3) {
 		return false, nil
 	}
 	for _, c := range t.calls {
@@ -239,9 +256,9 @@ func (t *Attempt) reloadOldBalances(ctx context.Context, reason string) (reloade
 		if err != nil {
 			return false, err
 		}
-		if had := t.bases[b.Resource]; had != nil && !record.StillValid(had.Value, b.Value, t.opsOn(b.Resource)) {
-			t.bases[b.Resource], t.rechecks.moved, reloaded = &base{Base: b, confirmed: true}, true, true
-			t.noteDisturbance(t.standingCalls(), reason)
+		if t.hasMoved(b) {
+			t.bases[b.Resource], reloaded = &base{Base: b, confirmed: true}, true
+			t.rechecks.moves++
 		}
 	}
 	return reloaded, nil

@@ -72,7 +72,7 @@ func TestAFunctionWithAReadAndARecordIsNotRefusedBecauseOfItsDeclinesCheck(t *te
 // Another program marks the invoice as paid, so the function must run again after its fee has been undone.
 func TestNoRunCommitsOnARefusalThatItsDeclinesCheckHasCaused(t *testing.T) {
 	for _, fresh := range []int{0, 1} {
-		for name, finish := range map[string]func(*agent) string{"commit": (*agent).commit, "decline": (*agent).decline} {
+		for name, finish := range map[string]func(*agent) string{"commit": (*agent).commit, "decline": (*agent).declineOtherwise} {
 			onRig(t, invoiceTools, func(r *rig) {
 				v, a := r.serveAudited(true), r.begin("a")
 				run := func(n int) string {
@@ -95,7 +95,7 @@ func TestARunThatMakesTheUndoneCallAgainMayCommit(t *testing.T) {
 		v, a := r.serveInvoice(), r.begin("a")
 		run := func() {
 			a.call("paid", "ann", 0)
-			a.callFresh("add_fee", "ann", 0)
+			a.call("add_fee", "ann", 0)
 			a.call("shipped", "ann", 0)
 		}
 		run()
@@ -107,7 +107,79 @@ func TestARunThatMakesTheUndoneCallAgainMayCommit(t *testing.T) {
 	})
 }
 
-// A pause would take the attempt to a gateway that knows nothing of the check.
+func (a *agent) declineOtherwise() string {
+	return a.startEnd(&api.CommitRequest{Decline: "there is a fee already"}).result()
+}
+
+// The first run finds no fee, adds one and declines. The next finds the trace of that fee.
+func TestNoRunEndsOnTheTraceOfItsDeclinesCheck(t *testing.T) {
+	for name, finish := range map[string]func(*agent) string{
+		"another reason": (*agent).declineOtherwise,
+		"another call of the tool": func(a *agent) string {
+			a.call("add_fee", "ann", 2)
+			return a.commit()
+		},
+		"another gateway": func(a *agent) string {
+			a.resume()
+			end := a.commit()
+			for ; end == "REPAIR"; end = a.commit() {
+				a.call("paid", "ann", 0)
+			}
+			return end
+		},
+	} {
+		onRig(t, invoiceTools, func(r *rig) {
+			r.serveAudited(false)
+			a := r.begin("a")
+			a.call("paid", "ann", 0)
+			a.call("add_fee", "ann", 1)
+			a.call("shipped", "ann", 0)
+			r.want("the decline", a.decline(), "REPAIR")
+			r.want("it finds a fee", a.call("paid", "ann", 0) != "0", true)
+			r.want("the end with "+name, finish(a), "ABORTED SERVICE_FAILED")
+		})
+	}
+}
+
+// The customer's refusal has a request id, so the pass undoes nothing. It is the next run's fee that replaces the first.
+func TestNoRunCommitsOnTheTraceOfACallThatTheRepairAfterACheckHasReplaced(t *testing.T) {
+	onRig(t, invoiceTools, func(r *rig) {
+		r.serveAudited(false)
+		a, end := r.begin("a"), "REPAIR"
+		for end == "REPAIR" {
+			a.call("customer", "ann", 0)
+			if hadFee := a.call("paid", "ann", 0) != "0"; hadFee {
+				end = a.commit()
+				continue
+			}
+			a.callFresh("add_fee", "ann", 0)
+			end = a.decline()
+		}
+		r.want("it has committed", strings.HasPrefix(end, "COMMITTED"), false)
+	})
+}
+
+// Nothing that the second run reads could show the first fee.
+func TestARepairedDeclineMayCommitWithAnotherCall(t *testing.T) {
+	onRig(t, invoiceTools, func(r *rig) {
+		v, a := r.serveInvoice(), r.begin("a")
+		run := func(fee int) {
+			a.call("shipped", "ann", 0)
+			a.call("paid", "ann", 0)
+			a.call("add_fee", "ann", fee)
+		}
+		run(1)
+		v.shipped = true
+		r.want("the decline", a.decline(), "REPAIR")
+		end := "REPAIR"
+		for ; end == "REPAIR"; end = a.commit() {
+			run(2)
+		}
+		r.want("the end", end, "COMMITTED")
+		r.want("the fees", v.fees, 1)
+	})
+}
+
 func TestNoRunPausesOnWhatItsDeclinesCheckHasUndone(t *testing.T) {
 	onRig(t, invoiceTools, func(r *rig) {
 		r.serveAudited(false)
@@ -195,6 +267,48 @@ func TestADeclineOnABusyBalanceEnds(t *testing.T) {
 			r.want("the end after "+next, end, "ABORTED REQUESTED")
 		})
 	}
+}
+
+// Another program pays in during every run.
+func TestADeclineOnAReadAndBusyBalancesEnds(t *testing.T) {
+	for want, accounts := range map[string][]string{"ABORTED REQUESTED": {"ann"}, "ABORTED OVERLOADED": {"ann", "bob"}} {
+		onRig(t, "", func(r *rig) {
+			a, end := r.begin("a"), "REPAIR"
+			for ; end == "REPAIR" && a.run <= 50; end = a.decline() {
+				a.call("profile", "cy", 0)
+				for _, account := range accounts {
+					a.call("balance", account, 0)
+					r.move(account, 1)
+				}
+			}
+			r.want("the end", end, want)
+		})
+	}
+}
+
+// The item is written again as soon as it is free, and its new value would come after the refusal that must be spared.
+func TestALaterPassKeepsItsClaimsOnRecords(t *testing.T) {
+	onRig(t, invoiceTools, func(r *rig) {
+		r.serveInvoice()
+		a, answered := r.begin("a"), make(chan struct{})
+		run := func() {
+			a.call("customer", "ann", 0)
+			a.call("get", "x", 0)
+			a.call("shipped", "ann", 0)
+		}
+		run()
+		r.want("the first decline", a.decline(), "REPAIR")
+		run()
+		r.slow["shipped ann 0"] = answered
+		declining := a.startEnd(&api.CommitRequest{Decline: "no"})
+		r.want("it waits for the read", declining.waits(), true)
+		b := r.begin("b")
+		b.call("put", "x", 1)
+		rival := b.startCommit()
+		r.want("the rival waits", rival.waits(), true)
+		close(answered)
+		r.want("the ends", []string{declining.result(), rival.result()}, []string{"ABORTED REQUESTED", "COMMITTED"})
+	})
 }
 
 // declineAfterANo plays a function that reads an invoice, adds a fee, does the rest, and asks about that fee's id.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice/api"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/lab/knownbug"
 )
@@ -343,7 +344,7 @@ func TestADeclineDoesNotJoinAReadToALaterReversibleCall(t *testing.T) {
 		a.call("paid", "ann", 0)
 		v.paid, v.shipped = true, true
 		r.want("shipped", a.call("insure", "ann", 0), true)
-		r.want("the decline", a.decline(), "REPAIR")
+		r.want("the decline", <-a.startEnd(&api.CommitRequest{Decline: "no"}).done, "REPAIR")
 		r.want("paid", a.call("paid", "ann", 0), true)
 	})
 }
@@ -446,5 +447,27 @@ func TestADeclineDoesNotJoinAReadToALaterReversibleCallOnItsResource(t *testing.
 		v.paid, v.shipped = true, true
 		r.want("shipped", a.call("insure", "ann", 0), true)
 		r.want("the decline", a.decline(), "REPAIR")
+	})
+}
+
+// clocked is an invoice whose parcel shows the second.
+type clocked struct{ *invoice }
+
+func (v clocked) Send(ctx context.Context, deadline time.Time, c *driver.Call) driver.Answer {
+	answer := v.invoice.Send(ctx, deadline, c)
+	if c.Tool.Name == "shipped" {
+		answer.Value = fmt.Append(nil, time.Now().Unix())
+	}
+	return answer
+}
+
+func TestALastReadThatShowsTheSecondCostsNoCall(t *testing.T) {
+	onRig(t, invoiceTools, func(r *rig) {
+		r.gateway.Relay.Reconfigure(r.gateway.Catalog(), map[string]driver.Driver{"company": clocked{r.serveInvoice()}})
+		a := r.begin("a")
+		a.call("shipped", "ann", 0)
+		a.callFresh("add_fee", "ann", 0)
+		time.Sleep(time.Second)
+		r.want("the decline", <-a.startEnd(&api.CommitRequest{Decline: "no"}).done, "ABORTED REQUESTED")
 	})
 }

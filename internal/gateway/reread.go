@@ -129,6 +129,7 @@ func (t *Attempt) readInPlace(ctx context.Context, c *Call) (result *wire.Result
 // takeWhatWasKept takes the reply to the Begin of an attempt that may have been adopted.
 func (t *Attempt) takeWhatWasKept(reply *wire.Reply) {
 	t.takeRefusals(reply)
+	t.rechecks.standing = reply.Standing
 	for _, read := range reply.BuriedReads {
 		if t.buriedReads == nil {
 			t.buriedReads = map[callName]*wire.BuriedRead{}

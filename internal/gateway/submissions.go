@@ -285,11 +285,13 @@ func (g *Gateway) Release(ctx context.Context, r *api.Release, t *Attempt) error
 			return err
 		}
 	}
-	if r.Kind == api.Release_PAUSE && t != nil && t.id.Grant == r.Grant {
+	switch {
+	case r.Kind != api.Release_PAUSE || t == nil || t.id.Grant != r.Grant:
+	case t.pausesOnProvisionalRead():
+		r.Kind, r.Reason, r.Question = api.Release_RETRY, startsAfresh, nil
+	default:
 		if err := t.checkPause(); err != nil {
 			r.Kind, r.Reason, r.Question = api.Release_FAIL, clip(err.Message), nil
-		} else if t.pausesOnProvisionalRead() {
-			r.Kind, r.Reason, r.Question = api.Release_RETRY, startsAfresh, nil
 		}
 	}
 	if err := g.checkBeforeRelease(ctx, r); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -134,10 +135,10 @@ func TestNoReadIsKeptOverAnOutage(t *testing.T) {
 	}
 }
 
-// As above, but the run that gets past the outage gives up, asks a person or makes another reversible call.
+// As above, but the run that gets past the outage gives up, asks a person, makes another reversible call or has too large a result.
 func TestNoRunEndsOnAReadFromBeforeAnOutage(t *testing.T) {
 	t.Parallel()
-	for _, then := range []string{"declines", "pauses", "books"} {
+	for _, then := range []string{"declines", "pauses", "books", "returns too much"} {
 		c, app := start(t), new(client.App)
 		var runs, paid, bookings atomic.Int32
 		book := client.Reversible(app, client.Tool{Name: "hire", Keyed: true, Resources: []string{"van/{key}"}},
@@ -173,6 +174,8 @@ func TestNoRunEndsOnAReadFromBeforeAnOutage(t *testing.T) {
 				_, err = client.Pause[string](ctx, tx, amount)
 			case then == "books":
 				_, err = book.Call(ctx, tx, parcel{"1"})
+			case then == "returns too much" && amount == 0:
+				return strings.Repeat("x", 1<<20), nil
 			case amount == 0:
 				err = errors.New("shipped, but never paid")
 			}

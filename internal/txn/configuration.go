@@ -133,7 +133,7 @@ func (m *Machine) noteUnknownOutcomeMemory() {
 	for len(history) > 1 && history[len(history)-1].Sha256 == history[len(history)-2].Sha256 {
 		history = history[:len(history)-1]
 	}
-	if len(history) > 0 && history[len(history)-1].Version > 1 {
+	if len(history) > 0 && history[len(history)-1].Version > 0 {
 		row := m.configurations.Edit(0)
 		row.EarlierOutcomeMemories = append(row.EarlierOutcomeMemories, &wire.EarlierOutcomeMemory{RaisedWallMs: history[len(history)-1].WallMs})
 	}

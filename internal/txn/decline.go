@@ -47,13 +47,18 @@ func (m *Machine) decline(t *attempts.Attempt, seal *wire.Seal) (*wire.Reply, *c
 func (m *Machine) onlyChecks(seal *wire.Seal) bool { return seal.OnlyChecks && m.log.Level() >= 3 }
 
 // passCheck answers a valid decline whose gateway has yet to ask the services again. Its
-// records have been found true at the moment that counts, so they are not claimed while the services answer.
+// records have been found true at the moment that counts, so they are not claimed while the services answer for the first time.
 func (m *Machine) passCheck(t *attempts.Attempt, seal *wire.Seal) *wire.Reply {
-	for _, a := range seal.Records {
-		m.claims.Drop(t, a.GetBase().GetResource())
+	if !seal.KeepsClaims {
+		for _, a := range seal.Records {
+			m.claims.Drop(t, a.GetBase().GetResource())
+		}
+		for _, s := range seal.Searches {
+			m.claims.Drop(t, search.Resource(s))
+		}
 	}
-	for _, s := range seal.Searches {
-		m.claims.Drop(t, search.Resource(s))
+	if seal.Standing != nil {
+		t.Standing = wire.Copy(seal.Standing)
 	}
 	t.NextSeal, t.ActiveUs = seal.Number+1, m.log.ClockUs
 	m.takeSnapshot(t) // so that the seal which follows is valid under any configuration
@@ -79,7 +84,9 @@ func (m *Machine) askForBalances(t *attempts.Attempt, seal *wire.Seal) {
 	m.claims.Release(t)
 	if claimed {
 		kept := seal.OnlyAccounts()
-		if seal.OnlyChecks {
+		if seal.KeepsClaims {
+			kept = seal
+		} else if seal.OnlyChecks {
 			kept.OpaqueReads = seal.OpaqueReads
 		}
 		m.claimReads(t, kept)

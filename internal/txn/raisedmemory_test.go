@@ -18,6 +18,14 @@ func TestAnIDThatWasForgottenBeforeARaiseAtLevel2IsRefusedAfterTheSwitch(t *test
 	}
 }
 
+func TestARaiseAtLevel2CountsThoughItIsTheFirstChangeOfTheConfiguration(t *testing.T) {
+	w := newWorld(t)
+	w.playSeam("start-at-level 2", "tick 2h", "configure tools.mail=1 outcome-memory=100h", "tick 1m", "raise-level", "grant w", "take w")
+	if got := w.playSeam("submit a first-tried=1ms"); !strings.Contains(got, "FORGOTTEN") {
+		t.Errorf("it may have committed and been forgotten:\n%s", got)
+	}
+}
+
 func TestTheSwitchRefusesNoIDUnderAConfigurationThatHasNeverChanged(t *testing.T) {
 	w := newWorld(t)
 	if got := w.playSeam("start-at-level 2", "tick 10m", "raise-level", "grant w", "take w", "submit a first-tried=1ms"); !strings.Contains(got, "WAITING") {

@@ -22,8 +22,7 @@ To let an earlier yes count again would help where the effects take only a few f
 
 `TestAWorkflowThatIsApprovedEveryTimeCommitsOnABusyRecord` in `internal/gateway`, which is expected to fail.
 
-A seed of the simulator that meets this bug still fails, at the same limit. If only such workflows are late, each after two attempts with four yeses, the run then goes on without its rivals.
-If it settles and passes every other check, its failure names this bug. The tests of fresh seeds expect such a failure, and no others do. `TestARunThatIsOutrunFailsAndSaysSo` shows one.
+The tests of fresh seeds were changed to expect a late run that looks like this bug. A second reader found that this could hide other starvation by rivals, so it was undone. A fresh seed that meets this bug fails CI.
 
 ## Cost
 

@@ -19,11 +19,11 @@ To repeat the first read, the check of the decline undoes the order, and the fun
 
 The first way is gone with [the repeat of the call](decline-commits-on-its-own-undo.md). In the second, the read differs after the undo, and nothing tells the undo's trace from another program's change. So the function still runs again.
 
-But that run may commit or pause only if as many calls of each tool stand as the check undid (`gateway/disturbance.go`). Nor may it decline on a refusal of such a call.
-The same holds for a commit if the repair that followed a check has replaced a call, and the service has refused the new one. Otherwise the workflow ends for good with `SERVICE_FAILED`, which quotes the first reason and names the ways out.
-Tools are counted, so arguments that differ in each run do not get past.
+But the log keeps the calls that stood when the check began, and the run's reads (`gateway/disturbance.go`). Once such a call is gone, a later run may have seen its trace:
+if it has a new answer from a read of its resources, or a refusal there or from its tool. That run commits or pauses only if the very same call stands again.
+It declines only with the first reason, or with as many calls of the tool. Otherwise the workflow ends for good with `SERVICE_FAILED`, which quotes the first reason and names the ways out.
 
-A function that takes a cancelled order for an open one is still misled after a crash, or after a repair that a rival has caused. There the undo is not the check's, and the read shows what the service holds.
+A function that takes a cancelled order for an open one is still misled in a new attempt, as after its worker has died, and after a repair that a rival has caused. Any abort leaves that trace, with or without the check, and the read shows what the service holds.
 
 ## Tests
 
@@ -32,4 +32,4 @@ and `TestNoRunPausesOnWhatItsDeclinesCheckHasUndone`. `TestARunThatMakesTheUndon
 
 ## Cost
 
-If another program really has changed that read during the run, and the function then rightly leaves the call out, it fails too, and must be run again.
+If another program really has changed that read during the run, and the function then rightly leaves the call out or gives it other arguments, it fails too, and must be run again. An attempt's row has a new field at level 3. At level 2 only the gateway remembers.

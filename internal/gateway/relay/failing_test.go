@@ -9,6 +9,7 @@ import (
 
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -221,5 +222,19 @@ func TestTheDoubtAboutAnotherRelaysRequestLastsUntilItsDeadline(t *testing.T) {
 		if err != nil || !result.MayBeRunning || effect.DeadlineWallNs <= w.now.UnixNano() {
 			t.Errorf("%s: got %v, %v, and the deadline %d", dedupe, result, err, effect.DeadlineWallNs)
 		}
+	}
+}
+
+// The service goes on with the request after its connection has been cut.
+func TestTheDoubtAboutARequestThatWasCutOffLastsUntilItsDeadline(t *testing.T) {
+	if knownbug.Open(t, "retry-after-a-cut-connection") {
+		return
+	}
+	w := newWorld(t, "none", false)
+	w.fates = []fate{lastMoment}
+	relay := w.relay()
+	relay.config.AtLevel = func(uint32) bool { return true }
+	if result, _, err := relay.Deliver(t.Context(), proto.CloneOf(w.job)); err != nil || !result.MayBeRunning {
+		t.Errorf("got %v, %v", result, err)
 	}
 }

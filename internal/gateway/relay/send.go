@@ -147,7 +147,7 @@ func (c *Relay) fill(tool *catalog.Tool, arguments []byte, effect *wire.Effect) 
 // underKey resends until there is an answer, while the service remembers the key.
 // If it forgets refusals, one proves nothing while another copy may still land.
 func (d *delivery) underKey(ctx context.Context, copyInFlight bool) (*wire.Result, error) {
-	anotherRelays := copyInFlight
+	lostRelay := copyInFlight && d.job.Effects[0].Failing == nil // and not one that has handed the job back
 	for again := false; ; again = true {
 		if err := d.awaitRetry(ctx); err != nil {
 			return nil, err
@@ -173,7 +173,7 @@ func (d *delivery) underKey(ctx context.Context, copyInFlight bool) (*wire.Resul
 		switch answer := d.sendOnce(ctx, deadline); {
 		case answer.Kind == driver.Refused && copyInFlight && !d.remembered(answer):
 			doubt := ended(wire.Result_IN_DOUBT, "a resend was refused, but an earlier copy may have taken effect: %s", answer.Reason)
-			if anotherRelays && d.unseen(doubt).MayBeRunning {
+			if lostRelay && d.unseen(doubt).MayBeRunning {
 				err = d.logSend(ctx, deadline) // that copy's deadline is not in the log, and is no later than this one's
 			}
 			if err != nil {

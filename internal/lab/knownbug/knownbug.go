@@ -34,12 +34,9 @@ func Sometimes(t *testing.T, bug string) bool {
 	return expectFailure(t, bug, t.Logf)
 }
 
-// Expected reports whether open bugs are expected to fail. It is for a random test that can tell when it has met one.
-func Expected() bool { return os.Getenv(plainly) != "fail" }
-
 func expectFailure(t *testing.T, bug string, onPass func(format string, args ...any)) bool {
 	t.Helper()
-	if !Expected() {
+	if os.Getenv(plainly) == "fail" {
 		return false
 	}
 	t.Parallel()

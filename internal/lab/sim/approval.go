@@ -155,24 +155,3 @@ func (p *promises) checkConsent(r *run) {
 		p.world.fail("%v commits %q, and the person said yes to %q", r, effects, r.attempt.consent.approved)
 	}
 }
-
-// outrunBug is that a workflow cannot commit while its effects follow from a record which rivals write during every wait.
-const outrunBug = "approved-on-a-busy-record"
-
-// noteOutrun counts an attempt that is told that its effects changed after every yes, if the person has seen that too.
-func (w *world) noteOutrun(t *attempt, outcome *api.Outcome) {
-	yeses := len(w.attempts[t.number-1].consent.yeses)
-	if yeses >= 4 && strings.Contains(outcome.Error.GetMessage(), "changed after each of") {
-		t.flow.outrun++
-	}
-}
-
-// onlyOutrunAreLate reports whether a late run looks like outrunBug. The run has failed either way, but it then goes on
-// without rivals. Only if it settles, and passes all other checks, is its failure put down to that bug.
-func (w *world) onlyOutrunAreLate() bool {
-	outrun := func(flow *workflow) bool {
-		return !flow.done && flow.outrun >= 2 && slices.ContainsFunc(flow.steps, func(s step) bool { return s.derived || s.steered })
-	}
-	other := func(flow *workflow) bool { return !flow.done && !flow.rival && !flow.ghost && !outrun(flow) }
-	return w.plan.Rivals > 0 && slices.ContainsFunc(w.workflows, outrun) && !slices.ContainsFunc(w.workflows, other)
-}

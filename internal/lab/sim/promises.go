@@ -275,7 +275,6 @@ func (p *promises) told(t *attempt, outcome *api.Outcome) {
 	if outcome.Declined {
 		p.declined(t.run)
 	}
-	w.noteOutrun(t, outcome)
 	p.checkLapse(t, outcome)
 	if t.aborted = true; winner != nil && winner.attempt == t {
 		w.fail("%v is told that it aborted, but it committed", winner)

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"sluice/internal/lab/knownbug"
 )
 
 // foundBugs each found a bug in journal/bugs.md. Any change to the system or to
@@ -27,17 +25,6 @@ func failure(t *testing.T) func(Result) {
 		if r.Failure != "" {
 			t.Errorf("seed %d: %s\nrepeat with: %s", r.Seed, r.Failure, r.Command())
 		}
-	}
-}
-
-// freshFailure is failure for seeds that nobody has chosen, which may meet a bug that is known to be open.
-func freshFailure(t *testing.T) func(Result) {
-	return func(r Result) {
-		if r.OpenBug == "" || !knownbug.Expected() {
-			failure(t)(r)
-			return
-		}
-		t.Logf("seed %d fails as expected, because %s is open", r.Seed, r.OpenBug)
 	}
 }
 
@@ -125,14 +112,14 @@ func TestFreshSeeds(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	first := rand.Uint64N(1e12)
-	summary := Sweep(ctx, first, 1000, min(runtime.GOMAXPROCS(0), 4), freshFailure(t))
+	summary := Sweep(ctx, first, 1000, min(runtime.GOMAXPROCS(0), 4), failure(t))
 	t.Logf("%d seeds from %d", summary.Seeds, first)
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
 	digest := func(seed uint64) string {
 		trace := sha256.New()
-		freshFailure(t)(Run(seed, trace))
+		failure(t)(Run(seed, trace))
 		return string(trace.Sum(nil))
 	}
 	first := rand.Uint64N(1e12)
@@ -169,7 +156,7 @@ func TestFreshSeedsWithHomes(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 	defer cancel()
 	first := FreshSeed()
-	summary := Sweep(ctx, first, 1000, min(runtime.GOMAXPROCS(0), 4), freshFailure(t))
+	summary := Sweep(ctx, first, 1000, min(runtime.GOMAXPROCS(0), 4), failure(t))
 	t.Logf("%d seeds from %d", summary.Seeds, first)
 }
 

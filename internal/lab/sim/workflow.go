@@ -35,7 +35,6 @@ type workflow struct {
 	denied                  bool // a worker has been told of that no
 
 	attempts  int
-	outrun    int // how many of them ended because their effects changed after every yes
 	committed *run
 	done      bool
 }
@@ -147,7 +146,7 @@ func (w *world) finish(flow *workflow) {
 		interval /= 10
 	}
 	w.after(nil, w.upTo(interval), func() {
-		if w.awaited > 0 && w.outrun == "" {
+		if w.awaited > 0 {
 			w.arrive(true)
 		}
 	})

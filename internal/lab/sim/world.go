@@ -26,7 +26,6 @@ const (
 type Result struct {
 	Seed      uint64
 	Failure   string // the first broken promise, or empty
-	OpenBug   string // the open bug that the failure is, if the run has shown that and nothing else
 	Simulated time.Duration
 	Paths     map[string]int // how often each path of note was reached
 }
@@ -72,7 +71,6 @@ type world struct {
 	harsh        bool // some fault was not mild
 	quiet        bool // all has settled, except that some replicas may lag
 	over         bool
-	outrun       string                        // what was late, if that may be the rivals' doing: see onlyOutrunAreLate
 	onSeal       func(*leaderClient, *attempt) // a fault that lies in wait for seals, or nil
 
 	audit    *audit
@@ -191,13 +189,8 @@ func (w *world) progress() {
 	switch {
 	case !w.stormStarted && w.workers[0].confirmed && w.homesInUse() >= w.homesDue():
 		w.startStorm()
-	case w.outrun == "" && w.now > w.stormEnd+settleWithin:
-		late := fmt.Sprintf("%v after the storm, it has not settled:\n%s", settleWithin, w.describe())
-		if w.outrun = late; !w.onlyOutrunAreLate() {
-			w.fail("%s", late)
-		}
-	case w.now > w.stormEnd+2*settleWithin:
-		w.fail("%s\nNor has it without its rivals:\n%s", w.outrun, w.describe())
+	case w.now > w.stormEnd+settleWithin:
+		w.fail("%v after the storm, it has not settled:\n%s", settleWithin, w.describe())
 	case w.stormy() || w.broken+w.awaited+w.unfinished+w.inFlight > 0 || !w.idle():
 		w.quiet = false
 	case !w.quiet:
@@ -208,10 +201,6 @@ func (w *world) progress() {
 	case !slices.ContainsFunc(w.sites, w.lags):
 		w.promises.settled()
 		w.options.settled()
-		if w.outrun != "" && !w.over {
-			w.fail("%s\nIt has settled once its rivals had stopped, so this is the open bug %s.", w.outrun, outrunBug)
-			w.result.OpenBug = outrunBug
-		}
 		w.over = true
 	}
 }

@@ -114,7 +114,8 @@ func (s *Seal) Calls() iter.Seq[uint64] {
 func (s *Seal) OnlyAccounts() *Seal {
 	only := &Seal{
 		ConfigurationVersion: s.ConfigurationVersion, Decline: s.Decline, Tools: s.Tools, BudgetMs: s.BudgetMs,
-		PendingCalls: s.PendingCalls, Refusals: s.Refusals, Dropped: s.Dropped, ListsDropped: s.ListsDropped, OnlyChecks: s.OnlyChecks,
+		PendingCalls: s.PendingCalls, Refusals: s.Refusals, Dropped: s.Dropped, ListsDropped: s.ListsDropped,
+		OnlyChecks: s.OnlyChecks, KeepsClaims: s.KeepsClaims, Standing: s.Standing,
 	}
 	for _, a := range s.Records {
 		if a.Account {

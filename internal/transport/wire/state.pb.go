@@ -454,6 +454,7 @@ type AttemptRow struct {
 	Contested         string                 `protobuf:"bytes,20,opt,name=contested,proto3" json:"contested,omitempty"`                                                // a resource that it needs to itself, as a deadlock or a run of its id has shown, or empty
 	ResumedAt         uint64                 `protobuf:"varint,410,opt,name=resumed_at,json=resumedAt,proto3" json:"resumed_at,omitempty"`                             // the position at which its last wait for a person ended
 	RefusedBefore     [][]byte               `protobuf:"bytes,411,rep,name=refused_before,json=refusedBefore,proto3" json:"refused_before,omitempty"`                  // the names of the refused calls that were dropped when it was last adopted
+	Standing          *Standing              `protobuf:"bytes,2911,opt,name=standing,proto3" json:"standing,omitempty"`                                                // as of the last seal that only checked
 	Yielded           string                 `protobuf:"bytes,430,opt,name=yielded,proto3" json:"yielded,omitempty"`                                                   // the resource for which it, or the attempt before, last had to yield, from level 3
 	StandsBackUntilUs int64                  `protobuf:"varint,431,opt,name=stands_back_until_us,json=standsBackUntilUs,proto3" json:"stands_back_until_us,omitempty"` // 0 once it has taken its place: see txn/standback.go
 	unknownFields     protoimpl.UnknownFields
@@ -640,6 +641,13 @@ func (x *AttemptRow) GetResumedAt() uint64 {
 func (x *AttemptRow) GetRefusedBefore() [][]byte {
 	if x != nil {
 		return x.RefusedBefore
+	}
+	return nil
+}
+
+func (x *AttemptRow) GetStanding() *Standing {
+	if x != nil {
+		return x.Standing
 	}
 	return nil
 }
@@ -3785,7 +3793,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\"\x86\x06\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xba\x06\n" +
 	"\n" +
 	"AttemptRow\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.sluice.wire.AttemptR\x02id\x12\x12\n" +
@@ -3813,7 +3821,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\tcontested\x18\x14 \x01(\tR\tcontested\x12\x1e\n" +
 	"\n" +
 	"resumed_at\x18\x9a\x03 \x01(\x04R\tresumedAt\x12&\n" +
-	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x12\x19\n" +
+	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x122\n" +
+	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12\x19\n" +
 	"\ayielded\x18\xae\x03 \x01(\tR\ayielded\x120\n" +
 	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xf3\b\n" +
 	"\rSubmissionRow\x12\x1a\n" +
@@ -4185,17 +4194,18 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*api.Resolution)(nil),       // 44: sluice.v1.Resolution
 	(*Digest)(nil),               // 45: sluice.wire.Digest
 	(*Attempt)(nil),              // 46: sluice.wire.Attempt
-	(api.Submission_State)(0),    // 47: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 48: sluice.v1.Question
-	(*BuriedRead)(nil),           // 49: sluice.wire.BuriedRead
-	(*api.ApprovalDecision)(nil), // 50: sluice.v1.ApprovalDecision
-	(*Base)(nil),                 // 51: sluice.wire.Base
-	(*api.Error)(nil),            // 52: sluice.v1.Error
-	(*Ask)(nil),                  // 53: sluice.wire.Ask
-	(*Op)(nil),                   // 54: sluice.wire.Op
-	(*Command)(nil),              // 55: sluice.wire.Command
-	(*api.Outcome)(nil),          // 56: sluice.v1.Outcome
-	(*Offers)(nil),               // 57: sluice.wire.Offers
+	(*Standing)(nil),             // 47: sluice.wire.Standing
+	(api.Submission_State)(0),    // 48: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 49: sluice.v1.Question
+	(*BuriedRead)(nil),           // 50: sluice.wire.BuriedRead
+	(*api.ApprovalDecision)(nil), // 51: sluice.v1.ApprovalDecision
+	(*Base)(nil),                 // 52: sluice.wire.Base
+	(*api.Error)(nil),            // 53: sluice.v1.Error
+	(*Ask)(nil),                  // 54: sluice.wire.Ask
+	(*Op)(nil),                   // 55: sluice.wire.Op
+	(*Command)(nil),              // 56: sluice.wire.Command
+	(*api.Outcome)(nil),          // 57: sluice.v1.Outcome
+	(*Offers)(nil),               // 58: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	41, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
@@ -4207,35 +4217,36 @@ var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	3,  // 6: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
 	46, // 7: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
 	23, // 8: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	47, // 9: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
-	48, // 10: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
-	7,  // 11: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
-	7,  // 12: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	49, // 13: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	22, // 14: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	22, // 15: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	31, // 16: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
-	21, // 17: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	50, // 18: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	31, // 19: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	50, // 20: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	32, // 21: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	51, // 22: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	52, // 23: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	23, // 24: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	53, // 25: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	54, // 26: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	55, // 27: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	30, // 28: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	56, // 29: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	20, // 30: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	57, // 31: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	40, // 32: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	47, // 9: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	48, // 10: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	49, // 11: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	7,  // 12: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
+	7,  // 13: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
+	50, // 14: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	22, // 15: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	22, // 16: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	31, // 17: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	21, // 18: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	51, // 19: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	31, // 20: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	51, // 21: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	32, // 22: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	52, // 23: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	53, // 24: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	23, // 25: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	54, // 26: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	55, // 27: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	56, // 28: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	30, // 29: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	57, // 30: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	20, // 31: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	58, // 32: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	40, // 33: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }
