@@ -125,7 +125,7 @@ func (x Op_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Op_Kind.Descriptor instead.
 func (Op_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{28, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type Decider_Kind int32
@@ -174,7 +174,7 @@ func (x Decider_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decider_Kind.Descriptor instead.
 func (Decider_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{39, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40, 0}
 }
 
 type Verdict_Kind int32
@@ -232,7 +232,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47, 0}
 }
 
 type Result_Kind int32
@@ -284,7 +284,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -1497,6 +1497,7 @@ type Reply struct {
 	WorkflowName         string                       `protobuf:"bytes,700,opt,name=workflow_name,json=workflowName,proto3" json:"workflow_name,omitempty"`         // to a Begin or a peek of a submitted workflow
 	BuriedReads          []*BuriedRead                `protobuf:"bytes,410,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`            // to a Begin under a grant, as are the next two
 	RefusedBefore        [][]byte                     `protobuf:"bytes,411,rep,name=refused_before,json=refusedBefore,proto3" json:"refused_before,omitempty"`      // as in AttemptRow
+	Standing             *Standing                    `protobuf:"bytes,2911,opt,name=standing,proto3" json:"standing,omitempty"`                                    // likewise
 	ApprovedAt           uint64                       `protobuf:"varint,412,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`              // the position of the attempt's latest yes
 	HasCalls             bool                         `protobuf:"varint,810,opt,name=has_calls,json=hasCalls,proto3" json:"has_calls,omitempty"`                    // to a peek: the attempt has pending calls or compensations, of which only a Begin tells
 	Undoing              bool                         `protobuf:"varint,130,opt,name=undoing,proto3" json:"undoing,omitempty"`                                      // to a Begin: some of the attempt's compensations are not delivered yet
@@ -1666,6 +1667,13 @@ func (x *Reply) GetBuriedReads() []*BuriedRead {
 func (x *Reply) GetRefusedBefore() [][]byte {
 	if x != nil {
 		return x.RefusedBefore
+	}
+	return nil
+}
+
+func (x *Reply) GetStanding() *Standing {
+	if x != nil {
+		return x.Standing
 	}
 	return nil
 }
@@ -3334,6 +3342,8 @@ type Seal struct {
 	WantsClaims    bool          `protobuf:"varint,240,opt,name=wants_claims,json=wantsClaims,proto3" json:"wants_claims,omitempty"`           // a decline that is not to be accepted yet, but given a repair's claims: see gateway/recheck.go
 	BeforeBalances bool          `protobuf:"varint,2900,opt,name=before_balances,json=beforeBalances,proto3" json:"before_balances,omitempty"` // a decline whose decider goes first, and whose balances are confirmed afterwards: see txn/decline.go
 	OnlyChecks     bool          `protobuf:"varint,2910,opt,name=only_checks,json=onlyChecks,proto3" json:"only_checks,omitempty"`             // a decline that is validated, but not accepted: see gateway/recheck.go
+	KeepsClaims    bool          `protobuf:"varint,2912,opt,name=keeps_claims,json=keepsClaims,proto3" json:"keeps_claims,omitempty"`          // with only_checks: its records stay claimed, since an earlier pass has failed
+	Standing       *Standing     `protobuf:"bytes,2911,opt,name=standing,proto3" json:"standing,omitempty"`                                    // with only_checks, for the log to keep if the seal is valid
 	ValidAt        uint64        `protobuf:"varint,2901,opt,name=valid_at,json=validAt,proto3" json:"valid_at,omitempty"`                      // when the log found the first of those two seals valid
 	// With lists_dropped, the pending calls that its gateway knows of and that are in neither pending_calls nor refusals.
 	Dropped       []uint64 `protobuf:"varint,2810,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
@@ -3526,6 +3536,20 @@ func (x *Seal) GetOnlyChecks() bool {
 	return false
 }
 
+func (x *Seal) GetKeepsClaims() bool {
+	if x != nil {
+		return x.KeepsClaims
+	}
+	return false
+}
+
+func (x *Seal) GetStanding() *Standing {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
 func (x *Seal) GetValidAt() uint64 {
 	if x != nil {
 		return x.ValidAt
@@ -3547,6 +3571,75 @@ func (x *Seal) GetListsDropped() bool {
 	return false
 }
 
+// Standing is the reversible calls that stood when an attempt's declines were checked: see gateway/disturbance.go.
+type Standing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Calls         []*Standing_Call       `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	Passes        uint32                 `protobuf:"varint,2,opt,name=passes,proto3" json:"passes,omitempty"`
+	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`   // of the first of those declines, and
+	Answers       [][]byte               `protobuf:"bytes,4,rep,name=answers,proto3" json:"answers,omitempty"` // a digest of each of its opaque reads, with the result
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing) Reset() {
+	*x = Standing{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing) ProtoMessage() {}
+
+func (x *Standing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
+func (*Standing) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Standing) GetCalls() []*Standing_Call {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *Standing) GetPasses() uint32 {
+	if x != nil {
+		return x.Passes
+	}
+	return 0
+}
+
+func (x *Standing) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Standing) GetAnswers() [][]byte {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
 // Ask is what a person must say yes to.
 type Ask struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3561,7 +3654,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3573,7 +3666,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3586,7 +3679,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{25}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Ask) GetPreview() *api.Preview {
@@ -3641,7 +3734,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3653,7 +3746,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3666,7 +3759,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{26}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Access) GetBase() *Base {
@@ -3741,7 +3834,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3753,7 +3846,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3766,7 +3859,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{27}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Search) GetCollection() string {
@@ -3833,7 +3926,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3845,7 +3938,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3858,7 +3951,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{28}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Op) GetKind() Op_Kind {
@@ -3932,7 +4025,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3944,7 +4037,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3957,7 +4050,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{29}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Held) GetService() string {
@@ -4072,7 +4165,7 @@ type Stale struct {
 
 func (x *Stale) Reset() {
 	*x = Stale{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4084,7 +4177,7 @@ func (x *Stale) String() string {
 func (*Stale) ProtoMessage() {}
 
 func (x *Stale) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4097,7 +4190,7 @@ func (x *Stale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stale.ProtoReflect.Descriptor instead.
 func (*Stale) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{30}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Stale) GetHadClaims() bool {
@@ -4195,7 +4288,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4207,7 +4300,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4220,7 +4313,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{31}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Refusal) GetBound() string {
@@ -4248,7 +4341,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4260,7 +4353,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4273,7 +4366,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{32}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *KeepAlive) GetAbsent() bool {
@@ -4304,7 +4397,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4316,7 +4409,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4329,7 +4422,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{33}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Abort) GetReason() *api.Error {
@@ -4378,7 +4471,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4390,7 +4483,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4403,7 +4496,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{34}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Submit) GetRequest() *api.SubmitRequest {
@@ -4431,7 +4524,7 @@ type Excuse struct {
 
 func (x *Excuse) Reset() {
 	*x = Excuse{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4443,7 +4536,7 @@ func (x *Excuse) String() string {
 func (*Excuse) ProtoMessage() {}
 
 func (x *Excuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4456,7 +4549,7 @@ func (x *Excuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Excuse.ProtoReflect.Descriptor instead.
 func (*Excuse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{35}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Excuse) GetWorkflow() string {
@@ -4484,7 +4577,7 @@ type PauseWithReads struct {
 
 func (x *PauseWithReads) Reset() {
 	*x = PauseWithReads{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4496,7 +4589,7 @@ func (x *PauseWithReads) String() string {
 func (*PauseWithReads) ProtoMessage() {}
 
 func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4509,7 +4602,7 @@ func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseWithReads.ProtoReflect.Descriptor instead.
 func (*PauseWithReads) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{36}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PauseWithReads) GetRelease() *api.Release {
@@ -4541,7 +4634,7 @@ type BuriedRead struct {
 
 func (x *BuriedRead) Reset() {
 	*x = BuriedRead{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4553,7 +4646,7 @@ func (x *BuriedRead) String() string {
 func (*BuriedRead) ProtoMessage() {}
 
 func (x *BuriedRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4566,7 +4659,7 @@ func (x *BuriedRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuriedRead.ProtoReflect.Descriptor instead.
 func (*BuriedRead) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{37}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BuriedRead) GetName() []byte {
@@ -4616,7 +4709,7 @@ type Take struct {
 
 func (x *Take) Reset() {
 	*x = Take{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4628,7 +4721,7 @@ func (x *Take) String() string {
 func (*Take) ProtoMessage() {}
 
 func (x *Take) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4641,7 +4734,7 @@ func (x *Take) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Take.ProtoReflect.Descriptor instead.
 func (*Take) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Take) GetRequest() *api.Take {
@@ -4678,7 +4771,7 @@ type Decider struct {
 
 func (x *Decider) Reset() {
 	*x = Decider{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4690,7 +4783,7 @@ func (x *Decider) String() string {
 func (*Decider) ProtoMessage() {}
 
 func (x *Decider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4703,7 +4796,7 @@ func (x *Decider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decider.ProtoReflect.Descriptor instead.
 func (*Decider) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{39}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Decider) GetKind() Decider_Kind {
@@ -4749,7 +4842,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4761,7 +4854,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4774,7 +4867,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Intents) GetService() string {
@@ -4833,7 +4926,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4845,7 +4938,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4858,7 +4951,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Intent) GetNumber() uint64 {
@@ -4910,7 +5003,7 @@ type StoppedIntent struct {
 
 func (x *StoppedIntent) Reset() {
 	*x = StoppedIntent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4922,7 +5015,7 @@ func (x *StoppedIntent) String() string {
 func (*StoppedIntent) ProtoMessage() {}
 
 func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4935,7 +5028,7 @@ func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedIntent.ProtoReflect.Descriptor instead.
 func (*StoppedIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StoppedIntent) GetService() string {
@@ -4988,7 +5081,7 @@ type Verdicts struct {
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5000,7 +5093,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5013,7 +5106,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Verdicts) GetService() string {
@@ -5068,7 +5161,7 @@ type Steps struct {
 
 func (x *Steps) Reset() {
 	*x = Steps{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5080,7 +5173,7 @@ func (x *Steps) String() string {
 func (*Steps) ProtoMessage() {}
 
 func (x *Steps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5093,7 +5186,7 @@ func (x *Steps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steps.ProtoReflect.Descriptor instead.
 func (*Steps) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Steps) GetSteps() []*Step {
@@ -5120,7 +5213,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5132,7 +5225,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5145,7 +5238,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Step) GetResource() string {
@@ -5209,7 +5302,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5221,7 +5314,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5234,7 +5327,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Verdict) GetKind() Verdict_Kind {
@@ -5303,7 +5396,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5315,7 +5408,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5328,7 +5421,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Row) GetResource() string {
@@ -5358,7 +5451,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5370,7 +5463,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5383,7 +5476,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Join) GetSettings() *Settings {
@@ -5426,7 +5519,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5438,7 +5531,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5451,7 +5544,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Configure) GetRequest() *api.ConfigureRequest {
@@ -5488,7 +5581,7 @@ type EarlierSchema struct {
 
 func (x *EarlierSchema) Reset() {
 	*x = EarlierSchema{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5500,7 +5593,7 @@ func (x *EarlierSchema) String() string {
 func (*EarlierSchema) ProtoMessage() {}
 
 func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5513,7 +5606,7 @@ func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierSchema.ProtoReflect.Descriptor instead.
 func (*EarlierSchema) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *EarlierSchema) GetTool() string {
@@ -5555,7 +5648,7 @@ type EarlierOutcomeMemory struct {
 
 func (x *EarlierOutcomeMemory) Reset() {
 	*x = EarlierOutcomeMemory{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5567,7 +5660,7 @@ func (x *EarlierOutcomeMemory) String() string {
 func (*EarlierOutcomeMemory) ProtoMessage() {}
 
 func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5580,7 +5673,7 @@ func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierOutcomeMemory.ProtoReflect.Descriptor instead.
 func (*EarlierOutcomeMemory) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *EarlierOutcomeMemory) GetRaisedWallMs() int64 {
@@ -5616,7 +5709,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5628,7 +5721,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5641,7 +5734,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -5730,7 +5823,7 @@ type Declare struct {
 
 func (x *Declare) Reset() {
 	*x = Declare{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5742,7 +5835,7 @@ func (x *Declare) String() string {
 func (*Declare) ProtoMessage() {}
 
 func (x *Declare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5755,7 +5848,7 @@ func (x *Declare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declare.ProtoReflect.Descriptor instead.
 func (*Declare) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Declare) GetReplaces() uint64 {
@@ -5812,7 +5905,7 @@ type EarlierLifetime struct {
 
 func (x *EarlierLifetime) Reset() {
 	*x = EarlierLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5824,7 +5917,7 @@ func (x *EarlierLifetime) String() string {
 func (*EarlierLifetime) ProtoMessage() {}
 
 func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5837,7 +5930,7 @@ func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
 func (*EarlierLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *EarlierLifetime) GetService() string {
@@ -5870,7 +5963,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5882,7 +5975,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5895,7 +5988,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
 }
 
 type Identity struct {
@@ -5908,7 +6001,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5920,7 +6013,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5933,7 +6026,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Identity) GetCluster() string {
@@ -5973,7 +6066,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5985,7 +6078,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5998,7 +6091,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -6117,7 +6210,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6129,7 +6222,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6142,7 +6235,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -6173,7 +6266,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6185,7 +6278,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6198,7 +6291,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Route) GetName() string {
@@ -6250,7 +6343,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6262,7 +6355,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6275,7 +6368,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -6337,7 +6430,7 @@ type HeartbeatBatch struct {
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6349,7 +6442,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6362,7 +6455,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -6425,7 +6518,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6437,7 +6530,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6450,7 +6543,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -6477,7 +6570,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6489,7 +6582,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6502,7 +6595,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Offer) GetService() string {
@@ -6536,7 +6629,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6548,7 +6641,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6561,7 +6654,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -6624,7 +6717,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6636,7 +6729,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6649,7 +6742,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -6677,7 +6770,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6689,7 +6782,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6702,7 +6795,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Grant) GetWorker() string {
@@ -6731,7 +6824,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6743,7 +6836,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6756,7 +6849,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Payload) GetTool() string {
@@ -6818,7 +6911,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6830,7 +6923,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6843,7 +6936,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -7101,7 +7194,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7113,7 +7206,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7126,7 +7219,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Links) GetInherited() bool {
@@ -7491,7 +7584,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7503,7 +7596,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7516,7 +7609,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Write) GetResource() string {
@@ -7552,7 +7645,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7564,7 +7657,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7577,7 +7670,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -7623,7 +7716,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7635,7 +7728,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7648,7 +7741,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -7698,7 +7791,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7710,7 +7803,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7723,7 +7816,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -7763,7 +7856,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7775,7 +7868,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7788,7 +7881,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -7849,7 +7942,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7861,7 +7954,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7874,7 +7967,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -7942,7 +8035,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7954,7 +8047,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7967,7 +8060,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -8033,7 +8126,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8045,7 +8138,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8058,7 +8151,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -8115,7 +8208,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8127,7 +8220,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8140,7 +8233,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -8234,7 +8327,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8246,7 +8339,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8259,7 +8352,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -8309,7 +8402,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8321,7 +8414,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8334,7 +8427,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -8356,6 +8449,82 @@ func (x *Digest) GetDecisions() uint64 {
 		return x.Decisions
 	}
 	return 0
+}
+
+type Standing_Call struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Effect        uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"`
+	Pass          uint32                 `protobuf:"varint,2,opt,name=pass,proto3" json:"pass,omitempty"` // the first before which it stood
+	Tool          string                 `protobuf:"bytes,3,opt,name=tool,proto3" json:"tool,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"` // of the tool and its arguments
+	Resources     []string               `protobuf:"bytes,5,rep,name=resources,proto3" json:"resources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing_Call) Reset() {
+	*x = Standing_Call{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing_Call) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing_Call) ProtoMessage() {}
+
+func (x *Standing_Call) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing_Call.ProtoReflect.Descriptor instead.
+func (*Standing_Call) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{25, 0}
+}
+
+func (x *Standing_Call) GetEffect() uint64 {
+	if x != nil {
+		return x.Effect
+	}
+	return 0
+}
+
+func (x *Standing_Call) GetPass() uint32 {
+	if x != nil {
+		return x.Pass
+	}
+	return 0
+}
+
+func (x *Standing_Call) GetTool() string {
+	if x != nil {
+		return x.Tool
+	}
+	return ""
+}
+
+func (x *Standing_Call) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Standing_Call) GetResources() []string {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
 }
 
 var File_internal_transport_wire_log_proto protoreflect.FileDescriptor
@@ -8451,7 +8620,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\x84\x10\n" +
+	"\x04body\"\xb8\x10\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -8467,7 +8636,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x10approval_request\x18< \x01(\tR\x0fapprovalRequest\x12$\n" +
 	"\rworkflow_name\x18\xbc\x05 \x01(\tR\fworkflowName\x12;\n" +
 	"\fburied_reads\x18\x9a\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\x12&\n" +
-	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x12 \n" +
+	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x122\n" +
+	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12 \n" +
 	"\vapproved_at\x18\x9c\x03 \x01(\x04R\n" +
 	"approvedAt\x12\x1c\n" +
 	"\thas_calls\x18\xaa\x06 \x01(\bR\bhasCalls\x12\x19\n" +
@@ -8632,7 +8802,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"\b_ceiling\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xde\a\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xb6\b\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
@@ -8657,11 +8827,24 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\fwants_claims\x18\xf0\x01 \x01(\bR\vwantsClaims\x12(\n" +
 	"\x0fbefore_balances\x18\xd4\x16 \x01(\bR\x0ebeforeBalances\x12 \n" +
 	"\vonly_checks\x18\xde\x16 \x01(\bR\n" +
-	"onlyChecks\x12\x1a\n" +
+	"onlyChecks\x12\"\n" +
+	"\fkeeps_claims\x18\xe0\x16 \x01(\bR\vkeepsClaims\x122\n" +
+	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12\x1a\n" +
 	"\bvalid_at\x18\xd5\x16 \x01(\x04R\avalidAt\x12\x19\n" +
 	"\adropped\x18\xfa\x15 \x03(\x04R\adropped\x12$\n" +
 	"\rlists_dropped\x18\xfb\x15 \x01(\bR\flistsDroppedB\x0f\n" +
-	"\r_reread_after\"\x9c\x01\n" +
+	"\r_reread_after\"\x84\x02\n" +
+	"\bStanding\x120\n" +
+	"\x05calls\x18\x01 \x03(\v2\x1a.sluice.wire.Standing.CallR\x05calls\x12\x16\n" +
+	"\x06passes\x18\x02 \x01(\rR\x06passes\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
+	"\aanswers\x18\x04 \x03(\fR\aanswers\x1a|\n" +
+	"\x04Call\x12\x16\n" +
+	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x12\n" +
+	"\x04pass\x18\x02 \x01(\rR\x04pass\x12\x12\n" +
+	"\x04tool\x18\x03 \x01(\tR\x04tool\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1c\n" +
+	"\tresources\x18\x05 \x03(\tR\tresources\"\x9c\x01\n" +
 	"\x03Ask\x12,\n" +
 	"\apreview\x18\x01 \x01(\v2\x12.sluice.v1.PreviewR\apreview\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x17\n" +
@@ -9150,7 +9333,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
@@ -9182,96 +9365,98 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*PendingCall)(nil),                 // 27: sluice.wire.PendingCall
 	(*Undo)(nil),                        // 28: sluice.wire.Undo
 	(*Seal)(nil),                        // 29: sluice.wire.Seal
-	(*Ask)(nil),                         // 30: sluice.wire.Ask
-	(*Access)(nil),                      // 31: sluice.wire.Access
-	(*Search)(nil),                      // 32: sluice.wire.Search
-	(*Op)(nil),                          // 33: sluice.wire.Op
-	(*Held)(nil),                        // 34: sluice.wire.Held
-	(*Stale)(nil),                       // 35: sluice.wire.Stale
-	(*Refusal)(nil),                     // 36: sluice.wire.Refusal
-	(*KeepAlive)(nil),                   // 37: sluice.wire.KeepAlive
-	(*Abort)(nil),                       // 38: sluice.wire.Abort
-	(*Submit)(nil),                      // 39: sluice.wire.Submit
-	(*Excuse)(nil),                      // 40: sluice.wire.Excuse
-	(*PauseWithReads)(nil),              // 41: sluice.wire.PauseWithReads
-	(*BuriedRead)(nil),                  // 42: sluice.wire.BuriedRead
-	(*Take)(nil),                        // 43: sluice.wire.Take
-	(*Decider)(nil),                     // 44: sluice.wire.Decider
-	(*Intents)(nil),                     // 45: sluice.wire.Intents
-	(*Intent)(nil),                      // 46: sluice.wire.Intent
-	(*StoppedIntent)(nil),               // 47: sluice.wire.StoppedIntent
-	(*Verdicts)(nil),                    // 48: sluice.wire.Verdicts
-	(*Steps)(nil),                       // 49: sluice.wire.Steps
-	(*Step)(nil),                        // 50: sluice.wire.Step
-	(*Verdict)(nil),                     // 51: sluice.wire.Verdict
-	(*Row)(nil),                         // 52: sluice.wire.Row
-	(*Join)(nil),                        // 53: sluice.wire.Join
-	(*Configure)(nil),                   // 54: sluice.wire.Configure
-	(*EarlierSchema)(nil),               // 55: sluice.wire.EarlierSchema
-	(*EarlierOutcomeMemory)(nil),        // 56: sluice.wire.EarlierOutcomeMemory
-	(*Configuration)(nil),               // 57: sluice.wire.Configuration
-	(*Declare)(nil),                     // 58: sluice.wire.Declare
-	(*EarlierLifetime)(nil),             // 59: sluice.wire.EarlierLifetime
-	(*Leave)(nil),                       // 60: sluice.wire.Leave
-	(*Identity)(nil),                    // 61: sluice.wire.Identity
-	(*Settings)(nil),                    // 62: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 63: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 64: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 65: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 66: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 67: sluice.wire.Offers
-	(*Offer)(nil),                       // 68: sluice.wire.Offer
-	(*Forward)(nil),                     // 69: sluice.wire.Forward
-	(*Ticket)(nil),                      // 70: sluice.wire.Ticket
-	(*Grant)(nil),                       // 71: sluice.wire.Grant
-	(*Payload)(nil),                     // 72: sluice.wire.Payload
-	(*Effect)(nil),                      // 73: sluice.wire.Effect
-	(*Links)(nil),                       // 74: sluice.wire.Links
-	(*Write)(nil),                       // 75: sluice.wire.Write
-	(*Reference)(nil),                   // 76: sluice.wire.Reference
-	(*Job)(nil),                         // 77: sluice.wire.Job
-	(*Assigned)(nil),                    // 78: sluice.wire.Assigned
-	(*Send)(nil),                        // 79: sluice.wire.Send
-	(*Report)(nil),                      // 80: sluice.wire.Report
-	(*Postponement)(nil),                // 81: sluice.wire.Postponement
-	(*Failing)(nil),                     // 82: sluice.wire.Failing
-	(*Result)(nil),                      // 83: sluice.wire.Result
-	(*Receipt)(nil),                     // 84: sluice.wire.Receipt
-	(*Digest)(nil),                      // 85: sluice.wire.Digest
-	(*api.GetSubmissionRequest)(nil),    // 86: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 87: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 88: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 89: sluice.v1.Release
-	(*api.ResolveRequest)(nil),          // 90: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 91: sluice.v1.ApprovalDecision
-	(*api.GetOutcomeRequest)(nil),       // 92: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 93: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 94: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 95: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 96: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 97: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 98: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 99: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 100: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 101: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 102: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 103: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 104: sluice.v1.Status
-	(*api.HotResource)(nil),             // 105: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 106: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 107: sluice.v1.ListWorkflowsResponse
-	(*api.Submission)(nil),              // 108: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 109: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 110: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 111: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 112: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 113: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 114: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 115: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 116: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 117: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 118: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 119: sluice.v1.Return
+	(*Standing)(nil),                    // 30: sluice.wire.Standing
+	(*Ask)(nil),                         // 31: sluice.wire.Ask
+	(*Access)(nil),                      // 32: sluice.wire.Access
+	(*Search)(nil),                      // 33: sluice.wire.Search
+	(*Op)(nil),                          // 34: sluice.wire.Op
+	(*Held)(nil),                        // 35: sluice.wire.Held
+	(*Stale)(nil),                       // 36: sluice.wire.Stale
+	(*Refusal)(nil),                     // 37: sluice.wire.Refusal
+	(*KeepAlive)(nil),                   // 38: sluice.wire.KeepAlive
+	(*Abort)(nil),                       // 39: sluice.wire.Abort
+	(*Submit)(nil),                      // 40: sluice.wire.Submit
+	(*Excuse)(nil),                      // 41: sluice.wire.Excuse
+	(*PauseWithReads)(nil),              // 42: sluice.wire.PauseWithReads
+	(*BuriedRead)(nil),                  // 43: sluice.wire.BuriedRead
+	(*Take)(nil),                        // 44: sluice.wire.Take
+	(*Decider)(nil),                     // 45: sluice.wire.Decider
+	(*Intents)(nil),                     // 46: sluice.wire.Intents
+	(*Intent)(nil),                      // 47: sluice.wire.Intent
+	(*StoppedIntent)(nil),               // 48: sluice.wire.StoppedIntent
+	(*Verdicts)(nil),                    // 49: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 50: sluice.wire.Steps
+	(*Step)(nil),                        // 51: sluice.wire.Step
+	(*Verdict)(nil),                     // 52: sluice.wire.Verdict
+	(*Row)(nil),                         // 53: sluice.wire.Row
+	(*Join)(nil),                        // 54: sluice.wire.Join
+	(*Configure)(nil),                   // 55: sluice.wire.Configure
+	(*EarlierSchema)(nil),               // 56: sluice.wire.EarlierSchema
+	(*EarlierOutcomeMemory)(nil),        // 57: sluice.wire.EarlierOutcomeMemory
+	(*Configuration)(nil),               // 58: sluice.wire.Configuration
+	(*Declare)(nil),                     // 59: sluice.wire.Declare
+	(*EarlierLifetime)(nil),             // 60: sluice.wire.EarlierLifetime
+	(*Leave)(nil),                       // 61: sluice.wire.Leave
+	(*Identity)(nil),                    // 62: sluice.wire.Identity
+	(*Settings)(nil),                    // 63: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 64: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 65: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 66: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 67: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 68: sluice.wire.Offers
+	(*Offer)(nil),                       // 69: sluice.wire.Offer
+	(*Forward)(nil),                     // 70: sluice.wire.Forward
+	(*Ticket)(nil),                      // 71: sluice.wire.Ticket
+	(*Grant)(nil),                       // 72: sluice.wire.Grant
+	(*Payload)(nil),                     // 73: sluice.wire.Payload
+	(*Effect)(nil),                      // 74: sluice.wire.Effect
+	(*Links)(nil),                       // 75: sluice.wire.Links
+	(*Write)(nil),                       // 76: sluice.wire.Write
+	(*Reference)(nil),                   // 77: sluice.wire.Reference
+	(*Job)(nil),                         // 78: sluice.wire.Job
+	(*Assigned)(nil),                    // 79: sluice.wire.Assigned
+	(*Send)(nil),                        // 80: sluice.wire.Send
+	(*Report)(nil),                      // 81: sluice.wire.Report
+	(*Postponement)(nil),                // 82: sluice.wire.Postponement
+	(*Failing)(nil),                     // 83: sluice.wire.Failing
+	(*Result)(nil),                      // 84: sluice.wire.Result
+	(*Receipt)(nil),                     // 85: sluice.wire.Receipt
+	(*Digest)(nil),                      // 86: sluice.wire.Digest
+	(*Standing_Call)(nil),               // 87: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 88: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 89: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 90: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 91: sluice.v1.Release
+	(*api.ResolveRequest)(nil),          // 92: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 93: sluice.v1.ApprovalDecision
+	(*api.GetOutcomeRequest)(nil),       // 94: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 95: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 96: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 97: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 98: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 99: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 100: sluice.v1.ListSubmissionsRequest
+	(*api.ListResolutionsRequest)(nil),  // 101: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 102: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 103: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 104: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 105: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 106: sluice.v1.Status
+	(*api.HotResource)(nil),             // 107: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 108: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 109: sluice.v1.ListWorkflowsResponse
+	(*api.Submission)(nil),              // 110: sluice.v1.Submission
+	(*api.Assignment)(nil),              // 111: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 112: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 113: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 114: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 115: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 116: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 117: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 118: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 119: sluice.v1.Declaration
+	(*api.Invocation)(nil),              // 120: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 121: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	6,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
@@ -9284,30 +9469,30 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	26,  // 7: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
 	28,  // 8: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
 	29,  // 9: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	37,  // 10: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
-	38,  // 11: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	39,  // 12: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	86,  // 13: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	87,  // 14: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	43,  // 15: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	88,  // 16: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	89,  // 17: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	41,  // 18: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	40,  // 19: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	53,  // 20: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	54,  // 21: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	58,  // 22: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	69,  // 23: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	66,  // 24: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	71,  // 25: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	79,  // 26: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	80,  // 27: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	90,  // 28: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	38,  // 10: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
+	39,  // 11: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	40,  // 12: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
+	88,  // 13: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	89,  // 14: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	44,  // 15: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	90,  // 16: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	91,  // 17: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	42,  // 18: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	41,  // 19: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
+	54,  // 20: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	55,  // 21: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	59,  // 22: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	70,  // 23: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	67,  // 24: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	72,  // 25: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	80,  // 26: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	81,  // 27: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	92,  // 28: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
 	8,   // 29: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	60,  // 30: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	36,  // 31: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	91,  // 32: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	48,  // 33: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	61,  // 30: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	37,  // 31: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	93,  // 32: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	49,  // 33: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
 	19,  // 34: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
 	12,  // 35: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
 	13,  // 36: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
@@ -9316,134 +9501,137 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	18,  // 39: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
 	20,  // 40: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
 	23,  // 41: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	32,  // 42: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	33,  // 42: sluice.wire.Query.search:type_name -> sluice.wire.Search
 	25,  // 43: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	78,  // 44: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	92,  // 45: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	93,  // 46: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	94,  // 47: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	95,  // 48: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	96,  // 49: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	97,  // 50: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	98,  // 51: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	99,  // 52: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	100, // 53: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	101, // 54: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	79,  // 44: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	94,  // 45: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	95,  // 46: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	96,  // 47: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	97,  // 48: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	98,  // 49: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	99,  // 50: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	100, // 51: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	101, // 52: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	102, // 53: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	103, // 54: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
 	10,  // 55: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	102, // 56: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	103, // 57: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	104, // 56: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	105, // 57: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
 	22,  // 58: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
 	27,  // 59: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	77,  // 60: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	35,  // 61: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	42,  // 62: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	61,  // 63: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	57,  // 64: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	104, // 65: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	105, // 66: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	106, // 67: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	107, // 68: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	73,  // 69: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	47,  // 70: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	108, // 71: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	108, // 72: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	109, // 73: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	110, // 74: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	111, // 75: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	11,  // 76: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	15,  // 77: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	19,  // 78: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	16,  // 79: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	85,  // 80: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	14,  // 81: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	12,  // 82: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	17,  // 83: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	16,  // 84: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	16,  // 85: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	0,   // 86: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	22,  // 87: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	22,  // 88: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	22,  // 89: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	20,  // 90: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	27,  // 91: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	83,  // 92: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	31,  // 93: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	25,  // 94: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	32,  // 95: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	34,  // 96: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	39,  // 97: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	102, // 98: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	30,  // 99: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	44,  // 100: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	42,  // 101: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	112, // 102: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	22,  // 103: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	33,  // 104: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,   // 105: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	51,  // 106: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	102, // 107: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	102, // 108: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	42,  // 109: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	113, // 110: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	89,  // 111: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	42,  // 112: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	25,  // 113: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	83,  // 114: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	114, // 115: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	2,   // 116: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	46,  // 117: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	51,  // 118: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	50,  // 119: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	33,  // 120: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	83,  // 121: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	3,   // 122: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	52,  // 123: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	62,  // 124: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	61,  // 125: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	115, // 126: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	62,  // 127: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	55,  // 128: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	64,  // 129: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	116, // 130: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	59,  // 131: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	55,  // 132: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	56,  // 133: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	117, // 134: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	117, // 135: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	62,  // 136: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	65,  // 137: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	64,  // 138: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	63,  // 139: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	67,  // 140: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	85,  // 141: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	68,  // 142: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	118, // 143: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	119, // 144: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	80,  // 145: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	79,  // 146: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	75,  // 147: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	76,  // 148: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	83,  // 149: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	82,  // 150: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	74,  // 151: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	33,  // 152: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	27,  // 153: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	73,  // 154: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	45,  // 155: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	69,  // 156: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	83,  // 157: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	81,  // 158: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	82,  // 159: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	4,   // 160: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	51,  // 161: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	22,  // 162: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	25,  // 163: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	83,  // 164: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	165, // [165:165] is the sub-list for method output_type
-	165, // [165:165] is the sub-list for method input_type
-	165, // [165:165] is the sub-list for extension type_name
-	165, // [165:165] is the sub-list for extension extendee
-	0,   // [0:165] is the sub-list for field type_name
+	78,  // 60: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	36,  // 61: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	43,  // 62: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	30,  // 63: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	62,  // 64: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	58,  // 65: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	106, // 66: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	107, // 67: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	108, // 68: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	109, // 69: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	74,  // 70: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	48,  // 71: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	110, // 72: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	110, // 73: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	111, // 74: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	112, // 75: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	113, // 76: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	11,  // 77: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	15,  // 78: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	19,  // 79: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	16,  // 80: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	86,  // 81: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	14,  // 82: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	12,  // 83: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	17,  // 84: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	16,  // 85: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	16,  // 86: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	0,   // 87: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	22,  // 88: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	22,  // 89: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	22,  // 90: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	20,  // 91: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	27,  // 92: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	84,  // 93: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	32,  // 94: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	25,  // 95: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	33,  // 96: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	35,  // 97: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	40,  // 98: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	104, // 99: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	31,  // 100: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	45,  // 101: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	43,  // 102: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	30,  // 103: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	87,  // 104: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	114, // 105: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	22,  // 106: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	34,  // 107: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	1,   // 108: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	52,  // 109: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	104, // 110: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	104, // 111: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	43,  // 112: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	115, // 113: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	91,  // 114: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	43,  // 115: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	25,  // 116: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	84,  // 117: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	116, // 118: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	2,   // 119: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	47,  // 120: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	52,  // 121: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	51,  // 122: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	34,  // 123: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	84,  // 124: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	3,   // 125: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	53,  // 126: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	63,  // 127: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	62,  // 128: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	117, // 129: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	63,  // 130: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	56,  // 131: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	65,  // 132: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	118, // 133: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	60,  // 134: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	56,  // 135: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	57,  // 136: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	119, // 137: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	119, // 138: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	63,  // 139: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	66,  // 140: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	65,  // 141: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	64,  // 142: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	68,  // 143: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	86,  // 144: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	69,  // 145: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	120, // 146: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	121, // 147: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	81,  // 148: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	80,  // 149: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	76,  // 150: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	77,  // 151: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	84,  // 152: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	83,  // 153: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	75,  // 154: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	34,  // 155: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	27,  // 156: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	74,  // 157: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	46,  // 158: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	70,  // 159: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	84,  // 160: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	82,  // 161: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	83,  // 162: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	4,   // 163: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	52,  // 164: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	22,  // 165: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	25,  // 166: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	84,  // 167: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	168, // [168:168] is the sub-list for method output_type
+	168, // [168:168] is the sub-list for method input_type
+	168, // [168:168] is the sub-list for extension type_name
+	168, // [168:168] is the sub-list for extension extendee
+	0,   // [0:168] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -9512,18 +9700,18 @@ func file_internal_transport_wire_log_proto_init() {
 	}
 	file_internal_transport_wire_log_proto_msgTypes[22].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[24].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[28].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[68].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[29].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[69].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[75].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[78].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[70].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[76].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[79].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   81,
+			NumMessages:   83,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
