@@ -11,7 +11,6 @@ import time
 import uuid
 from dataclasses import dataclass
 
-import pydantic
 import pytest
 from conftest import MAX_WAIT_SECONDS, connect, until
 
@@ -318,25 +317,3 @@ def test_a_submitted_workflow_has_the_context_of_no_request(name):
             return await (await author.start_async()).result_async()
 
     assert asyncio.run(main()) == "nobody"
-
-
-def test_every_run_has_the_same_defaults_in_its_input(name):
-    class Order(pydantic.BaseModel):
-        item: str
-        id: uuid.UUID = pydantic.Field(default_factory=uuid.uuid4)
-
-    app, runs = make_app(), []
-
-    @app.workflow(name=name)
-    def ask(order: Order, crates: int = 1, seen=runs) -> str:
-        seen.append(order.model_fields_set)
-        sluice.pause(str(order.id))
-        return str(order.id)
-
-    with app:
-        handle = ask.start({"item": "crate"})
-        status = paused(handle)
-        app.answer(status, True)
-        assert handle.status(wait=MAX_WAIT_SECONDS).state == "COMMITTED"
-        assert handle.result() == status.question
-    assert runs == [{"item"}, {"item"}]

@@ -1,5 +1,4 @@
 // Writes a schema's defaults into a reversible function's input, which is logged, so that the call and its undo get the same ones.
-// A submitted workflow's input needs them too, for each of its runs.
 import { isDeepStrictEqual } from "node:util";
 import { decode, encode } from "./json.js";
 import { jsonSchemaOf, parse, type Schema } from "./schema.js";
@@ -22,8 +21,8 @@ export function withItsDefaults(schema: Schema<any, unknown>, input: unknown, pa
  * Is the worker's way. It takes each default that the JSON Schema now lists, which is in the form of an input,
  * and then each that the parsed value shows. It keeps one only if that leaves the parsed value as it is.
  */
-export async function withAllDefaults(schema: Schema<any, unknown>, given: unknown, path: string, jsonSchema = jsonSchemaOf(schema, path)): Promise<unknown> {
-  const listed = JSON.parse(JSON.stringify(jsonSchema));
+export async function withAllDefaults(schema: Schema<any, unknown>, given: unknown, path: string): Promise<unknown> {
+  const listed = JSON.parse(JSON.stringify(jsonSchemaOf(schema, path)));
   const load = (input: unknown) => parse(schema, input).then((value) => ({ value }), () => undefined);
   const value = await parse(schema, given);
   const declared = withListedDefaults(given, listed, listed);
@@ -53,7 +52,7 @@ export function defaultedMember(given: unknown, parsed: unknown, schema: any, pa
 }
 
 /** Leaves out the members that JSON cannot hold. */
-export function jsonOf(value: unknown, path: string): unknown {
+function jsonOf(value: unknown, path: string): unknown {
   if (Array.isArray(value)) return value.map((item) => jsonOf(item, path));
   if (isObject(value)) return Object.fromEntries(Object.entries(value).map(([name, member]) => [name, jsonOf(member, path)]).filter(([, member]) => member !== undefined));
   try {

@@ -1,17 +1,14 @@
 // Workflows that can be submitted by name, and the steps and pauses of the current one. docs/durable.md is the guide.
-import { isDeepStrictEqual } from "node:util";
 import type { App } from "./app.js";
 import { currentTx } from "./current.js";
-import { jsonOf, withAllDefaults } from "./defaults.js";
 import { SluiceError } from "./errors.js";
 import type { Returned } from "./functions.js";
 import { currentInvocation } from "./host.js";
 import { decode, encode, snapshot } from "./json.js";
-import { jsonSchemaOf, parse, type Schema } from "./schema.js";
+import { parse, type Schema } from "./schema.js";
 import type { Offer } from "./server.js";
 import type { StepOptions } from "./steps.js";
 import type { Status, SubmitOptions } from "./submissions.js";
-import type { Run } from "./tx.js";
 import { checkInput, encodeResult } from "./values.js";
 import type { Options } from "./workflow.js";
 
@@ -72,37 +69,13 @@ export function defineWorkflow<In, Out, R>(app: App, name: string, schema: Schem
   const start = (input: In, options?: SubmitOptions) => send(true, input, options);
   const submit = (input: In, options?: SubmitOptions) => send(!!options?.id, input, options);
 
-  const run = async (tx: Run, input: unknown) => {
-    const result = await fn(await loadInput(tx, schema, input, `the input of ${name}`));
+  const run = async (input: unknown) => {
+    const result = await fn(await parse(schema, input));
     encodeResult(result, `the result of ${name}`); // which throws unless a Handle would get it back as it is
     return result;
   };
-  const offer: Offer = { ...options, name, fn: (tx, input) => run(tx as Run, input) };
+  const offer: Offer = { ...options, name, fn: (_, input) => run(input) };
   return { offer, workflow: { name, start, submit, handle } satisfies SubmittableWorkflow<In, Returned<R>> };
-}
-
-/**
- * Gives every run the same input, even if its schema makes a default anew, such as an id. The submission cannot hold
- * the defaults, or one that is sent again would have other input. So the first run records them, as a step does its result.
- */
-async function loadInput<T>(run: Run, schema: Schema<any, T>, given: unknown, path: string): Promise<T> {
-  const recorded = await run.recordOnce(path, async () => {
-    if (isDeepStrictEqual(await parse(schema, snapshot(given)), given)) return undefined;
-    const filled = await withAllDefaults(schema, given, path, jsonSchemaIfAny(schema, path));
-    return filled === undefined || isDeepStrictEqual(filled, given) ? undefined : encode(filled, path);
-  });
-  const load = () => parse(schema, recorded === undefined ? snapshot(given) : decode(recorded));
-  const input = await load();
-  if (isDeepStrictEqual(jsonOf(input, path), jsonOf(await load(), path))) return input;
-  throw new SluiceError("INVALID", `${path} would be another value in each run: put the default before the transform, or make the value in a step`);
-}
-
-function jsonSchemaIfAny(schema: Schema<any, unknown>, path: string): Record<string, unknown> {
-  try {
-    return jsonSchemaOf(schema, path);
-  } catch {
-    return {}; // a workflow's schema need not have one
-  }
 }
 
 /**

@@ -255,17 +255,6 @@ export class Run implements Tx {
     return request.workflow;
   }
 
-  /** Returns the JSON that an earlier run of a submitted workflow has recorded under a name, or else records what make returns, if anything. */
-  async recordOnce(name: string, make: () => Promise<string | undefined>): Promise<string | undefined> {
-    const [assignment, key] = [this.#owner.job.assignment!, digest(name, "once")];
-    const json = assignment.recorded.has(key) ? undefined : await make();
-    if (json !== undefined) {
-      assignment.recorded.set(key, json);
-      if (assignment.record(name, key, json)) this.#owner.advance();
-    }
-    return assignment.recorded.get(key);
-  }
-
   /** Counts something that the commit will set off as a change of the calling code's, though it is no call. */
   noteCommitAction(what: string): void {
     startedCalls.getStore()?.push({ tool: `(${what})`, argumentsJson: "", index: -1, answered: new Latch() });

@@ -378,25 +378,3 @@ test("a request during which the SDK is loaded leaves it no context", async () =
   const { detached } = await user.run("ada", () => import(`../src/current.js?${unique()}`));
   assert.equal(user.run("bob", detached, () => user.getStore()), undefined);
 });
-
-test("every run has the same defaults in its input", async (t) => {
-  const app = makeApp();
-  t.after(() => app.stop());
-  const id = z.string().default(() => randomUUID());
-  const cases: [z.ZodType, unknown][] = [
-    [z.object({ id }), {}],
-    [id, undefined],
-    [z.object({ lines: z.array(z.object({ id })) }).transform(({ lines }) => lines), { lines: [{}] }],
-    [z.object({ id, at: z.coerce.date().default(() => new Date()) }), {}],
-  ];
-  const asking = cases.map(([schema, input]) => ({ input, workflow: app.workflow(unique(), schema, (input) => (pause(input), JSON.stringify(input))) }));
-  const stamped = app.workflow(unique(), z.object({}).transform(() => ({ id: randomUUID() })), () => {});
-  for (const { workflow, input } of asking) {
-    const handle = await workflow.start(input);
-    const status = await paused(handle);
-    await app.answer(status, true);
-    assert.equal((await handle.status(maxWaitMs)).state, "COMMITTED");
-    assert.deepEqual(JSON.parse(await handle.result()), status.question);
-  }
-  await assert.rejects((await stamped.start({})).result(), /would be another value in each run/);
-});

@@ -13,7 +13,6 @@ from ._client import Client
 from ._current import current_tx
 from ._errors import Code, CommittedError, SluiceError
 from ._host import Host, current_invocation
-from ._input import load_input
 from ._joining import must_be_awaited, outside_a_workflow
 from ._json import decode, encode
 from ._server import Offer, Server
@@ -227,16 +226,16 @@ class Workflow(Generic[P, T]):
         return self._signature.result.shortened(value)
 
     def _offer(self, options: Options) -> Offer:
-        def call(tx: BaseTx, input_json: str) -> Any:
-            bound = load_input(tx, self.name, self._signature, input_json or "{}")
+        def call(input_json: str) -> Any:
+            bound = self._signature.load(input_json or "{}")
             return self.function(*bound.args, **bound.kwargs)
 
-        async def call_async(tx: BaseTx, input_json: str) -> Any:
-            return self._dump_result(await call(tx, input_json))
+        async def call_async(_: BaseTx, input_json: str) -> Any:
+            return self._dump_result(await call(input_json))
 
         if inspect.iscoroutinefunction(self.function):
             return Offer(call_async, True, options)
-        return Offer(lambda tx, input_json: self._dump_result(call(tx, input_json)), False, options)
+        return Offer(lambda _, input_json: self._dump_result(call(input_json)), False, options)
 
 
 @dataclass(frozen=True)

@@ -236,17 +236,13 @@ class Signature:
                 return f"{name}: {error}"
         return None
 
-    def with_defaults(
-        self, arguments: dict[str, Any], *, whole: bool = False, only: Collection[str] | None = None
-    ) -> dict[str, Any]:
+    def with_defaults(self, arguments: dict[str, Any], *, whole: bool = False) -> dict[str, Any]:
         """Fills in the defaults, so that a call and its undo get the same ones, even if they are made at random.
 
         With `whole` that includes the empty ones of a model's fields. The result lists the unset fields.
-        `only` names the parameters to fill in.
         """
         with contextlib.suppress(TypeError, ValueError):  # a default need not be JSON
             loaded = self.load(encode(arguments)).arguments
-            loaded = {name: value for name, value in loaded.items() if only is None or name in only}
             for name, value in loaded.items():
                 with contextlib.suppress(TypeError, ValueError):
                     complete = decode(self.parameters[name].dump(value, whole=whole))
