@@ -12,7 +12,7 @@ The question had the calls of whichever model had answered last. So it also miss
 ## Fix
 
 The question has every unanswered call in the state of the graph and of its interrupted subgraphs. It also has any call of a model that is in no such state and has not begun, since a graph may keep calls elsewhere.
-If there are none, as at `interrupt_after=["tools"]`, it has the calls of the last message of a model.
+If there are none, as at `interrupt_after=["tools"]`, it has the calls of the last message of a model. [A later fix](continue-with-shows-only-the-router.md) widened that.
 
 ## Tests
 

@@ -14,7 +14,7 @@ LangChain asks for a reason only from OpenAI's own address, and Pydantic AI fill
 A stream must say why it ended, in every adapter, and also if it has calls, since a later call of its turn may have been lost. A stream that does not is never recorded in Python.
 LangChain's request fails with `IncompleteStreamError`, so `ModelRetryMiddleware` asks again. The other adapters abort.
 
-A scripted model needs no reason. In LangChain that is one whose response has no `model_provider`, in a run in which no response has had a reason. In Pydantic AI it is one with no `provider_url`.
+A scripted model needs no reason. In LangChain that is [one of its fake models](ollama-cut-stream-commits.md) whose response has no `model_provider`, in a run in which no response has had a reason. In Pydantic AI it is one with no `provider_url`.
 
 Pydantic AI also drops a reason that it does not know, such as `guardrail_intervened`. The adapter now reads that from the provider's details.
 

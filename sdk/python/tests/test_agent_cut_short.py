@@ -11,6 +11,10 @@ import pytest
 from langchain.agents import create_agent
 from langchain.agents.middleware import ModelRetryMiddleware
 from langchain_core.exceptions import IncompleteStreamError
+from langchain_core.language_models import BaseChatModel
+from langchain_core.language_models.chat_models import generate_from_stream
+from langchain_core.messages import AIMessage, AIMessageChunk
+from langchain_core.outputs import ChatGeneration, ChatGenerationChunk, ChatResult
 from langchain_openai import ChatOpenAI
 from langgraph.graph import START, MessagesState, StateGraph
 from openai import AsyncOpenAI
@@ -35,6 +39,8 @@ class Said:
     ending: str | None = "stop"
     phase: str | None = None
     searched: bool = False
+    second_ending: str | None = None  # in a further chunk
+    native_ending: str | None = None  # as LiteLLM gives it
 
 
 class Scripted(BaseHTTPRequestHandler):
@@ -56,7 +62,10 @@ def completion(said):
         message["tool_calls"] = [{"index": 0, "id": new_id(), "type": "function", "function": function}]
     common = {"id": new_id(), "model": "clerk", "created": 1, "object": "chat.completion"}
     choices = [{"index": 0, "delta": message}, {"index": 0, "delta": {}, "finish_reason": said.ending}]
+    choices += [{"index": 0, "delta": {}, "finish_reason": said.second_ending}] * bool(said.second_ending)
     whole = {**common, "choices": [{"index": 0, "message": message, "finish_reason": said.ending}]}
+    if said.native_ending:
+        whole["choices"][0]["provider_specific_fields"] = {"native_finish_reason": said.native_ending}
     return whole, [{**common, "choices": [choice]} for choice in choices]
 
 
@@ -192,6 +201,112 @@ def test_a_server_that_never_gives_a_reason_works_without_streaming(client, orde
     else:
         run(client, order.id, address, streamed=False)
     assert order.settled()[1] == ["book(12500)"]
+
+
+@each_framework
+@pytest.mark.parametrize("second", ["tool_calls", "stop"])
+def test_a_reason_may_come_twice(client, order, serve, run, second):
+    address = serve(booking(order, ending="tool_calls", second_ending=second), Said("Done.", second_ending="stop"))
+    run(client, order.id, address, streamed=True)
+    assert order.settled()[1] == ["book(12500)"]
+
+
+@pytest.mark.parametrize("first, second", [("stop", "length"), ("length", "stop"), ("tool_calls", "stop")])
+def test_each_of_two_reasons_must_fit(client, order, serve, first, second):
+    address = serve(booking(order), Said("Now I will pa", ending=first, second_ending=second))
+    with pytest.raises(sluice.AbortedError, match="cut short"):
+        with_langchain(client, order.id, address, streamed=True)
+    assert order.settled()[1] == []
+
+
+@pytest.mark.parametrize("native", ["MAX_TOKENS", "SAFETY"])
+def test_a_call_is_not_made_if_only_its_native_reason_says_that_it_was_cut(client, order, serve, native):
+    address = serve(booking(order, ending="tool_calls", native_ending=native), Said("Done."))
+    with pytest.raises(sluice.AbortedError, match=native):
+        with_agents(client, order.id, address, streamed=False)
+    assert order.settled()[1] == []
+
+
+def test_a_native_reason_may_be_any_other_word(client, order, serve):
+    with_agents(client, order.id, serve(booking(order, native_ending="finished"), Said("Done.")), streamed=False)
+    assert order.settled()[1] == ["book(12500)"]
+
+
+class AlwaysStreaming(BaseChatModel):
+    """Names no provider, and joins its own chunks when it is asked for a whole response."""
+
+    script: list[Said]
+    _llm_type = property(lambda _: "streaming")
+
+    def bind_tools(self, tools, **options):
+        return self
+
+    def _stream(self, messages, **options):
+        said = self.script.pop(0)
+        calls = [{"name": "book", "args": said.arguments, "id": new_id(), "index": 0}] if said.arguments else []
+        yield ChatGenerationChunk(message=AIMessageChunk(said.text, tool_call_chunks=calls))
+        if said.ending:
+            yield ChatGenerationChunk(message=AIMessageChunk(""), generation_info={"done_reason": said.ending})
+
+    def _generate(self, messages, stop=None, run_manager=None, **options):
+        return generate_from_stream(self._stream(messages))
+
+
+class LikeOllama(AlwaysStreaming):
+    def _generate(self, messages, stop=None, run_manager=None, **options):
+        first, *rest = self._stream(messages)
+        joined = sum(rest, first)
+        message = AIMessage(joined.text, tool_calls=joined.message.tool_calls)
+        return ChatResult(generations=[ChatGeneration(message=message, generation_info=joined.generation_info)])
+
+    async def _agenerate(self, messages, stop=None, run_manager=None, **options):
+        return LikeOllama._generate(self, messages)
+
+
+@pytest.fixture(params=["whole", "async", "streamed"])
+def ask(request, client, order):
+    def ask(model, *others):
+        middleware = SluiceMiddleware(client)
+        agent, input = create_agent(model, middleware=[*others, middleware]), {"messages": "Go."}
+        if request.param == "async":
+            asyncio.run(middleware.ainvoke(agent, input, id=order.id))
+        else:
+            middleware.invoke(agent, input, id=order.id, on_event=[].append if request.param == "streamed" else None)
+
+    return ask
+
+
+@pytest.mark.parametrize("model", [AlwaysStreaming, LikeOllama])
+@pytest.mark.parametrize("cut", ["first turn", "last turn", "arguments"])
+def test_a_model_that_always_streams_needs_an_end(ask, order, model, cut):
+    script = {
+        "first turn": [booking(order, ending=None), Said("Done.")],
+        "last turn": [booking(order), Said("Now I will pa", ending=None)],
+        "arguments": [Said(arguments=booking(order).arguments[:-4]), Said("Done.")],
+    }
+    with pytest.raises(IncompleteStreamError, match="cut short"):
+        ask(model(script=script[cut]))
+    assert order.settled()[1] == []
+
+
+@pytest.mark.parametrize("model", [AlwaysStreaming, LikeOllama])
+def test_a_model_that_always_streams_is_asked_again_after_a_cut(ask, order, model):
+    script = [Said("I will bo", ending=None), booking(order), Said("Done.")]
+    ask(model(script=script), ModelRetryMiddleware(initial_delay=0))
+    assert order.settled()[1] == ["book(12500)"]
+    assert model(script=[Said("Outside.", ending=None)]).invoke("Go.").text == "Outside."
+
+
+def test_a_model_may_pass_on_only_the_text_of_another_models_stream(ask):
+    class Relay(BaseChatModel):
+        _llm_type = property(lambda _: "relay")
+        bind_tools = AlwaysStreaming.bind_tools
+
+        def _generate(self, messages, stop=None, run_manager=None, **options):
+            text = "".join(chunk.text for chunk in AlwaysStreaming(script=[Said("Done.")]).stream(messages))
+            return ChatResult(generations=[ChatGeneration(message=AIMessage(text))])
+
+    ask(Relay())
 
 
 def test_a_scripted_model_streams_without_a_reason(client, order):

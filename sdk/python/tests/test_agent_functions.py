@@ -158,6 +158,34 @@ def test_a_static_interrupt_shows_the_calls_that_will_be_made(app, submit, order
     assert order.settled() == (10, ["charge(500)"])
 
 
+@pytest.mark.parametrize("kept_in", ["messages", "private"])
+def test_a_static_interrupt_after_the_tools_shows_their_calls_despite_a_router(app, submit, order, kept_in):
+    """The router's structured output is a call that is in no state, and is never made."""
+    middleware = SluiceMiddleware(app.client, ["charge"])
+
+    class State(MessagesState):
+        private: list
+
+    def think(state):
+        chat_model([[("Route", {"desk": "sales"})]]).invoke("Which desk?")
+        return {kept_in: [chat_model([[("charge", order.text("500"))]]).invoke(state["messages"])]}
+
+    graph = StateGraph(State).add_node("model", think)
+    graph.add_node("tools", ToolNode(middleware.tools, messages_key=kept_in))
+    graph.add_node("end", lambda _: middleware.finish())
+    graph.add_edge(START, "model").add_edge("model", "tools").add_edge("tools", "end")
+
+    def work():
+        middleware.invoke(graph.compile(interrupt_after=["tools"]), {"messages": "Charge."})
+
+    handle = submit(work)
+    status = paused(handle)
+    assert {"tool": "charge", "arguments": order.text("500")} in status.question["continue_with"]
+    app.answer(status, True)
+    handle.result(MAX_WAIT_SECONDS)
+    assert order.settled() == (10, ["charge(500)"])
+
+
 def test_a_deferred_call_gets_its_result_from_a_person(app, submit):
     def colour() -> str:
         raise CallDeferred

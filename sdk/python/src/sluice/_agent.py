@@ -8,6 +8,7 @@ A run commits only on evidence that its agent finished. That the framework retur
 returns when it is interrupted, reaches a limit or gives up on the model. Each integration supplies its own evidence.
 """
 
+import re
 import threading
 import time
 from collections import Counter, defaultdict
@@ -66,10 +67,11 @@ HOW_TO_REPEAT = 'invoke the tool with the config {"configurable": {"sluice_repea
 def is_own_ending(ending: object, has_calls: bool) -> bool:
     """Reports whether a provider's reason for stopping, if it gave one, fits a whole response.
 
-    A response that stopped to call a tool, and has no call, has lost that call on the way.
+    A response that stopped to call a tool, and has no call, has lost that call on the way. Some servers give a reason
+    in several chunks of a stream, and LangChain joins those, as in `tool_callsstop`. Each of them must then fit.
     """
-    reason = str(ending).lower()
-    return not ending or reason in _ANSWER_ENDINGS or (has_calls and reason in _CALL_ENDINGS)
+    reasons = "|".join(_ANSWER_ENDINGS | _CALL_ENDINGS if has_calls else _ANSWER_ENDINGS)
+    return not ending or bool(re.fullmatch(f"({reasons})+", str(ending).lower()))
 
 
 class Unwinding(BaseException):

@@ -71,6 +71,7 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         self._requested: dict[str, ToolCall] = {}  # by id
         self._shown: set[str] = set()  # the ids of changes whose results a model has read
         self._malformed: set[str] = set()  # the ids of the calls that LangChain could not parse
+        self._before_pause: set[str | None] = set()  # the ids of the responses at the latest static interrupt
         self._lost_work: str | None = None
         self._objection: str | None = None  # any other reason why the run must not go on
 
@@ -219,23 +220,28 @@ class GraphRun(AgentRun, BaseCallbackHandler):
     def calls_to_show(self, conversations: Sequence[Sequence[BaseMessage]]) -> list[dict[str, Any]]:
         """Takes the messages of an interrupted graph and its subgraphs, and returns what a person is asked about.
 
-        That is each call that may be made next, as the state has it, since a node may have rewritten it. A model's
-        call that no state has may be waiting elsewhere. If there is none of either, it is the calls just made.
+        That is each call that may be made next, as the state has it, since a node may have rewritten it, and the
+        calls of the latest turn if all are made. A model's call that no state has may be waiting elsewhere, or have
+        just been made there. Or it is a structured output, which is never made, so it must not displace any other.
         """
         messages = [message for conversation in conversations for message in conversation]
         calls: list[ToolCall] = []
         for conversation in conversations:
             calls += [call for call in _unanswered(conversation) if call not in calls]  # a subgraph has copies
         known, ids = {message.id for message in messages}, {call["id"] for call in calls}
+        recent = set() if calls else self._responses.keys() - self._before_pause
+        self._before_pause = set(self._responses)
         elsewhere = [
             call
             for response in self._responses.values()
             for call in response.tool_calls
-            if response.id not in known and call["id"] not in ids and not self.all.turns[call["id"] or ""].begun
+            if response.id not in known and call["id"] not in ids
+            if response.id in recent or not self.all.turns[call["id"] or ""].begun
         ]
+        if (last := last_ai_message(messages)) and not any(call in calls for call in last.tool_calls):
+            calls += last.tool_calls
+        elsewhere = [call for call in elsewhere if call not in calls]
         calls += sorted(elsewhere, key=lambda call: encode([call["name"], call["args"]]))  # branches end in any order
-        if not calls and (last := last_ai_message(messages)):
-            calls = last.tool_calls
         return [{"tool": call["name"], "arguments": call["args"]} for call in calls]
 
     def require_finished_agent(self, state: Any) -> None:

@@ -3,59 +3,148 @@
 The error is raised within the request, so nothing is recorded, and a middleware may ask again.
 """
 
+import functools
 import json
-from collections.abc import Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from contextvars import ContextVar
+from dataclasses import dataclass
 from typing import Any
 
 from langchain_core.exceptions import IncompleteStreamError
-from langchain_core.language_models import BaseChatModel
-from langchain_core.messages import AIMessageChunk
-from langchain_core.outputs import ChatGenerationChunk
+from langchain_core.language_models import BaseChatModel, fake_chat_models
+from langchain_core.messages import AIMessageChunk, BaseMessage
+from langchain_core.outputs import ChatGenerationChunk, ChatResult
 from langchain_core.outputs.chat_generation import merge_chat_generation_chunks
 
 from ._agent import running
 from ._errors import Code, SluiceError
 from ._langchain_run import GraphRun, has_ending
 
+
+@dataclass
+class _Request:
+    """A call of a model's `_generate`. Some models, such as ChatOllama, stream even there, and join the chunks."""
+
+    model: BaseChatModel
+    chunk: ChatGenerationChunk | None = None  # the latest that was made, so in the end the sum of them all
+    ended: bool = False  # a stream within it has been seen to end, as when it passes on another model's
+
+    def checked(self, result: ChatResult) -> ChatResult:
+        if self.chunk is not None and not self.ended:
+            for one in result.generations:
+                metadata = {**(result.llm_output or {}), **(one.generation_info or {}), **one.message.response_metadata}
+                _require_ending(self.model, metadata)
+                if getattr(self.chunk.message, "tool_calls", None) == getattr(one.message, "tool_calls", None):
+                    _require_closed_calls(self.chunk.message)
+        return result
+
+
+_request: ContextVar[_Request | None] = ContextVar("sluice.model_request", default=None)
 _check_chunks = BaseChatModel._raise_if_stream_incomplete
 _check_last_event = BaseChatModel._raise_if_finish_event_incomplete
+_generate_with_cache = BaseChatModel._generate_with_cache
+_agenerate_with_cache = BaseChatModel._agenerate_with_cache
+_init_chunk = ChatGenerationChunk.__init__
 
 
 def require_whole_streams() -> None:
     """Outside a workflow it changes nothing."""
     setattr(BaseChatModel, "_raise_if_stream_incomplete", _require_whole_chunks)  # noqa: B010
     setattr(BaseChatModel, "_raise_if_finish_event_incomplete", _require_last_event)  # noqa: B010
+    setattr(BaseChatModel, "_generate_with_cache", _watching(_generate_with_cache))  # noqa: B010
+    setattr(BaseChatModel, "_agenerate_with_cache", _watching(_agenerate_with_cache))  # noqa: B010
+    setattr(ChatGenerationChunk, "__init__", _note_chunk)  # noqa: B010
+
+
+def _watching(method: Callable[..., Any]) -> Callable[..., Any]:
+    """Each class has its own `_generate`, so that is wrapped when a workflow first uses the class."""
+
+    @functools.wraps(method)
+    def watched(model: BaseChatModel, *args: Any, **kwargs: Any) -> Any:
+        if isinstance(running(), GraphRun):
+            for name, wrap in ("_generate", _checking), ("_agenerate", _checking_async):
+                owner = next(base for base in type(model).__mro__ if name in vars(base))
+                generate = getattr(owner, name)
+                if not hasattr(generate, "checks_streams"):
+                    checking = functools.wraps(generate)(wrap(generate))
+                    setattr(checking, "checks_streams", True)  # noqa: B010
+                    setattr(owner, name, checking)
+        return method(model, *args, **kwargs)
+
+    return watched
+
+
+def _checking(generate: Callable[..., Any]) -> Callable[..., Any]:
+    def checking(model: BaseChatModel, *args: Any, **kwargs: Any) -> ChatResult:
+        with _requesting(model) as request:
+            return request.checked(generate(model, *args, **kwargs))
+
+    return checking
+
+
+def _checking_async(generate: Callable[..., Any]) -> Callable[..., Any]:
+    async def checking(model: BaseChatModel, *args: Any, **kwargs: Any) -> ChatResult:
+        with _requesting(model) as request:
+            return request.checked(await generate(model, *args, **kwargs))
+
+    return checking
+
+
+@contextmanager
+def _requesting(model: BaseChatModel) -> Iterator[_Request]:
+    request = _Request(model)
+    token = _request.set(request if isinstance(running(), GraphRun) else None)
+    try:
+        yield request
+    finally:
+        _request.reset(token)
+
+
+def _note_chunk(chunk: ChatGenerationChunk, *args: Any, **kwargs: Any) -> None:
+    _init_chunk(chunk, *args, **kwargs)
+    if request := _request.get():
+        request.chunk = chunk
 
 
 def _require_whole_chunks(model: BaseChatModel, chunks: list[ChatGenerationChunk]) -> None:
     _check_chunks(model, chunks)
     merged = merge_chat_generation_chunks(chunks) if isinstance(running(), GraphRun) else None
     if merged and isinstance(merged.message, AIMessageChunk):
-        _require_ending(merged.message.response_metadata)
+        _require_ending(model, merged.message.response_metadata)
         if model.output_version == "v0" and merged.message.response_metadata.get("object") == "response":
             raise SluiceError(
                 'with output_version="v0", a stream of the Responses API does not tell commentary from a final answer. '
                 "Make the model with another output_version, or with disable_streaming=True",
                 Code.INVALID,
             )
-        if tool := _guessed_call(merged.message):
-            raise IncompleteStreamError(f"the model's call of {tool} was cut short in its arguments")
+        _require_closed_calls(merged.message)
 
 
 def _require_last_event(model: BaseChatModel, event: Any) -> None:
     """Is for `stream_events`, which guesses no arguments."""
     _check_last_event(model, event)
-    _require_ending({**event.get("metadata", {}), **event})
+    _require_ending(model, {**event.get("metadata", {}), **event})
 
 
-def _require_ending(metadata: Mapping[str, Any]) -> None:
-    """A scripted model names no provider and gives no reasons, and has no connection to lose."""
+def _require_ending(model: BaseChatModel, metadata: Mapping[str, Any]) -> None:
+    """LangChain's fake models give no reasons, and have no connection to lose. Any other model may have one."""
     run = running()
-    if isinstance(run, GraphRun) and not has_ending(metadata) and (metadata.get("model_provider") or run.heard_ending):
-        raise IncompleteStreamError(
-            "the model's stream was cut short, or gave no reason for its end. "
-            "If its server never gives one, make the model with disable_streaming=True"
-        )
+    if isinstance(run, GraphRun) and not has_ending(metadata):
+        fake = any(base.__module__ == fake_chat_models.__name__ for base in type(model).__mro__)
+        if not fake or metadata.get("model_provider") or run.heard_ending:
+            raise IncompleteStreamError(
+                "the model's stream was cut short, or gave no reason for its end. "
+                "If its server never gives one, make the model with disable_streaming=True. "
+                "A model class of your own must put a finish_reason in the response_metadata of its last chunk"
+            )
+    if request := _request.get():
+        request.ended = True
+
+
+def _require_closed_calls(response: BaseMessage) -> None:
+    if isinstance(response, AIMessageChunk) and (tool := _guessed_call(response)):
+        raise IncompleteStreamError(f"the model's call of {tool} was cut short in its arguments")
 
 
 def _guessed_call(response: AIMessageChunk) -> str | None:
