@@ -12,7 +12,7 @@ A function's writes and calls were looked at only at the moment when it raised. 
 ## Fix
 
 Each call of a transactional function has an activation, which all the code that it starts inherits. Once the function has raised, such code gets an `INVALID` error
-if it uses a record, calls a transactional function or a tool that is not a read, submits a workflow, or calls `after_commit`. The workflow goes on.
+if it changes a record ([or, in Python, reads one](left-behind-read-ends-the-process.md)), calls a transactional function or a tool that is not a read, submits a workflow, or calls `after_commit`. The workflow goes on.
 
 A change in place passes no check, so a nested function's error is followed by two more rules.
 

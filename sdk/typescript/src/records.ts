@@ -60,7 +60,7 @@ export class Records<T> {
 
   /** Resolves with undefined if there is no such record. */
   async get(key: string): Promise<T | undefined> {
-    return (await this.#unit().get(this.#kind, this.#checked(key))) as T | undefined;
+    return (await this.#unit().useToRead().get(this.#kind, this.#checked(key))) as T | undefined;
   }
 
   async has(key: string): Promise<boolean> {
@@ -92,12 +92,12 @@ export class Records<T> {
     if (field !== undefined && !["string", "boolean", "bigint"].includes(typeof equals) && !Number.isInteger(equals)) {
       throw new TypeError(`${field} can be searched only for a string, an integer or a boolean, not for ${encode(value, field)}`);
     }
-    return (await this.#unit().find(this.#kind, { field, equals, prefix, after, limit })) as Map<string, T>;
+    return (await this.#unit().useToRead().find(this.#kind, { field, equals, prefix, after, limit })) as Map<string, T>;
   }
 
   #write(key: string, value: unknown): Promise<void> {
     const taken = currentUnit() ? value : snapshot(value); // the write waits for its turn
-    const write = () => this.#unit().set(this.#kind, this.#checked(key), taken);
+    const write = () => this.#unit().use().set(this.#kind, this.#checked(key), taken);
     return currentUnit() ? Promise.resolve(write()) : transact(this.#app, `a write of ${this.name}`, write);
   }
 
@@ -110,7 +110,7 @@ export class Records<T> {
 
   #unit(): Unit {
     const unit = currentUnit();
-    if (unit) return unit.use();
+    if (unit) return unit;
     throw new SluiceError("INVALID", `${this.name} can be read only in a function from app.transactional: move this read into one, so that what you change is written with what you read`);
   }
 }

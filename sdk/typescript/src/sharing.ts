@@ -8,35 +8,43 @@ import { isObject } from "./values.js";
  * If the schema has made something else of a record, nobody can write a change of that back, so the unit refuses one.
  */
 export function withOwnRecords(unit: Unit, name: string, input: unknown, parsed: unknown): unknown {
-  const records = objectsIn(unit.values());
+  const [records, shared, unsetSince] = [objectsIn(unit.values()), objectsIn(input), unit.watchSets()];
+  const guarded: { originals: object[]; copies: object[]; before: unknown[][] }[] = [];
   const recordsIn = (value: unknown) => [...objectsIn(value)].filter((part) => records.has(part));
 
-  const guard = (given: unknown, made: unknown): unknown => {
-    const [originals, shared] = [recordsIn(given), objectsIn(input)];
+  const guard = (originals: object[], made: unknown): unknown => {
     const copies = [...objectsIn(made)].filter((part) => !shared.has(part));
-    const before = copies.map(surfaceOf);
-    unit.checkAtEnd(() => {
-      const changed = copies.filter((copy, i) => !isSameList(surfaceOf(copy), before[i]!));
-      if (changed.length === 0) return;
-      const now = objectsIn(unit.values());
-      if (changed.every((copy) => now.has(copy)) || !originals.some((record) => now.has(record))) return; // it has been set
-      throw new TypeError(`${name} was given what its schema makes of a record, and a change to that would be lost: give it the collection's schema or the record's key, or set the record`);
-    });
+    guarded.push({ originals, copies, before: copies.map(surfaceOf) });
     return made;
   };
 
+  const refuseLostChanges = () => {
+    let now: Set<object> | undefined, unset: Set<object> | undefined;
+    for (const { originals, copies, before } of guarded) {
+      const changed = copies.filter((copy, i) => !isSameList(surfaceOf(copy), before[i]!));
+      if (changed.length === 0) continue;
+      now ??= objectsIn(unit.values());
+      unset ??= objectsIn(unsetSince());
+      if (changed.every((copy) => now!.has(copy)) || !originals.some((record) => unset!.has(record))) continue; // it has been set
+      throw new TypeError(`${name} was given what its schema makes of a record, and a change to that would be lost: give it the collection's schema or the record's key, or set the record`);
+    }
+  };
+
   const restore = (given: any, made: any): unknown => {
-    if (given === made || recordsIn(given).length === 0) return made;
-    if (records.has(given)) return isDeepStrictEqual(given, made) ? given : guard(given, made);
+    const originals = given === made ? [] : recordsIn(given);
+    if (originals.length === 0) return made;
+    if (records.has(given)) return isDeepStrictEqual(given, made) ? given : guard(originals, made);
     if (Array.isArray(given) && Array.isArray(made) && given.length === made.length) return made.map((item, i) => restore(given[i], item));
-    if (given instanceof Map && made instanceof Map) return new Map([...made].map(([key, item]) => [key, given.has(key) ? restore(given.get(key), item) : guard(given, item)]));
-    if (!isObject(given) || !isObject(made)) return guard(given, made);
-    const dropped = Object.keys(given).flatMap((key) => (key in made ? [] : [given[key]])); // which may have been renamed
-    const member = (key: string) => (key in given ? restore(given[key], made[key]) : recordsIn(dropped).length > 0 ? guard(dropped, made[key]) : made[key]);
+    if (given instanceof Map && made instanceof Map) return new Map([...made].map(([key, item]) => [key, given.has(key) ? restore(given.get(key), item) : guard(originals, item)]));
+    if (!isObject(given) || !isObject(made)) return guard(originals, made);
+    const dropped = recordsIn(Object.keys(given).flatMap((key) => (key in made ? [] : [given[key]]))); // which may have been renamed
+    const member = (key: string) => (key in given ? restore(given[key], made[key]) : dropped.length > 0 ? guard(dropped, made[key]) : made[key]);
     return Object.fromEntries(Object.keys(made).map((key) => [key, member(key)]));
   };
 
-  return restore(input, parsed);
+  const restored = restore(input, parsed);
+  if (guarded.length > 0) unit.checkAtEnd(refuseLostChanges);
+  return restored;
 }
 
 /** Lists a value, if it is an object, and every object that it holds. */

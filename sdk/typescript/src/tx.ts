@@ -265,7 +265,7 @@ export class Run implements Tx {
     return activations.getStore()?.find(({ run, failure }) => run === this && failure);
   }
 
-  /** Comes before each change, and each use of a record. */
+  /** Comes before each change. */
   refuseIfLeftBehind(): void {
     const threw = this.leftBehindBy();
     if (threw) throw leftBehindError(threw.name);

@@ -52,14 +52,19 @@ export class Unit {
     readonly name: string,
   ) {}
 
-  /** Comes before each use. Code that its function has left behind would get only a part of its work written. */
+  /** Comes before each read. Code that a nested function has left behind may finish a look-up, whose error nobody would handle. */
+  useToRead(): this {
+    return this.ending ? this.use() : this;
+  }
+
+  /** Comes before each other use. Code that its function has left behind would get only a part of its work written. */
   use(): this {
     if (!this.ending) {
       this.run.refuseIfLeftBehind();
       return this;
     }
     const error = leftBehindError(this.name);
-    if (this.ending === "returned") this.run.abort(error);
+    if (this.ending === "returned" && !this.run.leftBehindBy()) this.run.abort(error);
     throw error;
   }
 
@@ -75,7 +80,7 @@ export class Unit {
 
   #read<T>(name: string, work: Promise<T>): Promise<T> {
     this.#reads.push(work);
-    return this.during(name, work);
+    return this.run.leftBehindBy() ? work : this.during(name, work);
   }
 
   /**
@@ -106,6 +111,18 @@ export class Unit {
   /** Lists the records that its functions have. */
   values(): unknown[] {
     return [...this.#slots.values()].map((slot) => slot.value);
+  }
+
+  /** Returns what lists the records that its functions have now, and that have not been set by then. */
+  watchSets(): () => unknown[] {
+    const slots = [...this.#slots];
+    return () => slots.filter(([name, slot]) => this.#slots.get(name) === slot).map(([, slot]) => slot.value);
+  }
+
+  /** Is what left-behind code reads. It may change that in place, and nothing is written. */
+  async #copyOf(kind: Kind, key: string): Promise<unknown> {
+    const slot = this.#slots.get(resource(kind, key));
+    return slot?.value === undefined ? undefined : (await readSlot(kind, key, slot.stored === stateOf(slot) ? slot.original : decode(jsonOf(slot)))).value;
   }
 
   #handOut(kind: Kind, key: string): unknown {
@@ -150,11 +167,12 @@ export class Unit {
 
   async get(kind: Kind, key: string): Promise<unknown> {
     this.#uses++;
+    const isLeftBehind = this.run.leftBehindBy();
     if (!this.#slots.has(resource(kind, key))) {
       const read = this.run.call(`${kind.name}.get`, { key }).then((document) => this.#adopt(kind, key, document));
       await this.#read(`a read of ${kind.name}`, read);
     }
-    return this.#handOut(kind, key);
+    return isLeftBehind ? this.#copyOf(kind, key) : this.#handOut(kind, key);
   }
 
   async #adopt(kind: Kind, key: string, document: unknown): Promise<void> {
@@ -178,6 +196,7 @@ export class Unit {
   }
 
   async #find(kind: Kind, search: Search): Promise<Map<string, unknown>> {
+    const isLeftBehind = this.run.leftBehindBy();
     const own = new Map(this.#changed().filter((slot) => slot.kind.name === kind.name).map((slot) => [slot.key, slot]));
     const documents = await Promise.all([...own.values()].map((slot) => (search.field === undefined ? slot.value : documentOf(slot))));
     const keys = [...own.keys()].filter((key, i) => matches(search, key, documents[i]));
@@ -192,8 +211,9 @@ export class Unit {
       if (rows.length < limit) break;
       after = rows.at(-1)!.key;
     }
-    const found = keys.sort(compareKeys).slice(0, search.limit).map((key) => [key, this.#handOut(kind, key)] as const);
-    return new Map(found.filter(([, value]) => value !== undefined));
+    const found = keys.sort(compareKeys).slice(0, search.limit);
+    const values = isLeftBehind ? await Promise.all(found.map((key) => this.#copyOf(kind, key))) : found.map((key) => this.#handOut(kind, key));
+    return new Map(found.map((key, i) => [key, values[i]] as const).filter(([, value]) => value !== undefined));
   }
 
   #changed(): Slot[] {

@@ -341,3 +341,52 @@ test("a nested function changes the very record that it is given", async () => {
     assert.equal((await app.run(app.transactional("read", z.void(), () => orders.get("given")))).value?.shipped, !refused);
   }
 });
+
+test("a record that has been set may have had a copy that was changed", async () => {
+  const ship = app.transactional("ship", Order.omit({ to: true }), (order) => (order.shipped = true));
+  const ways: ((order: z.infer<typeof Order>) => Promise<unknown>)[] = [
+    async (order) => orders.set("copied", { ...order, shipped: await ship(order) }),
+    async (order) => ((order.shipped = await ship(order)), orders.set("copied", order)),
+  ];
+  for (const way of ways) {
+    await app.run(() => orders.set("copied", { to: { city: "Oslo" }, stops: [], shipped: false }));
+    await app.run(app.transactional("outer", z.void(), async () => void (await way((await orders.get("copied"))!))));
+    assert.equal((await app.run(app.transactional("read", z.void(), () => orders.get("copied")))).value?.shipped, true);
+  }
+  const setTooSoon = app.transactional("outer", z.void(), async () => {
+    const order = { to: { city: "Oslo" }, stops: [], shipped: false };
+    await orders.set("copied", order);
+    await ship(order);
+  });
+  await assert.rejects(app.run(setTooSoon), /a change to that would be lost/);
+});
+
+test("a nested call does not walk through its list of records once for each of them", async () => {
+  let walks = 0;
+  const sum = app.transactional("sum", z.array(z.object({ price: z.number() })), (all) => all.length);
+  const report = app.transactional("report", z.void(), async () => {
+    const all = Array.from({ length: 50 }, (_, price) => ({ price, note: "" }));
+    all.forEach((line, i) => anything.set(`line/${i}`, line));
+    return sum(new Proxy(all, { ownKeys: (list) => (walks++, Reflect.ownKeys(list)) }));
+  });
+  assert.equal((await app.run(report)).value, 50);
+  assert.ok(walks < 10, `${walks} walks`);
+});
+
+test("code that a failed nested function has left behind may read, and is given copies", async () => {
+  await app.run(() => anything.set("looked/up", ["rate"]));
+  const caught = new EventEmitter();
+  let late!: Promise<unknown[][]>;
+  const quote = app.transactional("quote", z.void(), () => {
+    late = once(caught, "caught").then(async () => [await anything.get("looked/up"), ...(await anything.find({}, { prefix: "looked/" })).values()]);
+    throw new Error("none left");
+  });
+  const order = app.transactional("order", z.void(), async () => {
+    await quote().catch(() => caught.emit("caught"));
+    assert.deepEqual(await late, [["rate"], ["rate"]]);
+    for (const entries of await late) entries.push("credit");
+    (await anything.get("looked/up")).push("sold out");
+  });
+  await app.run(order);
+  assert.deepEqual((await app.run(app.transactional("read", z.void(), () => anything.get("looked/up")))).value, ["rate", "sold out"]);
+});

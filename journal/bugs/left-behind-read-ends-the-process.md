@@ -1,0 +1,24 @@
+# left-behind-read-ends-the-process: a look-up that a refused function had started ended the worker
+
+## How it showed
+
+A tester of recent fixes found it, after the fix of [nested-refusal-keeps-sibling-write](nested-refusal-keeps-sibling-write.md). In TypeScript a nested function started a look-up, and was refused before it awaited that. The look-up's next read threw, nothing handled the error, and Node ended the process.
+
+## Cause
+
+Code that a nested function had left behind was refused its reads as well as its changes.
+
+## Fix
+
+Such code may read until the outermost function ends. It is given copies, so a change in place writes nothing, and its reads do not count as the outermost function's unfinished work.
+Python still refuses these reads, since a task's error does not end the process there.
+
+Left-behind code still gets an error if it changes something, calls a transactional function, or reads after the outermost function has ended. Like any other error that nothing handles, that ends a Node process, and docs/records.md says so.
+
+## Tests
+
+"code that a failed nested function has left behind may read, and is given copies" in sdk/typescript/test/records.test.ts.
+
+## Cost
+
+The reads of such code join the workflow's footprint.
