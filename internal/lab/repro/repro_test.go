@@ -255,6 +255,13 @@ func TestUndoGetsAnotherDefault(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs undo_gets_another_default")
 }
 
+func TestEachRunHasTheSameDayInItsInput(t *testing.T) {
+	if knownbug.Open(t, "workflow-input-default-made-anew") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs input_gets_the_next_days_default")
+}
+
 func TestErrorForACommit(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py error_for_a_committed_submission")
 }

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import contextvars
 import datetime
+import enum
 import logging
 import os
 import threading
@@ -11,6 +12,7 @@ import time
 import uuid
 from dataclasses import dataclass
 
+import pydantic
 import pytest
 from conftest import MAX_WAIT_SECONDS, connect, until
 
@@ -317,3 +319,51 @@ def test_a_submitted_workflow_has_the_context_of_no_request(name):
             return await (await author.start_async()).result_async()
 
     assert asyncio.run(main()) == "nobody"
+
+
+@pytest.mark.parametrize(
+    "made",
+    [
+        pydantic.Field(default_factory=uuid.uuid4),
+        pydantic.Field(default_factory=uuid.uuid4, exclude=True),
+        pydantic.Field(default_factory=lambda: pydantic.SecretStr(uuid.uuid4().hex)),
+        pydantic.Field(default_factory=datetime.datetime.now),
+        pydantic.Field(default_factory=lambda: time.time_ns() // 1_000_000),
+        pydantic.PrivateAttr(default_factory=uuid.uuid4),
+    ],
+)
+def test_an_input_is_refused_if_its_type_makes_a_part_of_it_anew(name, made):
+    app, member = make_app(), "id" if isinstance(made, pydantic.fields.FieldInfo) else "_id"
+    Made = type("Made", (pydantic.BaseModel,), {"__annotations__": {member: str}, member: made})
+
+    @app.workflow(name=name)
+    def place(order: Made) -> None:
+        pass
+
+    with app:
+        for _ in range(20):
+            with pytest.raises(sluice.SluiceError, match=f"makes order.{member} anew: pass that field"):
+                place.start({})
+        status = place.handle(app.client.submit(name, {"order": {}})).status(wait=MAX_WAIT_SECONDS)
+    assert f"makes order.{member} anew" in status.reason
+
+
+def test_the_other_defaults_of_an_input_are_left_as_they_are(name):
+    app, Mode, ticks = make_app(), enum.StrEnum("Mode", "DRY"), iter([1])
+
+    class Order(pydantic.BaseModel):
+        id: uuid.UUID = pydantic.Field(default_factory=uuid.uuid4)
+        tick: int = pydantic.Field(default_factory=lambda: next(ticks, 2))
+        note: str = None
+        _lock: object = pydantic.PrivateAttr(default_factory=threading.Lock)
+
+        @pydantic.computed_field
+        def age(self) -> float:
+            return time.time()
+
+    @app.workflow(name=name)
+    def pay(order: Order, mode: str = Mode.DRY) -> bool:
+        return mode is Mode.DRY and order.note is None
+
+    with app:
+        assert pay.start({"id": str(uuid.uuid4())}).result(MAX_WAIT_SECONDS)

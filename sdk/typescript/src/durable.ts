@@ -4,8 +4,9 @@ import { currentTx } from "./current.js";
 import { SluiceError } from "./errors.js";
 import type { Returned } from "./functions.js";
 import { currentInvocation } from "./host.js";
+import { parseSteady } from "./input.js";
 import { decode, encode, snapshot } from "./json.js";
-import { parse, type Schema } from "./schema.js";
+import type { Schema } from "./schema.js";
 import type { Offer } from "./server.js";
 import type { StepOptions } from "./steps.js";
 import type { Status, SubmitOptions } from "./submissions.js";
@@ -42,6 +43,7 @@ export interface Handle<R> {
 
 /** Returns what a worker offers for a function, and what submits it. */
 export function defineWorkflow<In, Out, R>(app: App, name: string, schema: Schema<In, Out>, fn: (input: Out) => R, options?: WorkflowOptions) {
+  const path = `the input of ${name}`;
   const handle = (id: string): Handle<Returned<R>> => ({
     id,
     result: (signal) => app.result(id, signal),
@@ -52,8 +54,8 @@ export function defineWorkflow<In, Out, R>(app: App, name: string, schema: Schem
   const send = async (alone: boolean, given: In, { id, ...schedule }: SubmitOptions = {}): Promise<Handle<Returned<R>>> => {
     const [tx, outer, input] = [currentTx(), currentInvocation.getStore()?.name, snapshot(given)];
     // So that a mistake is the caller's error, and not the workflow's failure.
-    await parse(schema, input === undefined ? input : decode(encode(input, `the input of ${name}`)));
-    await checkInput(schema, input, `the input of ${name}`);
+    await parseSteady(schema, input === undefined ? input : decode(encode(input, path)), path);
+    await checkInput(schema, input, path);
     if (!tx) {
       if (outer !== undefined && !id) throw new SluiceError("INVALID", `${outer} would submit ${name} each time that it is run: give an id, such as its key`);
       if (!alone) throw app.outsideAWorkflow(`${name} was submitted`, "use start in place of submit");
@@ -70,7 +72,7 @@ export function defineWorkflow<In, Out, R>(app: App, name: string, schema: Schem
   const submit = (input: In, options?: SubmitOptions) => send(!!options?.id, input, options);
 
   const run = async (input: unknown) => {
-    const result = await fn(await parse(schema, input));
+    const result = await fn(await parseSteady(schema, input, path));
     encodeResult(result, `the result of ${name}`); // which throws unless a Handle would get it back as it is
     return result;
   };

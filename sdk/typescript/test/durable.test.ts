@@ -378,3 +378,20 @@ test("a request during which the SDK is loaded leaves it no context", async () =
   const { detached } = await user.run("ada", () => import(`../src/current.js?${unique()}`));
   assert.equal(user.run("bob", detached, () => user.getStore()), undefined);
 });
+
+test("an input is refused if its schema makes a part of it anew, and is otherwise left as it is", async (t) => {
+  const app = makeApp();
+  t.after(() => app.stop());
+  const made = [z.string().default(() => randomUUID()), z.date().default(() => new Date()), z.number().default(() => Date.now() + 60_000)];
+  const refused = made.map((id) => app.workflow(unique(), z.object({ order: z.object({ id }) }), () => {}));
+  const choice = (kinds: string[], fee: number) => z.object({ kind: z.enum(kinds), fee: z.number().default(fee) });
+  let parses = 0;
+  const Order = z.object({ id: made[0]!, tick: z.number().default(() => Math.min(++parses, 2)), payment: z.discriminatedUnion("kind", [choice(["gift", "promo"], 0), choice(["card", "wire"], 5)]) });
+  const pay = app.workflow(unique(), Order, ({ payment }) => payment.fee);
+  for (const workflow of refused) {
+    for (let i = 0; i < 20; i++) await assert.rejects(workflow.start({ order: {} }), /makes order\.id anew: pass that field/);
+    const id = await (await app.client()).submit(workflow.name, { order: {} });
+    await assert.rejects(workflow.handle(id).result(), /makes order\.id anew/);
+  }
+  assert.equal(await (await pay.start({ id: "given", payment: { kind: "wire" } })).result(), 5);
+});

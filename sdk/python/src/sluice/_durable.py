@@ -13,6 +13,7 @@ from ._client import Client
 from ._current import current_tx
 from ._errors import Code, CommittedError, SluiceError
 from ._host import Host, current_invocation
+from ._input import load_steady
 from ._joining import must_be_awaited, outside_a_workflow
 from ._json import decode, encode
 from ._server import Offer, Server
@@ -199,7 +200,8 @@ class Workflow(Generic[P, T]):
 
     async def _submit(self, style: Style, alone: bool, args: Sequence[Any], kwargs: dict[str, Any]) -> "Handle[T]":
         input, _ = self._signature.dump(args, kwargs)
-        self._signature.load(encode(input))  # so that a mistake is the caller's error, and not the workflow's failure
+        # So that a mistake is the caller's error, and not the workflow's failure.
+        load_steady(self.name, self._signature, encode(input))
         if tx := current_tx():
             if self._id is not None:
                 raise SluiceError("the id of a workflow that another submits cannot be chosen", Code.INVALID)
@@ -227,7 +229,7 @@ class Workflow(Generic[P, T]):
 
     def _offer(self, options: Options) -> Offer:
         def call(input_json: str) -> Any:
-            bound = self._signature.load(input_json or "{}")
+            bound = load_steady(self.name, self._signature, input_json or "{}")
             return self.function(*bound.args, **bound.kwargs)
 
         async def call_async(_: BaseTx, input_json: str) -> Any:

@@ -1,0 +1,46 @@
+# workflow-input-default-made-anew: an order was stored under one id, and mailed under another
+
+## How it showed
+
+**Open** for a default that changes slowly, and fixed for a random id or the exact time.
+
+A tester of the clients and connectors found it, in TypeScript and Python. A submitted workflow's input had a random id as a default. A step drafted a mail with it, and a repair reused the draft
+but stored the order under a new id. A question that quoted the input was asked until the workflow was parked.
+
+## Cause
+
+The submission has the input as it was given, and each run parses that anew. Go's decoding has no defaults.
+
+## Fix
+
+The input is never rewritten. It is refused with `INVALID` if three parses in a row each make something else, and the error names the field to pass.
+`start` and `submit` check that, and so does each run, for a caller that has no schema.
+
+The answer must not depend on when the clock ticks. If parsing adds a date or a count of milliseconds, the parses are a millisecond apart, so the exact time is always refused.
+A clock that counts seconds cannot tick twice among them, so it is not refused.
+
+These are not caught, and can still differ between runs:
+
+- A default that changes slowly, as today's date or the time in seconds does, or that a later release changes.
+- A count of milliseconds in another spelling, such as base 36, or a random choice among a few values. These are refused only if they happen to change twice.
+- What is inside an object that has no JSON.
+
+## Tests
+
+"an input is refused if its schema makes a part of it anew, and is otherwise left as it is" in sdk/typescript/test/durable.test.ts, and `test_an_input_is_refused_if_its_type_makes_a_part_of_it_anew` in sdk/python/tests/test_durable.py.
+`TestEachRunHasTheSameDayInItsInput` in internal/lab/repro shows what is open, and is expected to fail.
+
+## Cost
+
+A workflow that leaves such a field out is refused, even if it would never have used the value. One that is queued or paused when its workers are upgraded fails. A private attribute cannot be passed, so its value must move to a step.
+Each submission and each run parses its input twice, in TypeScript only if parsing changes it. If parsing adds a date, each also blocks its thread for a millisecond.
+
+## Attempts that failed
+
+The first run recorded the input with its defaults filled in, and every run parsed that. But a schema's output is not its input, so the filling had to guess.
+It [took another choice's default](input-gets-another-choices-default.md), [turned an enum into text](enum-default-arrives-as-text.md), [failed workflows at random](plain-default-fails-its-workflow.md)
+and [still missed some ids](input-default-still-made-anew.md). Those wrong commits needed no repair, so they were worse than this bug, and the change was undone.
+
+Filling the submission itself would make a retried `start` fail with `ID_REUSED`, and a caller over HTTP has no schema.
+
+One fix is left to try: put the parsed input in the key of each step that is not pure, so that a step is run again when a default has changed. With a default of the time in seconds, every step would then be paid for again after each pause.
