@@ -43,11 +43,16 @@ func (v *slowVenue) commitPurchases(follows string) {
 	}
 }
 
+// given returns the index of the effect that the venue has been given, or -1.
+func (v *slowVenue) given() int {
+	return slices.IndexFunc(v.effects, func(e *effect) bool { return e.job != nil && e.job.Effects[0].Service == "seat" })
+}
+
 // serve reports whether some purchase was given out with a hold that had expired.
 func (v *slowVenue) serve(d time.Duration) (expired bool) {
 	for range d / time.Second {
 		v.step("tick 1s")
-		i := slices.IndexFunc(v.effects, func(e *effect) bool { return e.job != nil && e.job.Effects[0].Service == "seat" })
+		i := v.given()
 		if i < 0 {
 			continue
 		}
@@ -101,4 +106,24 @@ func TestRenewalsDoNotKeepOutWhatTheirPurchasesMustFollow(t *testing.T) {
 	if v.serve(10 * time.Minute); v.count("w") != 140 {
 		t.Errorf("the venue got %v", v.requests)
 	}
+}
+
+// The purchase takes its renewal's turn, and fails. By then the renewals of younger holds are waiting.
+func TestAPurchaseThatFailsHasItsHoldMadeAgainBeforeYoungerOnes(t *testing.T) {
+	v := newSlowVenue(t, 30)
+	v.commitPurchases("")
+	for range 42 {
+		v.step("tick 1s")
+	}
+	v.serve(time.Second)
+	i := v.given()
+	failed := v.effects[i].job.Effects[0].Id
+	v.playSeam("tick 1s", fmt.Sprintf("postpone e%d pause=1s is=harmless", i+1))
+	for range 2 { // renewals get every other turn
+		if v.effects[v.given()].job.Effects[0].Id == failed|wire.RenewalBit {
+			return
+		}
+		v.serve(time.Second)
+	}
+	t.Errorf("its renewal still waits after\n%s", &v.out)
 }

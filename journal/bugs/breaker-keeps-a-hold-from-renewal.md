@@ -16,6 +16,7 @@ The same wait kept a renewal with its relay while the hold's service was down, a
 
 From level 3 a job says when the outbox wants it back (`handBackTime` in `internal/txn/outbox/hold.go`). For a purchase that is when its renewal is due.
 For a renewal it is halfway to the end of the present hold. From then on the relay still sends the job if it can, but hands it back in place of any wait or retry.
+A purchase has since [got its first retry back](lost-answer-resent-under-a-new-hold.md).
 The outbox starts a renewal that is due at the hand-back, and does not leave it to a sweep, which might find the job given out again.
 
 A renewal that was turned away, and gave way to its purchase, used to be tried next when the hold expired. It is now tried again halfway there.
@@ -27,4 +28,4 @@ A renewal that was turned away, and gave way to its purchase, used to be tried n
 
 ## Cost
 
-One new field of a job. In an outage, one more report for each purchase and renewal. A request that is under way is not cut short, so a service's `timeout` should be well under a third of the hold's lifetime.
+One new field of a job. In an outage, one more report for each purchase and renewal. A request that is under way is not cut short, so a service's `timeout` should be well under a sixth of the hold's lifetime.

@@ -199,7 +199,7 @@ func (e *retryLoop) afterFailure(pause time.Duration) error {
 		return keepsFailing{}
 	case e.waiter == caller && e.raises >= maxRaises:
 		return KeepsRaising{e.reason}
-	case e.waiter == pooled && (e.failing.Count >= failuresInOneSlot || pause > maxBackoff || e.leaving.Load()), e.isWantedBack():
+	case e.waiter == pooled && (e.failing.Count >= failuresInOneSlot || pause > maxBackoff || e.leaving.Load()), e.isWantedBack() && !e.retriesWithItsHold(pause):
 		return postponed(pause)
 	}
 	return nil

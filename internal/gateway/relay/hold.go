@@ -43,6 +43,16 @@ func (e *retryLoop) isWantedBack() bool {
 	return from != 0 && e.agingTime(e.now()).UnixMilli() >= from
 }
 
+// retriesWithItsHold reports whether a purchase that is wanted back first gets a retry, after a pause. It always gets the one
+// that goes at once, and others while they leave time to make its hold again. Otherwise:
+//
+//	a purchase is made, and its one answer is lost     it is handed back, and gets a new hold
+//	it is resent under its key, with another body      the service refuses that, and it is parked in doubt
+func (e *retryLoop) retriesWithItsHold(pause time.Duration) bool {
+	ends := e.job.Effects[0].HoldExpiresWallMs
+	return ends != 0 && (pause == 0 || e.agingTime(e.deadline().Add(pause+e.service.ClockError)).UnixMilli() < ends)
+}
+
 // parkWithoutHold returns the result of an effect whose hold has expired.
 func parkWithoutHold(mayHaveLanded bool) *wire.Result {
 	result := ended(wire.Result_REFUSED, "%v", holdExpired{})

@@ -120,6 +120,29 @@ func TestAJobThatIsWantedBackIsSentOnceAndNotRetried(t *testing.T) {
 	}
 }
 
+// Under a new hold the resend would be another request, which could not settle the first.
+func TestAPurchaseThatIsWantedBackIsRetriedWhileThatLeavesTimeForItsRenewal(t *testing.T) {
+	for _, c := range []struct {
+		left     time.Duration
+		fates    []fate
+		requests int
+		done     bool
+	}{
+		{time.Hour, []fate{lostReply}, 2, true},
+		{time.Hour, []fate{lostReply, lostReply}, 3, true},
+		{time.Second, []fate{unavailable}, 2, true},
+		{time.Second, []fate{unavailable, unavailable}, 2, false},
+	} {
+		w := newWorld(t, "key", true)
+		e := w.job.Effects[0]
+		e.HandBackWallMs, e.HoldExpiresWallMs, w.fates = w.now.UnixMilli(), w.now.Add(w.service.ClockError+c.left).UnixMilli(), c.fates
+		_, _, _ = w.relay().deliver(t.Context(), w.job, pooled)
+		if handedBack := w.report.GetPostponement() != nil; handedBack == c.done || len(w.requests) != c.requests {
+			t.Errorf("%+v: after %d requests the relay reported %v", c, len(w.requests), w.report)
+		}
+	}
+}
+
 func TestAResentPurchaseIsHandedBackWithWordOfWhetherItMayHaveUsedItsHold(t *testing.T) {
 	for _, c := range []struct {
 		dedupe catalog.Dedupe

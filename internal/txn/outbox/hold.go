@@ -89,9 +89,12 @@ func (o *Outbox) watchHold(e *wire.Effect) {
 	if lifetime := lifetimeMs(e); lifetime != 0 {
 		left := min(e.HoldExpiresWallMs-o.owner.WallMs(), lifetime)
 		e.Links.HoldEndsUs = o.owner.ClockUs() + left*1000
-		o.renewAt(e, e.Links.HoldEndsUs-lifetime*1000/3)
+		o.renewAt(e, firstDueUs(e))
 	}
 }
+
+// firstDueUs returns when two thirds of the lifetime of a purchase's hold are over.
+func firstDueUs(e *wire.Effect) int64 { return e.Links.HoldEndsUs - lifetimeMs(e)*1000/3 }
 
 func (o *Outbox) renewAt(e *wire.Effect, us int64) {
 	o.cancelRenewal(e)
@@ -266,8 +269,12 @@ func (o *Outbox) yieldToPurchase(r *wire.Effect) {
 func (o *Outbox) queueRenewal(r *wire.Effect) {
 	r.Failing = cmp.Or(r.Failing, &wire.Failing{})
 	dueUs := o.owner.ClockUs()
-	if !r.Undo && o.get(purchaseID(r)).Links.Hold.Result == nil {
+	switch e := o.get(purchaseID(r)); {
+	case r.Undo:
+	case e.Links.Hold.Result == nil:
 		dueUs = 0 // the old hold has been undone, and the seat is free
+	case o.holdLeftUs(e) > expiryMarginUs: // it keeps its place ahead of younger holds, even if its purchase has had a try since
+		dueUs = min(dueUs, firstDueUs(e))
 	}
 	o.awaitTurn(r, dueUs)
 }
