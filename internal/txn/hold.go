@@ -34,6 +34,7 @@ func (m *Machine) addStandIns(t *attempts.Attempt) {
 		c := t.PendingCall(held.Hold)
 		c.Edit()
 		c.StandIn = e.Id
+		m.intents.PinToo(t, c.Resources) // for the reason of resourcesOwed: the call's own lock lets in a hold that commutes
 		m.outbox.StandIn(e)
 	}
 }

@@ -177,6 +177,16 @@ func (in *Table) pin(intent *wire.PendingIntent, seal *wire.Seal) {
 	}
 }
 
+// PinToo has others wait on more opaque resources until the verdict of an attempt's intent.
+func (in *Table) PinToo(t *attempts.Attempt, names []string) {
+	intent := in.rows.Edit(t.Born)
+	for _, name := range names {
+		r := in.resources.UseForEffect(name)
+		intent.Owed = append(intent.Owed, strings.Clone(r.Name))
+		in.resources.Reserve(r)
+	}
+}
+
 // Unpin follows End.
 func (in *Table) Unpin(intent *wire.PendingIntent) {
 	for _, name := range intent.Owed {
