@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -126,4 +127,23 @@ func TestAPurchaseThatFailsHasItsHoldMadeAgainBeforeYoungerOnes(t *testing.T) {
 		v.serve(time.Second)
 	}
 	t.Errorf("its renewal still waits after\n%s", &v.out)
+}
+
+// Here only a purchase takes a second, so the venue could make every hold again at once.
+func TestHoldsAreMadeAgainInABacklogOfPurchasesThatOutlastsThem(t *testing.T) {
+	if knownbug.Open(t, "purchase-takes-its-renewals-turn") {
+		return
+	}
+	v := newSlowVenue(t, 80)
+	v.commitPurchases("")
+	for v.count("w") < 80 {
+		i := v.given()
+		if head := v.effects[i].job.Effects[0]; head.Undo && head.RenewedHold == nil {
+			t.Fatalf("a hold has expired, after the venue got %v", v.requests)
+		} else if head.HoldExpiresWallMs == 0 {
+			v.step(fmt.Sprint("deliver e", i+1))
+		} else if v.serve(time.Second) {
+			t.Fatalf("a purchase has no hold, after the venue got %v", v.requests)
+		}
+	}
 }

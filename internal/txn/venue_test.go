@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sluice/api"
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/table"
 )
@@ -336,6 +337,18 @@ func TestHoldsAreUndoneAgainOnceAnUnansweredPurchaseIsOnlyTurnedAway(t *testing.
 		v.pass(5*time.Second, allAnswered)
 		v.wantOneBooking()
 	})
+}
+
+// The second hold's renewal is due at 80 s, and drops the undo of the first.
+func TestAnOldHoldIsUndoneThoughItsUndoFailsUntilTheNextRenewal(t *testing.T) {
+	if knownbug.Open(t, "spare-holds-run-out") {
+		return
+	}
+	v := sellSeat(newWorld(t), false, false)
+	v.holds["result-of-e1"] += venueLifetimeMs // the venue keeps it for longer than it has promised
+	v.pass(85*time.Second, only(func(e *wire.Effect) bool { return isMail(e) || e.Undo }, turnedAway))
+	v.pass(10*time.Second, allAnswered)
+	v.wantOneBooking()
 }
 
 func TestAPurchaseIsNotParkedBecauseOfItsOwnHoldWhoseUndoWasRefused(t *testing.T) {
