@@ -1,6 +1,4 @@
-# Holds expire in a backlog of purchases that outlasts them
-
-This bug is open.
+# Holds expired in a backlog of purchases that outlasted them
 
 ## How it showed
 
@@ -9,8 +7,21 @@ so another program took 13 to 17 seats, and their purchases were parked. There w
 
 ## Cause
 
-A purchase whose hold is good takes its renewal's turn (`preferPurchase` in `internal/txn/outbox/hold.go`). So no renewal goes out while the first in line has a good hold, and those behind it expire.
+A purchase whose hold was good took its renewal's turn. So no renewal went out while the first in line had a good hold, and those behind it expired.
+And turns were counted in requests, so a renewal that takes no time would have waited for a whole purchase all the same.
+
+## Fix
+
+From level 3 the outbox keeps a moving mean of how long a service takes for a purchase, and for a renewal (`internal/txn/outbox/share.go`).
+If a renewal takes less than a quarter as long, due renewals go ahead of the queue, for as long as the last purchase took. A purchase whose hold is made again in time then waits for its own turn.
+Otherwise, or once the service has refused a second hold, purchases take their renewals' turns as before.
 
 ## Tests
 
-`TestHoldsAreMadeAgainInABacklogOfPurchasesThatOutlastsThem` in `internal/txn` is expected to fail.
+`TestHoldsAreMadeAgainInABacklogOfPurchasesThatOutlastsThem` in `internal/txn` fails without the fix. `TestAVenueThatRefusesASecondHoldIsNotAskedForOneBeforeEachPurchase` guards against its cost.
+
+## Cost
+
+Three new fields of a service's row. A backlog that would have been just in time now has its holds made again, and so takes up to half as long again. Until a service's first renewal has been timed, one goes after each purchase.
+
+A service that is not that quick to make a hold is an [open bug](slow-renewals-in-a-backlog.md).
