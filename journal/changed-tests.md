@@ -82,6 +82,9 @@ When the check of a decline [stopped making calls again](bugs/decline-commits-on
 A second reader found those as strict, with two remarks. In `TestADeclineWithAFreshRequestIDIsRepairedIfItsRefusalIsLifted` the later read now has a fresh id, since otherwise the second run's refusal comes last and is rightly spared.
 And `TestADeclineEndsThoughALaterCallIsRefusedOnceAnEarlierIDIsGone` no longer has a change at a later pass, which `TestADeclineDoesNotRestOnWordsThatALaterPassFindsChanged` has.
 
+Two tests of the guard were new with that change, and a second reader found them weaker after the next. `TestARunThatMakesTheUndoneCallAgainMayCommit` lost its fresh request id, since [such a run now fails](bugs/decline-guard-counts-another-call.md).
+`TestNoRunCommitsOnARefusalThatItsDeclinesCheckHasCaused` declines with another reason, since a run that gives the first reason again is now believed.
+
 ## The list of unset fields
 
 The fix of [made-default-arrives-set](bugs/made-default-arrives-set.md) adds a member to the arguments that `Signature.dump` returns. `test_unset_fields_are_sent_if_only_they_tell_a_union_apart` now expects it,

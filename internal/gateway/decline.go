@@ -206,7 +206,7 @@ func (t *Attempt) balancesToConfirm(seal *wire.Seal) (accounts []*Call) {
 	if len(accounts) == 1 && seal.Decider == nil && t.rechecks.moves > 0 {
 		resource := accounts[0].Resources[0]
 		other := func(c *Call) bool {
-			return c.repeatedForDecline() || c.changedByPrograms() && c.Resources[0] != resource
+			return (c.changedByPrograms() || c.readsRecords()) && (c.repeatedForDecline() || c.Op == nil || c.Resources[0] != resource)
 		}
 		if !t.cameAfter(t.rechecks.loaded[resource], nil, other) {
 			return nil

@@ -16,7 +16,7 @@ import (
 //	a run finds no order 1, opens it, and declines     the check cancels the order, and now the read finds one
 //	the next run takes that for "ordered already"      it commits, and mails the customer of an order that is cancelled
 //
-// So a run that may have seen such a trace commits only if it has made that very call again, and the service has accepted it.
+// So a run that may have seen such a trace commits only if it has made that very call again, or had replaced it before it saw that.
 // The log keeps what this needs, since the attempt may move. The error is final, as a new attempt would know nothing of it.
 
 // standingBeforePass adds a declining run's calls to those that stood before earlier passes. It returns nil if there are none.
@@ -28,7 +28,7 @@ func (t *Attempt) standingBeforePass(reason string) *wire.Standing {
 	s.Passes++
 	for _, c := range t.calls {
 		switch {
-		case first && c.opaqueRead():
+		case first && c.counts() && (c.opaqueRead() || c.repeatedForDecline()):
 			s.Answers = append(s.Answers, t.signedAnswer(c))
 		case c.reversible != nil && c.stands():
 			p := t.pendingCall(c)
@@ -48,8 +48,10 @@ func (t *Attempt) signedCall(c *Call) []byte {
 	return signature[:]
 }
 
+// signedAnswer goes by a call's name, so that an answer on top of a call is not taken for one beneath it.
 func (t *Attempt) signedAnswer(c *Call) []byte {
-	return binary.BigEndian.AppendUint64(t.signedCall(c), uint64(c.told))
+	name := t.name(c)
+	return binary.BigEndian.AppendUint64(name[:], uint64(c.told))
 }
 
 // checkUndisturbed returns an error if a run may have acted on what the check of an earlier decline has left. Its reason is empty
@@ -63,32 +65,43 @@ func (t *Attempt) checkUndisturbed(reason string) *api.Error {
 		if slices.ContainsFunc(t.pendingCalls.list, func(p *wire.PendingCall) bool { return p.Effect == gone.Effect }) {
 			continue
 		}
-		like := func(tool string, digest []byte) bool {
-			return tool == gone.Tool && (reason != "" || bytes.Equal(digest, gone.Digest))
+		trace := slices.IndexFunc(t.calls, func(c *Call) bool { return t.mayShowTrace(c, gone) })
+		if trace < 0 {
+			continue
 		}
-		sawTrace, missing := false, 0
-		for _, c := range t.calls {
-			switch {
-			case c == nil || !c.counts():
-			case c.opaqueRead():
-				known := func(answer []byte) bool { return bytes.Equal(answer, t.signedAnswer(c)) }
-				sawTrace = sawTrace || overlap(c.Resources, gone.Resources) && !slices.ContainsFunc(s.Answers, known)
-			case c.repeatedForDecline():
-				sawTrace = sawTrace || c.asked.tool == gone.Tool || overlap(c.touches(), gone.Resources)
-			case c.reversible != nil && c.stands() && like(c.asked.tool, t.signedCall(c)):
-				missing--
-			}
-		}
-		for _, old := range s.Calls {
-			if old.Pass == gone.Pass && like(old.Tool, old.Digest) {
-				missing++
-			}
-		}
-		if sawTrace && missing > 0 {
-			return t.disturbed("its call of " + gone.Tool + " was undone in order to validate that, and does not stand in its next run")
+		sameTool := func(tool string, _ []byte) bool { return tool == gone.Tool }
+		sameCall := func(_ string, digest []byte) bool { return bytes.Equal(digest, gone.Digest) }
+		if !t.standAgain(t.calls[:trace], gone.Pass, sameTool) && !t.standAgain(t.calls, gone.Pass, sameCall) &&
+			(reason == "" || !t.standAgain(t.calls, gone.Pass, sameTool)) {
+			return t.disturbed("its call of " + gone.Tool + " was undone when that was validated, and does not stand in its next run")
 		}
 	}
 	return nil
+}
+
+// mayShowTrace reports whether c is a read or a refusal with a new answer, to which a call that is gone may have led.
+func (t *Attempt) mayShowTrace(c *Call, gone *wire.Standing_Call) bool {
+	if c == nil || !c.counts() || !c.repeatedForDecline() && !c.opaqueRead() || c.asked.tool != gone.Tool && !overlap(c.touches(), gone.Resources) {
+		return false
+	}
+	answer := t.signedAnswer(c)
+	return !slices.ContainsFunc(t.rechecks.standing.Answers, func(known []byte) bool { return bytes.Equal(known, answer) })
+}
+
+// standAgain reports whether as many chosen calls stand among calls as stood before a pass.
+func (t *Attempt) standAgain(calls []*Call, pass uint32, chosen func(tool string, digest []byte) bool) bool {
+	missing := 0
+	for _, old := range t.rechecks.standing.Calls {
+		if old.Pass == pass && chosen(old.Tool, old.Digest) {
+			missing++
+		}
+	}
+	for _, c := range calls {
+		if c != nil && c.reversible != nil && c.stands() && chosen(c.asked.tool, t.signedCall(c)) {
+			missing--
+		}
+	}
+	return missing <= 0
 }
 
 // checkPause is checkUndisturbed for a run that pauses. If the attempt has waited before, and a pass here has undone
@@ -98,6 +111,9 @@ func (t *Attempt) checkPause() *api.Error {
 	defer t.mu.Unlock()
 	if t.adopted && t.rechecks.undid {
 		return t.disturbed("its calls were undone in order to validate that, and its next run would ask a person anew")
+	}
+	if t.placed() < len(t.calls) {
+		return nil // a call has no name without those before it, and the commit is still checked
 	}
 	return t.checkUndisturbed("")
 }

@@ -119,6 +119,12 @@ func TestNoRunEndsOnTheTraceOfItsDeclinesCheck(t *testing.T) {
 			a.call("add_fee", "ann", 2)
 			return a.commit()
 		},
+		"a Begin with no incarnation": func(a *agent) string {
+			a.request.Receipts, a.calls, a.reported = nil, nil, 0
+			a.open()
+			a.call("paid", "ann", 0)
+			return a.commit()
+		},
 		"another gateway": func(a *agent) string {
 			a.resume()
 			end := a.commit()
@@ -156,6 +162,76 @@ func TestNoRunCommitsOnTheTraceOfACallThatTheRepairAfterACheckHasReplaced(t *tes
 			end = a.decline()
 		}
 		r.want("it has committed", strings.HasPrefix(end, "COMMITTED"), false)
+	})
+}
+
+// The trace of the fee gives the first read the answer that the second had.
+func TestNoRunCommitsOnATraceThatLooksLikeALaterAnswer(t *testing.T) {
+	onRig(t, invoiceTools, func(r *rig) {
+		v, a := r.serveInvoice(), r.begin("a")
+		a.call("paid", "ann", 0)
+		a.call("add_fee", "ann", 0)
+		v.paid = true
+		a.call("paid", "ann", 0)
+		r.want("the decline", a.decline(), "REPAIR")
+		r.want("the first read", a.call("paid", "ann", 0), true)
+		r.want("the commit", a.commit(), "ABORTED SERVICE_FAILED")
+	})
+}
+
+// The parcel's news changes the fee. The refusal is the first run's, and the version is read only when the new fee stands.
+func TestARepairedDeclineMayCommitOnWhatItReadsAfterItsNewCall(t *testing.T) {
+	onRig(t, invoiceTools, func(r *rig) {
+		v, a, end := r.serveAudited(false), r.begin("a"), "REPAIR"
+		for end == "REPAIR" {
+			shipped := a.call("shipped", "ann", 0) == "true"
+			a.call("refund", "ann", 0)
+			a.callFresh("add_fee", "ann", 0)
+			a.call("paid", "ann", 0)
+			if v.shipped = true; shipped {
+				end = a.commit()
+			} else {
+				end = a.decline()
+			}
+		}
+		r.want("the end", end, "COMMITTED")
+	})
+}
+
+func TestADeclineThatCannotBeValidatedIsFinalIfACallStood(t *testing.T) {
+	for _, withFee := range []bool{false, true} {
+		onRig(t, invoiceTools, func(r *rig) {
+			r.serveInvoice()
+			a := r.begin("a")
+			for end := "REPAIR"; end == "REPAIR"; end = a.decline() {
+				if withFee {
+					a.call("add_fee", "ann", 0)
+				}
+				a.call("customer", "ann", 0)
+				a.call("customer", "bob", 0)
+			}
+			r.want("it is retryable", a.attempt.outcome.Error.Retryable, !withFee)
+		})
+	}
+}
+
+// The first run's balance moves by itself. In the second, a workflow notes a payment after that has been made.
+func TestADeclineDoesNotJoinABalanceThatHasMovedToALaterCommit(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		a, told := r.begin("a"), ""
+		for end := "REPAIR"; end == "REPAIR"; end = a.decline() {
+			a.call("profile", "cy", 0)
+			switch told = a.call("balance", "ann", 0); a.run {
+			case 1:
+				r.move("ann", 1)
+				continue
+			case 2:
+				r.move("ann", 100)
+				r.committed("webhook", "put", "note", 1)
+			}
+			a.call("get", "note", 0)
+		}
+		r.want("the balance that it declined on", told, 101)
 	})
 }
 

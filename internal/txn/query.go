@@ -75,7 +75,7 @@ func (m *Machine) peek(id *wire.Attempt) *wire.Reply {
 	}
 	r := m.blank()
 	r.WorkflowName = m.submittedName(id)
-	r.HasCalls = t != nil && (len(t.PendingCalls) > 0 || t.Undoing > 0) && m.log.Level() >= 3
+	r.HasCalls = t != nil && (len(t.PendingCalls) > 0 || t.Undoing > 0 || t.Standing != nil) && m.log.Level() >= 3
 	return r
 }
 

@@ -3577,7 +3577,7 @@ type Standing struct {
 	Calls         []*Standing_Call       `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
 	Passes        uint32                 `protobuf:"varint,2,opt,name=passes,proto3" json:"passes,omitempty"`
 	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`   // of the first of those declines, and
-	Answers       [][]byte               `protobuf:"bytes,4,rep,name=answers,proto3" json:"answers,omitempty"` // a digest of each of its opaque reads, with the result
+	Answers       [][]byte               `protobuf:"bytes,4,rep,name=answers,proto3" json:"answers,omitempty"` // a digest of each of its opaque reads and refusals, with the answer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
