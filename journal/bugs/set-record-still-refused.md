@@ -10,12 +10,14 @@ A record counted as set only if none of its objects was left, and a spread or a 
 
 ## Fix
 
-A record counts as set if `set` or `delete` has been called for its key since the nested call.
+The error and the guide no longer say that a set helps. The call is still refused, and the error names three ways that work: the collection's schema, the record's key, or a function that returns a new value and leaves its input as it is.
+
+The first fix excused a change to the copy once the record had been set. That [hid lost changes](any-set-hides-a-lost-change.md), and was undone.
 
 ## Tests
 
-"a record that has been set may have had a copy that was changed" in sdk/typescript/test/records.test.ts.
+"a set of the record does not hide a change to its copy" in sdk/typescript/test/records.test.ts.
 
 ## Cost
 
-None.
+A function that fills in its copy must be rewritten, though its caller would have stored the result.

@@ -262,6 +262,13 @@ func TestEachRunHasTheSameDayInItsInput(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs input_gets_the_next_days_default")
 }
 
+func TestLeftBehindCodeDoesNotEndTheProcess(t *testing.T) {
+	if knownbug.Open(t, "left-behind-error-ends-the-process") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs left_behind_code_ends_the_process")
+}
+
 func TestErrorForACommit(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py error_for_a_committed_submission")
 }

@@ -8,37 +8,32 @@ import { isObject } from "./values.js";
  * If the schema has made something else of a record, nobody can write a change of that back, so the unit refuses one.
  */
 export function withOwnRecords(unit: Unit, name: string, input: unknown, parsed: unknown): unknown {
-  const [records, shared, unsetSince] = [objectsIn(unit.values()), objectsIn(input), unit.watchSets()];
-  const guarded: { originals: object[]; copies: object[]; before: unknown[][] }[] = [];
-  const recordsIn = (value: unknown) => [...objectsIn(value)].filter((part) => records.has(part));
+  const [records, shared] = [objectsIn(unit.values()), objectsIn(input)];
+  const guarded: [copy: object, before: unknown[]][] = [];
+  const holdsARecord = (value: unknown) => [...objectsIn(value)].some((part) => records.has(part));
 
-  const guard = (originals: object[], made: unknown): unknown => {
-    const copies = [...objectsIn(made)].filter((part) => !shared.has(part));
-    guarded.push({ originals, copies, before: copies.map(surfaceOf) });
+  const guard = (made: unknown): unknown => {
+    for (const part of objectsIn(made)) if (!shared.has(part)) guarded.push([part, surfaceOf(part)]);
     return made;
   };
 
+  // A set of the record is no excuse, since nothing shows whether its new value has the change.
   const refuseLostChanges = () => {
-    let now: Set<object> | undefined, unset: Set<object> | undefined;
-    for (const { originals, copies, before } of guarded) {
-      const changed = copies.filter((copy, i) => !isSameList(surfaceOf(copy), before[i]!));
-      if (changed.length === 0) continue;
-      now ??= objectsIn(unit.values());
-      unset ??= objectsIn(unsetSince());
-      if (changed.every((copy) => now!.has(copy)) || !originals.some((record) => unset!.has(record))) continue; // it has been set
-      throw new TypeError(`${name} was given what its schema makes of a record, and a change to that would be lost: give it the collection's schema or the record's key, or set the record`);
-    }
+    const changed = guarded.filter(([copy, before]) => !isSameList(surfaceOf(copy), before));
+    if (changed.length === 0) return;
+    const stored = objectsIn(unit.values());
+    if (changed.every(([copy]) => stored.has(copy))) return;
+    throw new TypeError(`${name} was given what its schema makes of a record, and a change to that would be lost: give it the collection's schema or the record's key, or have it return a new value and leave its input as it is`);
   };
 
   const restore = (given: any, made: any): unknown => {
-    const originals = given === made ? [] : recordsIn(given);
-    if (originals.length === 0) return made;
-    if (records.has(given)) return isDeepStrictEqual(given, made) ? given : guard(originals, made);
+    if (given === made || !holdsARecord(given)) return made;
+    if (records.has(given)) return isDeepStrictEqual(given, made) ? given : guard(made);
     if (Array.isArray(given) && Array.isArray(made) && given.length === made.length) return made.map((item, i) => restore(given[i], item));
-    if (given instanceof Map && made instanceof Map) return new Map([...made].map(([key, item]) => [key, given.has(key) ? restore(given.get(key), item) : guard(originals, item)]));
-    if (!isObject(given) || !isObject(made)) return guard(originals, made);
-    const dropped = recordsIn(Object.keys(given).flatMap((key) => (key in made ? [] : [given[key]]))); // which may have been renamed
-    const member = (key: string) => (key in given ? restore(given[key], made[key]) : dropped.length > 0 ? guard(dropped, made[key]) : made[key]);
+    if (given instanceof Map && made instanceof Map) return new Map([...made].map(([key, item]) => [key, given.has(key) ? restore(given.get(key), item) : guard(item)]));
+    if (!isObject(given) || !isObject(made)) return guard(made);
+    const dropsARecord = holdsARecord(Object.keys(given).flatMap((key) => (key in made ? [] : [given[key]]))); // which may have been renamed
+    const member = (key: string) => (key in given ? restore(given[key], made[key]) : dropsARecord ? guard(made[key]) : made[key]);
     return Object.fromEntries(Object.keys(made).map((key) => [key, member(key)]));
   };
 

@@ -113,16 +113,17 @@ export class Unit {
     return [...this.#slots.values()].map((slot) => slot.value);
   }
 
-  /** Returns what lists the records that its functions have now, and that have not been set by then. */
-  watchSets(): () => unknown[] {
-    const slots = [...this.#slots];
-    return () => slots.filter(([name, slot]) => this.#slots.get(name) === slot).map(([, slot]) => slot.value);
-  }
-
-  /** Is what left-behind code reads. It may change that in place, and nothing is written. */
-  async #copyOf(kind: Kind, key: string): Promise<unknown> {
+  /** Is what left-behind code reads. It may pass that on to code that is not left behind, so a change to it is refused, and not dropped. */
+  async #copyOf(kind: Kind, key: string, threw: Activation): Promise<unknown> {
     const slot = this.#slots.get(resource(kind, key));
-    return slot?.value === undefined ? undefined : (await readSlot(kind, key, slot.stored === stateOf(slot) ? slot.original : decode(jsonOf(slot)))).value;
+    if (slot?.value === undefined) return undefined;
+    const own = await readSlot(kind, key, slot.stored === stateOf(slot) ? slot.original : decode(jsonOf(slot)));
+    this.checkAtEnd(() => {
+      if (stateOf(own) === own.stored) return;
+      const advice = `have ${threw.name} wait for all that it starts, as by Promise.allSettled, and read the record again after its error`;
+      throw new TypeError(`${resource(kind, key)} was read by code that ${threw.name} left running when it threw, and a change to that copy would be lost: ${advice}`, { cause: threw.failure!.error });
+    });
+    return own.value;
   }
 
   #handOut(kind: Kind, key: string): unknown {
@@ -167,12 +168,12 @@ export class Unit {
 
   async get(kind: Kind, key: string): Promise<unknown> {
     this.#uses++;
-    const isLeftBehind = this.run.leftBehindBy();
+    const threw = this.run.leftBehindBy();
     if (!this.#slots.has(resource(kind, key))) {
       const read = this.run.call(`${kind.name}.get`, { key }).then((document) => this.#adopt(kind, key, document));
       await this.#read(`a read of ${kind.name}`, read);
     }
-    return isLeftBehind ? this.#copyOf(kind, key) : this.#handOut(kind, key);
+    return threw ? this.#copyOf(kind, key, threw) : this.#handOut(kind, key);
   }
 
   async #adopt(kind: Kind, key: string, document: unknown): Promise<void> {
@@ -196,7 +197,7 @@ export class Unit {
   }
 
   async #find(kind: Kind, search: Search): Promise<Map<string, unknown>> {
-    const isLeftBehind = this.run.leftBehindBy();
+    const threw = this.run.leftBehindBy();
     const own = new Map(this.#changed().filter((slot) => slot.kind.name === kind.name).map((slot) => [slot.key, slot]));
     const documents = await Promise.all([...own.values()].map((slot) => (search.field === undefined ? slot.value : documentOf(slot))));
     const keys = [...own.keys()].filter((key, i) => matches(search, key, documents[i]));
@@ -212,7 +213,7 @@ export class Unit {
       after = rows.at(-1)!.key;
     }
     const found = keys.sort(compareKeys).slice(0, search.limit);
-    const values = isLeftBehind ? await Promise.all(found.map((key) => this.#copyOf(kind, key))) : found.map((key) => this.#handOut(kind, key));
+    const values = threw ? await Promise.all(found.map((key) => this.#copyOf(kind, key, threw))) : found.map((key) => this.#handOut(kind, key));
     return new Map(found.map((key, i) => [key, values[i]] as const).filter(([, value]) => value !== undefined));
   }
 

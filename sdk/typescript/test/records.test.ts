@@ -342,16 +342,21 @@ test("a nested function changes the very record that it is given", async () => {
   }
 });
 
-test("a record that has been set may have had a copy that was changed", async () => {
+test("a set of the record does not hide a change to its copy", async () => {
   const ship = app.transactional("ship", Order.omit({ to: true }), (order) => (order.shipped = true));
-  const ways: ((order: z.infer<typeof Order>) => Promise<unknown>)[] = [
-    async (order) => orders.set("copied", { ...order, shipped: await ship(order) }),
-    async (order) => ((order.shipped = await ship(order)), orders.set("copied", order)),
+  const mayShip = app.transactional("mayShip", Order.omit({ to: true }), (order) => !order.shipped);
+  const ways: [way: (order: z.infer<typeof Order>) => Promise<unknown>, refused?: boolean][] = [
+    [async (order) => (await ship(order), orders.set("copied", order)), true],
+    [async (order) => (await ship(order), orders.set("copied", { ...order, to: { city: "Rome" } })), true],
+    [async (order) => orders.set("copied", { ...order, shipped: await ship(order) }), true],
+    [async (order) => orders.set("copied", { ...order, shipped: await mayShip(order) })],
+    [async (order) => ((order.shipped = await mayShip(order)), orders.set("copied", order))],
   ];
-  for (const way of ways) {
+  for (const [way, refused] of ways) {
     await app.run(() => orders.set("copied", { to: { city: "Oslo" }, stops: [], shipped: false }));
-    await app.run(app.transactional("outer", z.void(), async () => void (await way((await orders.get("copied"))!))));
-    assert.equal((await app.run(app.transactional("read", z.void(), () => orders.get("copied")))).value?.shipped, true);
+    const shipping = app.run(app.transactional("outer", z.void(), async () => void (await way((await orders.get("copied"))!))));
+    await (refused ? assert.rejects(shipping, /would be lost: .* leave its input as it is/) : shipping);
+    assert.equal((await app.run(app.transactional("read", z.void(), () => orders.get("copied")))).value?.shipped, !refused);
   }
   const setTooSoon = app.transactional("outer", z.void(), async () => {
     const order = { to: { city: "Oslo" }, stops: [], shipped: false };
@@ -373,7 +378,7 @@ test("a nested call does not walk through its list of records once for each of t
   assert.ok(walks < 10, `${walks} walks`);
 });
 
-test("code that a failed nested function has left behind may read, and is given copies", async () => {
+test("code that a failed nested function has left behind may read, and is given copies that must not change", async () => {
   await app.run(() => anything.set("looked/up", ["rate"]));
   const caught = new EventEmitter();
   let late!: Promise<unknown[][]>;
@@ -381,12 +386,13 @@ test("code that a failed nested function has left behind may read, and is given 
     late = once(caught, "caught").then(async () => [await anything.get("looked/up"), ...(await anything.find({}, { prefix: "looked/" })).values()]);
     throw new Error("none left");
   });
-  const order = app.transactional("order", z.void(), async () => {
+  const order = app.transactional("order", z.number().optional(), async (changed) => {
     await quote().catch(() => caught.emit("caught"));
     assert.deepEqual(await late, [["rate"], ["rate"]]);
-    for (const entries of await late) entries.push("credit");
+    if (changed !== undefined) (await late)[changed]!.push("credit");
     (await anything.get("looked/up")).push("sold out");
   });
-  await app.run(order);
+  for (const changed of [0, 1]) await assert.rejects(app.run(() => order(changed)), /a change to that copy would be lost: have quote wait/);
+  await app.run(() => order(undefined));
   assert.deepEqual((await app.run(app.transactional("read", z.void(), () => anything.get("looked/up")))).value, ["rate", "sold out"]);
 });
