@@ -2,7 +2,7 @@
 
 ## How it showed
 
-**Open** for a default that changes slowly, and fixed for a random id or the exact time.
+**Open** for a default that changes slowly or that Python keeps out of sight, and otherwise fixed for a random id or the exact time.
 
 A tester of the clients and connectors found it, in TypeScript and Python. A submitted workflow's input had a random id as a default. A step drafted a mail with it, and a repair reused the draft
 but stored the order under a new id. A question that quoted the input was asked until the workflow was parked.
@@ -24,16 +24,17 @@ These are not caught, and can still differ between runs:
 - A default that changes slowly, as today's date or the time in seconds does, or that a later release changes.
 - A count of milliseconds in another spelling, such as base 36, or a random choice among a few values. These are refused only if they happen to change twice.
 - What is inside an object that has no JSON.
+- In Python, what is inside a private attribute that is a model or a container, and an attribute that `__post_init__` sets without a field. [A tester found those](made-default-passes-the-check.md). No fix has been tried, and a walk through them would also reach caches that other threads change.
 
 ## Tests
 
 "an input is refused if its schema makes a part of it anew, and is otherwise left as it is" in sdk/typescript/test/durable.test.ts, and `test_an_input_is_refused_if_its_type_makes_a_part_of_it_anew` in sdk/python/tests/test_durable.py.
-`TestEachRunHasTheSameDayInItsInput` in internal/lab/repro shows what is open, and is expected to fail.
+`TestEachRunHasTheSameDayInItsInput` and `TestPrivateIDInAnInputIsRefused` in internal/lab/repro show what is open, and are expected to fail.
 
 ## Cost
 
 A workflow that leaves such a field out is refused, even if it would never have used the value. One that is queued or paused when its workers are upgraded fails. A private attribute cannot be passed, so its value must move to a step.
-Each submission and each run parses its input twice, in TypeScript only if parsing changes it. If parsing adds a date, each also blocks its thread for a millisecond.
+Each submission and each run parses its input twice, in TypeScript only if parsing changes it. If parsing adds a date, each also waits for a millisecond or more, and blocks its thread unless it is a TypeScript `start`.
 
 ## Attempts that failed
 

@@ -269,6 +269,13 @@ func TestLeftBehindCodeDoesNotEndTheProcess(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs left_behind_code_ends_the_process")
 }
 
+func TestPrivateIDInAnInputIsRefused(t *testing.T) {
+	if knownbug.Open(t, "workflow-input-default-made-anew") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py private_id_is_made_anew")
+}
+
 func TestErrorForACommit(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py error_for_a_committed_submission")
 }

@@ -367,3 +367,68 @@ def test_the_other_defaults_of_an_input_are_left_as_they_are(name):
 
     with app:
         assert pay.start({"id": str(uuid.uuid4())}).result(MAX_WAIT_SECONDS)
+
+
+def test_an_input_may_have_a_model_with_its_own_iter_or_getattr(name):
+    app = make_app()
+
+    class Settings:
+        def __getattr__(self, key):
+            raise KeyError(key)
+
+    class Tags(pydantic.RootModel[list[str]]):
+        _settings: object = pydantic.PrivateAttr(default_factory=Settings)
+
+        def __iter__(self):
+            return iter(self.root)
+
+    @app.workflow(name=name)
+    def label(tags: Tags) -> str:
+        return " ".join(tags)
+
+    with app:
+        for tags in ["red", "green"], Tags(["red", "green"]):
+            assert label.start(tags).result(MAX_WAIT_SECONDS) == "red green"
+
+
+def test_an_inputs_objects_are_not_walked_once_for_each_path_to_them(name):
+    app, walks = make_app(), []
+
+    class Counted(dict):
+        def items(self):
+            walks.append(1)
+            return super().items()
+
+    class Plan(pydantic.BaseModel):
+        stages: int
+        needs: object = pydantic.Field(default=None, exclude=True)
+
+        def model_post_init(self, _):
+            self.needs = Counted()
+            for _ in range(self.stages):
+                self.needs = [self.needs, self.needs]
+
+    @app.workflow(name=name)
+    def count(plan: Plan) -> int:
+        return plan.stages
+
+    with app:
+        assert count.handle(app.client.submit(name, {"plan": {"stages": 10}})).result(MAX_WAIT_SECONDS) == 10
+    assert len(walks) < 100
+
+
+def test_dates_as_keys_do_not_hide_the_time_that_an_input_adds(name):
+    app = make_app()
+
+    class Stay(pydantic.BaseModel):
+        nights: dict[datetime.date, int]
+        id: str = pydantic.Field(default_factory=lambda: f"ORD-{time.time_ns() // 1_000_000}")
+
+    @app.workflow(name=name)
+    def book(stay: Stay) -> None:
+        pass
+
+    with app:
+        for _ in range(20):
+            with pytest.raises(sluice.SluiceError, match=r"makes stay\.id anew"):
+                book.start({"nights": {"2030-01-01": 1}})

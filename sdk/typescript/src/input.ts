@@ -1,12 +1,14 @@
 // Refuses the input of a submitted workflow if its schema makes a part of it anew each time, such as a default id.
 // Each run parses the input, so a repair would store an order under one id and reuse the mail that quotes another.
+import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
+import { currentTx } from "./current.js";
 import { SluiceError } from "./errors.js";
 import { encode, snapshot } from "./json.js";
 import { parse, type Schema } from "./schema.js";
 import { isObject } from "./values.js";
 
-const time = /\d{4}-\d\d-\d\d|(?<!\d)1\d{12}(?!\d)/g; // a date, or the milliseconds since 1970
+const time = /\d{4}-\d\d-\d\d(?:[T ][\d:.]+)?|(?<!\d)1\d{12}(?!\d)/g; // a date with any time of day, or the milliseconds since 1970
 
 /**
  * Returns what a schema makes of some JSON, unless three parses in a row each make something else. Two would not do,
@@ -15,9 +17,11 @@ const time = /\d{4}-\d\d-\d\d|(?<!\d)1\d{12}(?!\d)/g; // a date, or the millisec
 export async function parseSteady<T>(schema: Schema<any, T>, given: unknown, path: string): Promise<T> {
   const first = await parse(schema, snapshot(given));
   if (isDeepStrictEqual(first, given)) return first;
-  const addsATime = timesIn(first) > timesIn(given);
-  const parseAgain = () => {
-    if (addsATime) letAMillisecondPass();
+  const givenTimes = new Set(timesIn(given));
+  const addsATime = timesIn(first).some((spelled) => !givenTimes.has(spelled));
+  const parseAgain = async () => {
+    if (addsATime && currentTx()) blockForAMillisecond();
+    else if (addsATime) await sleep(3); // a timer may fire a little early
     return parse(schema, snapshot(given));
   };
   const second = await parseAgain();
@@ -26,13 +30,13 @@ export async function parseSteady<T>(schema: Schema<any, T>, given: unknown, pat
   throw new SluiceError("INVALID", `${path} would be another value in each run, since its schema makes ${place.slice(1) || "it"} anew: pass that field, or make the value in a step`);
 }
 
-/** It blocks, since a timer would change the order of a workflow's submissions, from which their ids are made. */
-function letAMillisecondPass(): void {
+/** In a workflow a timer would change the order of its submissions, from which their ids are made. */
+function blockForAMillisecond(): void {
   Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1.1);
 }
 
-function timesIn(value: unknown): number {
-  return leavesOf(value).reduce((count, [, json]) => count + (json?.match(time)?.length ?? 0), 0);
+function timesIn(value: unknown): string[] {
+  return leavesOf(value).flatMap(([, json]) => json?.match(time) ?? []);
 }
 
 function placeOfChange(a: unknown, b: unknown): string | undefined {
@@ -40,13 +44,25 @@ function placeOfChange(a: unknown, b: unknown): string | undefined {
   return (ours.find((leaf, i) => !isDeepStrictEqual(leaf, theirs[i])) ?? theirs[ours.length])?.[0];
 }
 
-/** Lists the parts that are neither arrays nor plain objects. One that has no JSON, such as a function, cannot be compared. */
-function leavesOf(value: unknown, path = "", outer: unknown[] = []): [path: string, json?: string][] {
-  if (outer.includes(value)) return [];
-  if (Array.isArray(value) || isObject(value)) return Object.entries(value).flatMap(([name, part]) => leavesOf(part, `${path}.${name}`, [...outer, value]));
+/** Lists the parts that are neither arrays nor plain objects. It looks into each object once, however many paths lead to it. */
+function leavesOf(value: unknown): [path: string, json?: string][] {
+  const [parts, opened] = [[["", value]] as [string, unknown][], new Set<unknown>()];
+  const leaves: [string, string?][] = [];
+  for (const [path, part] of parts) {
+    if (!Array.isArray(part) && !isObject(part)) leaves.push([path, jsonOf(part)]);
+    else if (!opened.has(part)) {
+      opened.add(part);
+      for (const [name, member] of Object.entries(part)) parts.push([`${path}.${name}`, member]);
+    }
+  }
+  return leaves;
+}
+
+/** A part that has no JSON, such as a function, cannot be compared. */
+function jsonOf(part: unknown): string | undefined {
   try {
-    return [[path, encode(value, path)]];
+    return encode(part, "the input");
   } catch {
-    return [[path]];
+    return undefined;
   }
 }

@@ -395,3 +395,35 @@ test("an input is refused if its schema makes a part of it anew, and is otherwis
   }
   assert.equal(await (await pay.start({ id: "given", payment: { kind: "wire" } })).result(), 5);
 });
+
+test("a date that a schema drops does not hide the time that it adds", async (t) => {
+  const app = makeApp();
+  t.after(() => app.stop());
+  const sentAt = `${new Date().toISOString().slice(0, 10)}T00:00:00Z`;
+  const made = [z.string().default(() => `ORD-${Date.now()}`), z.date().default(() => new Date())];
+  for (const workflow of made.map((id) => app.workflow(unique(), z.object({ id }), () => {}))) {
+    for (let i = 0; i < 20; i++) await assert.rejects(workflow.start({ sentAt } as {}), /makes id anew/);
+  }
+});
+
+test("an input's objects are not walked once for each path to them", async (t) => {
+  const app = makeApp();
+  t.after(() => app.stop());
+  let walks = 0;
+  const link = (stages: number) => {
+    let task: object = new Proxy({}, { ownKeys: () => (walks++, []) });
+    for (let i = 0; i < stages; i++) task = { needs: [task, task] };
+    return task;
+  };
+  await (await app.workflow(unique(), z.number().transform(link), () => {}).start(10)).result();
+  assert.ok(walks < 100, `${walks} walks`);
+});
+
+test("a start does not block its thread to let the clock tick", async (t) => {
+  const app = makeApp();
+  t.after(() => app.stop());
+  const wait = t.mock.method(Atomics, "wait");
+  const workflow = app.workflow(unique(), z.object({ at: z.date().default(() => new Date()) }), () => {});
+  await assert.rejects(workflow.start({}), /makes at anew/);
+  assert.equal(wait.mock.callCount(), 0);
+});

@@ -14,10 +14,11 @@ from typing import Any
 import pydantic
 
 from ._errors import Code, SluiceError
-from ._parts import Path, has_fields, parts
+from ._parts import Path, has_fields, members
 from ._signature import Signature, plain
 
-_TIME = re.compile(r"\d{4}-\d\d-\d\d|(?<!\d)1\d{12}(?!\d)")  # a date, or the milliseconds since 1970
+# A date with any time of day, or the milliseconds since 1970.
+_TIME = re.compile(r"\d{4}-\d\d-\d\d(?:[T ][\d:.]+)?|(?<!\d)1\d{12}(?!\d)")
 
 
 def load_steady(name: str, signature: Signature, text: str) -> inspect.BoundArguments:
@@ -27,7 +28,7 @@ def load_steady(name: str, signature: Signature, text: str) -> inspect.BoundArgu
     """
     bound = signature.load(text)
     first = _leaves(bound)
-    adds_a_time = len(_TIME.findall(" ".join(first.values()))) > len(_TIME.findall(text))
+    adds_a_time = not set(_TIME.findall(" ".join(first.values()))).issubset(_TIME.findall(text))
 
     def load_again() -> dict[Path, str]:
         if adds_a_time:
@@ -46,22 +47,28 @@ def _leaves(bound: inspect.BoundArguments) -> dict[Path, str]:
     """Spells the simple parts of the arguments. A parameter's own default is one object, and is never made anew."""
     parameters = bound.signature.parameters
     loaded = {name: value for name, value in bound.arguments.items() if value is not parameters[name].default}
-    return dict(_spelled(loaded, ()))
+    return dict(_spelled(loaded))
 
 
-def _spelled(value: Any, outer: Path) -> Iterator[tuple[Path, str]]:
+def _spelled(value: Any) -> Iterator[tuple[Path, str]]:
     """Includes what JSON leaves out, such as a secret. What has no simple value, such as a lock, cannot be compared."""
-    for path, part in parts(value, outer):
+    parts: list[tuple[Path, Any]] = [((), value)]
+    opened = set()  # many paths may lead to one object
+    for path, part in parts:
+        yield from _simple(path, part)
+        if id(part) in opened:
+            continue
+        opened.add(id(part))
+        parts.extend(((*path, step), member) for step, member in members(part))
         if isinstance(part, pydantic.BaseModel):
             for name, private in (part.__pydantic_private__ or {}).items():
                 yield from _simple((*path, name), private)
-        yield from _simple(path, part)
 
 
 def _simple(path: Path, part: Any) -> Iterator[tuple[Path, str]]:
     if has_fields(part) or isinstance(part, dict | list | tuple | set | frozenset):
         return
-    with contextlib.suppress(TypeError, ValueError):
+    with contextlib.suppress(Exception):  # it may be any object, with any `__getattr__`
         part = part.get_secret_value() if hasattr(part, "get_secret_value") else part
         spelled = part if isinstance(part, bytes) else plain(part)
         if isinstance(spelled, str | bytes | int | float | Decimal):

@@ -26,7 +26,7 @@ def parts(value: Any, path: Path = (), outer: tuple[int, ...] = ()) -> Iterator[
 
 def members(value: Any) -> Iterable[tuple[str | int, Any]]:
     if isinstance(value, pydantic.BaseModel):
-        return iter(value)
+        return pydantic.BaseModel.__iter__(value)  # its own class may iterate over something else
     if has_fields(value):
         return ((field.name, getattr(value, field.name, None)) for field in dataclasses.fields(value))
     if isinstance(value, Mapping):

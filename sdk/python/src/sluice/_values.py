@@ -117,7 +117,7 @@ def _class_of(value: Any) -> Any:
 
 def _members(value: Any) -> dict[str, Any]:
     if isinstance(value, pydantic.BaseModel):
-        return dict(iter(value))
+        return dict(pydantic.BaseModel.__iter__(value))
     return {field.name: getattr(value, field.name, None) for field in dataclasses.fields(value)}
 
 
