@@ -376,19 +376,20 @@ def test_an_input_may_have_a_model_with_its_own_iter_or_getattr(name):
         def __getattr__(self, key):
             raise KeyError(key)
 
-    class Tags(pydantic.RootModel[list[str]]):
+    class Printer(pydantic.BaseModel):
         _settings: object = pydantic.PrivateAttr(default_factory=Settings)
 
+    class Tags(pydantic.RootModel[list[str]]):
         def __iter__(self):
             return iter(self.root)
 
     @app.workflow(name=name)
-    def label(tags: Tags) -> str:
+    def label(tags: Tags, printer: Printer) -> str:
         return " ".join(tags)
 
     with app:
         for tags in ["red", "green"], Tags(["red", "green"]):
-            assert label.start(tags).result(MAX_WAIT_SECONDS) == "red green"
+            assert label.start(tags, {}).result(MAX_WAIT_SECONDS) == "red green"
 
 
 def test_an_inputs_objects_are_not_walked_once_for_each_path_to_them(name):
