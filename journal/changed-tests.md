@@ -96,3 +96,4 @@ With the fix of [unchecked-without-a-worker](bugs/unchecked-without-a-worker.md)
 They now stop the worker between the call and the commit, so each still commits while nobody offers the function, and keeps every assertion.
 At first they did so as a plain caller. The second reader, a tester of recent fixes, found that this lost the coverage of an SDK's caller, so both use the Go SDK again.
 They pad the arguments, so that the SDK sends the call at once. A call that an SDK answers by itself is checked at its commit, which then waits for a worker: `TestAHeldCallIsCheckedWhileItsFunctionHasNoWorker` covers that.
+`a-caller-without-the-code` had also lost its check that a client which connects after the last worker has gone still sees the functions. It makes that check again, after the commit.

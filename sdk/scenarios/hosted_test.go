@@ -433,6 +433,7 @@ func aCallerWithoutTheCode(s hostStage) {
 	waiting := s.of("waiting")
 	Await(s.t, "the tools", func() bool { return len(s.stranger(s.rig.Gateways[1].Addr).Tools()) > 0 })
 	waiting.commitAfter(stranger, first.stop, "email") // while nobody offers it
+	Await(s.t, "the tools, once their last worker has gone", func() bool { return len(s.stranger(s.rig.Gateways[1].Addr).Tools()) > 0 })
 
 	s.tryHost("b", s.rig.Gateways[0].Addr)
 	equal(s.t, "the answers", s.commitAs(stranger, "price", "charge", "book")[:2], []any{"price of " + s.order, "charge of " + s.order})
