@@ -18,4 +18,4 @@ A running task that only `as_completed` waits for counts as given up until its r
 
 ## Cost
 
-A workflow aborts if a wait gives up on a queue's worker task that runs bound jobs, as it did with unbound ones. Await that task, even after cancelling it.
+A workflow aborts if a wait gives up on a queue's worker task that runs bound jobs, as it did with unbound ones. Await that task, even after cancelling it. See [drained-queue-loses-a-race](drained-queue-loses-a-race.md).

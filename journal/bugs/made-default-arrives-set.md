@@ -10,6 +10,7 @@ It is fixed for the arguments of functions and workflows. **It is still open** i
 - It is a result, and the field's default is not `None`, or only its unset fields tell it from another class of its union, or it is an irreversible function's.
 - It is given to the client's own methods, such as `tx.call`, which know no type.
 - It is an item of a list that only the worker's release sorts or filters. There a field that was given its default [can also arrive as unset](unset-marks-the-wrong-item.md).
+- Its default comes from a factory, and it is an item of a list whose validator changes its own result again, as by reversing it or dropping its first item. A tester of the adapters found that. The worker compares the field with the JSON at the same place, which is another item's, and takes it for given.
 - It is an item of a set, and JSON changes its `repr`, as that of a time's zone.
 
 ## Cause
@@ -29,7 +30,7 @@ A result need not be an object, and its readers include models, placeholders and
 ## Tests
 
 `TestMadeDefaultArrivesSet` and `TestFixedDefaultArrivesSet` in internal/lab/repro, `test_an_unset_field_arrives_unset_and_with_the_senders_value` and the four tests after it in sdk/python/tests/test_value_meaning.py, and `TestOnlyAWorkerThatReadsUnsetFieldsIsGivenTheirList` in internal/gateway.
-`TestDefaultOfAResultOrARecordArrivesSet` in internal/lab/repro is expected to fail, and so is `test_a_validator_that_only_the_worker_has_sets_no_default`.
+`TestDefaultOfAResultOrARecordArrivesSet` in internal/lab/repro is expected to fail, and so are `test_a_validator_that_only_the_worker_has_sets_no_default` and `test_a_made_default_stays_unset_in_a_list_that_its_type_reverses`.
 
 ## Cost
 

@@ -221,6 +221,20 @@ func TestStepPicksThroughALibrary(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py step_picks_through_a_library")
 }
 
+func TestDrainedQueueLosesARace(t *testing.T) {
+	if knownbug.Open(t, "drained-queue-loses-a-race") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py drained_queue_loses_a_race")
+}
+
+func TestProxyHidesATokenLimit(t *testing.T) {
+	if knownbug.Open(t, "proxy-hides-a-token-limit") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_proxy.py proxy_hides_a_token_limit")
+}
+
 func TestFixedDefaultArrivesSet(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py fixed_default_arrives_set")
 }

@@ -9,7 +9,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import agents
 import pytest
 from langchain.agents import create_agent
-from langchain.agents.middleware import ModelRetryMiddleware
+from langchain.agents.middleware import ModelRetryMiddleware, wrap_model_call
 from langchain_core.exceptions import IncompleteStreamError
 from langchain_core.language_models import BaseChatModel
 from langchain_core.language_models.chat_models import generate_from_stream
@@ -219,17 +219,32 @@ def test_each_of_two_reasons_must_fit(client, order, serve, first, second):
     assert order.settled()[1] == []
 
 
+@pytest.mark.parametrize("run", [with_agents, with_langchain])
 @pytest.mark.parametrize("native", ["MAX_TOKENS", "SAFETY"])
-def test_a_call_is_not_made_if_only_its_native_reason_says_that_it_was_cut(client, order, serve, native):
+def test_a_call_is_not_made_if_only_its_native_reason_says_that_it_was_cut(client, order, serve, native, run):
     address = serve(booking(order, ending="tool_calls", native_ending=native), Said("Done."))
     with pytest.raises(sluice.AbortedError, match=native):
-        with_agents(client, order.id, address, streamed=False)
+        run(client, order.id, address, streamed=False)
     assert order.settled()[1] == []
 
 
-def test_a_native_reason_may_be_any_other_word(client, order, serve):
-    with_agents(client, order.id, serve(booking(order, native_ending="finished"), Said("Done.")), streamed=False)
+@pytest.mark.parametrize("run", [with_agents, with_langchain])
+def test_a_native_reason_may_be_any_other_word(client, order, serve, run):
+    run(client, order.id, serve(booking(order, native_ending="finished"), Said("Done.")), streamed=False)
     assert order.settled()[1] == ["book(12500)"]
+
+
+def test_a_request_may_name_its_model(client, order, serve):
+    @wrap_model_call
+    def choose(request, handler):
+        return handler(request.override(model_settings={"model": "small"}))
+
+    address = serve(booking(order), Said("Done."), Said("Outside."), Said("Awaited."))
+    with_langchain(client, order.id, address, streamed=False, others=[choose])
+    assert order.settled()[1] == ["book(12500)"]
+    model = ChatOpenAI(model="clerk", use_responses_api=False, **address)
+    assert model.invoke("Go.", model="small").text == "Outside."
+    assert asyncio.run(model.ainvoke("Go.", model="small")).text == "Awaited."
 
 
 class AlwaysStreaming(BaseChatModel):

@@ -90,6 +90,25 @@ def test_tasks_that_are_all_taken_as_completed_commit(app, add):
     assert count_of(app, add) == 3
 
 
+def test_a_wait_for_a_queue_or_its_worker_commits_if_the_worker_is_awaited(app, add):
+    async def serve(queue):
+        while True:
+            job = await queue.get()
+            await job(add, 1)
+            queue.task_done()
+
+    async def workflow():
+        queue = asyncio.Queue()
+        worker = asyncio.create_task(serve(queue))
+        queue.put_nowait(sluice.bind(sluice.to_thread))
+        await asyncio.wait([worker, asyncio.create_task(queue.join())], return_when=asyncio.FIRST_COMPLETED)
+        worker.cancel()
+        await asyncio.gather(worker, return_exceptions=True)
+
+    asyncio.run(app.run_async(workflow))
+    assert count_of(app, add) == 1
+
+
 async def read_the_result(task):
     task.result()
 

@@ -196,6 +196,17 @@ def test_a_validator_that_only_the_worker_has_sets_no_default():
     assert list(map(given, closing_in_a_worker_that_sorts())) == list(map(given, by_id(ACCOUNTS)))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/made-default-arrives-set.md")
+def test_a_made_default_stays_unset_in_a_list_that_its_type_reverses():
+    class Patch(pydantic.BaseModel):
+        id: int
+        token: str = pydantic.Field(default_factory=unique)
+
+    signature = taking(Annotated[list[Patch], pydantic.AfterValidator(lambda patches: patches[::-1])])
+    (loaded,) = signature.load(encode(signature.dump([[Patch(id=2), Patch(id=1)]], {})[0])).args
+    assert list(map(given, loaded)) == [{"id": 1}, {"id": 2}]
+
+
 def test_the_list_of_an_earlier_build_is_read():
     logged = '{"$unset":[[["accounts",0],["email"]]],"accounts":[{"id":1,"email":null,"active":true}]}'
     assert given(taking(list[Account]).load(logged).args[0][0]) == {"id": 1, "active": True}
@@ -559,6 +570,17 @@ def test_an_alias_counts_in_any_class_of_a_union_and_in_an_item_that_is_moved():
     assert codec.load(encode([plain, insured])) == [Shipment(**insured)]
     with pytest.raises(ValueError, match="give each field by its name"):
         codec.load(encode([plain | insured, insured]))
+
+
+def test_a_key_of_a_free_form_dict_is_no_alias():
+    class Document(pydantic.BaseModel):
+        id: str = pydantic.Field(alias="_id")
+        number: int = pydantic.Field(alias="id")
+        raw: dict
+
+    document, insured = Document(_id="abc", id=7, raw={"_id": "abc"}), {"isInsured": True}
+    assert Codec(Document).round_trip(document)[1] == document
+    assert Codec(tuple[dict, Address | Shipment]).load(encode([insured, insured])) == (insured, Shipment(**insured))
 
 
 def test_the_name_of_a_field_counts_before_any_alias():

@@ -48,6 +48,26 @@ ABORT_TOOL = Tool(
 # How providers say that a model ended its own turn, in lower case. Others mean a token limit, a filter or an error.
 _ANSWER_ENDINGS = {"stop", "end_turn", "stop_sequence", "eos", "eos_token", "complete", "completed"}
 _CALL_ENDINGS = {"tool_calls", "tool_call", "tool_use", "function_call"}
+# Gemini's reasons for a limit, a filter or an error. Other providers' native reasons may be any word at all.
+_GEMINI_CUTS = (
+    "MAX_TOKENS",
+    "SAFETY",
+    "RECITATION",
+    "LANGUAGE",
+    "OTHER",
+    "BLOCKLIST",
+    "PROHIBITED_CONTENT",
+    "SPII",
+    "MODEL_ARMOR",
+    "IMAGE_SAFETY",
+    "IMAGE_PROHIBITED_CONTENT",
+    "IMAGE_RECITATION",
+    "IMAGE_OTHER",
+    "MALFORMED_FUNCTION_CALL",
+    "MALFORMED_RESPONSE",
+    "UNEXPECTED_TOOL_CALL",
+    "TOO_MANY_TOOL_CALLS",
+)
 
 # How long a call waits for the one that the model wrote before it, which the framework may never make.
 ORDER_SECONDS = 1
@@ -72,6 +92,17 @@ def is_own_ending(ending: object, has_calls: bool) -> bool:
     """
     reasons = "|".join(_ANSWER_ENDINGS | _CALL_ENDINGS if has_calls else _ANSWER_ENDINGS)
     return not ending or bool(re.fullmatch(f"({reasons})+", str(ending).lower()))
+
+
+def native_cut(choice: object) -> str | None:
+    """LiteLLM says `tool_calls` of each response of Gemini's that has calls, and keeps the real reason elsewhere."""
+    native = member_of(member_of(choice, "provider_specific_fields"), "native_finish_reason")
+    return str(native) if native in _GEMINI_CUTS else None
+
+
+def member_of(response: object, name: str) -> object:
+    """A provider's client gives the parts of a response as dicts or as objects."""
+    return response.get(name) if isinstance(response, dict) else getattr(response, name, None)
 
 
 class Unwinding(BaseException):

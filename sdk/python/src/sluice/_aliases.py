@@ -4,7 +4,7 @@ Sluice's schemas and JSON have the fields' own names, since an alias for reading
 Pydantic would ignore a member that has the alias, and the field would silently get its default.
 """
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable, Mapping
 from typing import Any
 
@@ -60,12 +60,18 @@ class Aliases:
                     added.append(True)
         return any(added)
 
-    def are_left(self, given: Any) -> bool:
+    def are_left(self, loaded: Any, given: Any) -> bool:
         """Reports whether some JSON still has a member that is an alias, and no field's name, and lacks that name.
 
         `add_names` misses those of a class that the union has not picked, and of an item that a validator has moved.
+        A key that a dict in the loaded value has kept is no alias.
         """
-        return any(name not in part and alias[0] not in self._names for part, name, alias in self._used_in(given))
+        left = self._count_left(given)
+        return bool(left and left - self._count_left(loaded))
+
+    def _count_left(self, value: Any) -> Counter[str]:
+        used = self._used_in(value)
+        return Counter(name for part, name, alias in used if name not in part and alias[0] not in self._names)
 
     def are_ambiguous(self, given: Any) -> bool:
         """Reports whether Pydantic, which lets an alias win, could take another value than a field's name has."""

@@ -451,7 +451,7 @@ _GENERATIONS = StepCodec(
 )
 
 
-def _describe_request(model: BaseChatModel, stop: list[str] | None = None, **options: Any) -> str:
+def _describe_request(model: BaseChatModel, /, stop: list[str] | None = None, **options: Any) -> str:
     """Adds the model's settings to the key of a request. Outside a workflow it changes nothing.
 
     For a model that it cannot serialize, such as ChatOllama, LangChain's key may lack even the model's name.

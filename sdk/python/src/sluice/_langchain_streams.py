@@ -17,7 +17,7 @@ from langchain_core.messages import AIMessageChunk, BaseMessage
 from langchain_core.outputs import ChatGenerationChunk, ChatResult
 from langchain_core.outputs.chat_generation import merge_chat_generation_chunks
 
-from ._agent import running
+from ._agent import member_of, native_cut, running
 from ._errors import Code, SluiceError
 from ._langchain_run import GraphRun, has_ending
 
@@ -61,12 +61,13 @@ def _watching(method: Callable[..., Any]) -> Callable[..., Any]:
     """Each class has its own `_generate`, so that is wrapped when a workflow first uses the class."""
 
     @functools.wraps(method)
-    def watched(model: BaseChatModel, *args: Any, **kwargs: Any) -> Any:
+    def watched(model: BaseChatModel, /, *args: Any, **kwargs: Any) -> Any:
         if isinstance(running(), GraphRun):
-            for name, wrap in ("_generate", _checking), ("_agenerate", _checking_async):
-                owner = next(base for base in type(model).__mro__ if name in vars(base))
-                generate = getattr(owner, name)
-                if not hasattr(generate, "checks_streams"):
+            for name, wrap in _WRAPPERS.items():
+                owner = next((base for base in type(model).__mro__ if name in vars(base)), object)
+                generate = getattr(owner, name, None)
+                is_static = isinstance(vars(owner).get(name), staticmethod | classmethod)
+                if generate and not is_static and not hasattr(generate, "checks_streams"):
                     checking = functools.wraps(generate)(wrap(generate))
                     setattr(checking, "checks_streams", True)  # noqa: B010
                     setattr(owner, name, checking)
@@ -76,7 +77,7 @@ def _watching(method: Callable[..., Any]) -> Callable[..., Any]:
 
 
 def _checking(generate: Callable[..., Any]) -> Callable[..., Any]:
-    def checking(model: BaseChatModel, *args: Any, **kwargs: Any) -> ChatResult:
+    def checking(model: BaseChatModel, /, *args: Any, **kwargs: Any) -> ChatResult:
         with _requesting(model) as request:
             return request.checked(generate(model, *args, **kwargs))
 
@@ -84,11 +85,29 @@ def _checking(generate: Callable[..., Any]) -> Callable[..., Any]:
 
 
 def _checking_async(generate: Callable[..., Any]) -> Callable[..., Any]:
-    async def checking(model: BaseChatModel, *args: Any, **kwargs: Any) -> ChatResult:
+    async def checking(model: BaseChatModel, /, *args: Any, **kwargs: Any) -> ChatResult:
         with _requesting(model) as request:
             return request.checked(await generate(model, *args, **kwargs))
 
     return checking
+
+
+def _with_native_ending(convert: Callable[..., Any]) -> Callable[..., Any]:
+    """ChatLiteLLM, and ChatOpenAI behind LiteLLM's proxy, drop the member that says why Gemini really stopped."""
+
+    def converting(model: BaseChatModel, /, *args: Any, **kwargs: Any) -> Any:
+        result = convert(model, *args, **kwargs)
+        if args and isinstance(result, ChatResult) and isinstance(running(), GraphRun):
+            choices = member_of(args[0], "choices")
+            for one, choice in zip(result.generations, choices if isinstance(choices, list) else [], strict=False):
+                if cut := native_cut(choice):
+                    one.generation_info = {**(one.generation_info or {}), "finish_reason": cut}
+        return result
+
+    return converting
+
+
+_WRAPPERS = {"_generate": _checking, "_agenerate": _checking_async, "_create_chat_result": _with_native_ending}
 
 
 @contextmanager
@@ -101,7 +120,7 @@ def _requesting(model: BaseChatModel) -> Iterator[_Request]:
         _request.reset(token)
 
 
-def _note_chunk(chunk: ChatGenerationChunk, *args: Any, **kwargs: Any) -> None:
+def _note_chunk(chunk: ChatGenerationChunk, /, *args: Any, **kwargs: Any) -> None:
     _init_chunk(chunk, *args, **kwargs)
     if request := _request.get():
         request.chunk = chunk

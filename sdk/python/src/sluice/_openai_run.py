@@ -14,7 +14,7 @@ import agents
 from agents.run import CallModelData, ModelInputData
 from openai.types import responses
 
-from ._agent import CUT_CALLS, NO_ENDING, AgentRun, NothingChanged, is_own_ending, running
+from ._agent import CUT_CALLS, NO_ENDING, AgentRun, NothingChanged, is_own_ending, native_cut, running
 from ._agent_steps import Step, describe
 from ._assignment import StepCodec
 from ._current import OPENAI_AGENTS
@@ -41,26 +41,6 @@ def _load_response(text: str) -> agents.ModelResponse:
 _RESPONSE = StepCodec(_dump_response, _load_response)
 _STREAMED = StepCodec(
     lambda response: response.to_json(indent=None), lambda text: responses.Response.model_construct(**json.loads(text))
-)
-# Gemini's reasons for a limit, a filter or an error. Other providers' native reasons may be any word at all.
-_GEMINI_CUTS = (
-    "MAX_TOKENS",
-    "SAFETY",
-    "RECITATION",
-    "LANGUAGE",
-    "OTHER",
-    "BLOCKLIST",
-    "PROHIBITED_CONTENT",
-    "SPII",
-    "MODEL_ARMOR",
-    "IMAGE_SAFETY",
-    "IMAGE_PROHIBITED_CONTENT",
-    "IMAGE_RECITATION",
-    "IMAGE_OTHER",
-    "MALFORMED_FUNCTION_CALL",
-    "MALFORMED_RESPONSE",
-    "UNEXPECTED_TOOL_CALL",
-    "TOO_MANY_TOOL_CALLS",
 )
 _QUOTED_ITEM = re.compile(r"^\d+\. (\{.*\})$", re.MULTILINE)
 _STREAM_PARAMETERS = list(inspect.signature(agents.Model.stream_response).parameters)[1:]
@@ -364,16 +344,10 @@ def _refusing_truncation(fetch: Callable[..., Awaitable[Any]]) -> Callable[..., 
             return completion[0], _CheckedChunks(run, completion[1])
         for choice in getattr(completion, "choices", None) or []:
             if run:
-                _require_own_ending(run, _ending(choice), bool(choice.message.tool_calls))
+                _require_own_ending(run, native_cut(choice) or choice.finish_reason, bool(choice.message.tool_calls))
         return completion
 
     return checked
-
-
-def _ending(choice: Any) -> object:
-    """LiteLLM says `tool_calls` of each response of Gemini's that has calls, and keeps the real reason elsewhere."""
-    native = (getattr(choice, "provider_specific_fields", None) or {}).get("native_finish_reason")
-    return native if native in _GEMINI_CUTS else choice.finish_reason
 
 
 def _require_own_ending(run: AgentRun, ending: object, has_calls: bool) -> None:

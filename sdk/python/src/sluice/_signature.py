@@ -78,7 +78,7 @@ class Codec:
         while self._aliases and self._aliases.add_names(loaded, document := decode(text)):
             text = encode(document, ordered=True)
             loaded = self._adapter.validate_python(document, by_alias=False, by_name=True)
-        if self._aliases and self._aliases.are_left(document := decode(text)):
+        if self._aliases and self._aliases.are_left(loaded, document := decode(text)):
             loaded = self._load_by_alias(document, loaded)
         if (number := rounded_number(text, loaded)) is not None:
             raise ValueError(f"a float would round {number}: declare it as a Decimal")
