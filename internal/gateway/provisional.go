@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"maps"
+	"slices"
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
@@ -33,12 +34,17 @@ func (t *Attempt) hasProvisionalRead() bool {
 func (t *Attempt) pausesOnProvisionalRead() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.hasProvisionalRead()
+	return t.mayEndOnProvisionalRead()
+}
+
+// mayEndOnProvisionalRead also counts one that this gateway has not given, since the run may have had it from another and then moved.
+func (t *Attempt) mayEndOnProvisionalRead() bool {
+	return t.hasProvisionalRead() || slices.ContainsFunc(slices.Collect(maps.Values(t.buriedReads)), (*wire.BuriedRead).GetProvisional)
 }
 
 // unlessProvisional makes an error retryable if it came before the review, and may follow from a provisional read.
 func (t *Attempt) unlessProvisional(err error) error {
-	if failure, failed := errors.AsType[*api.Error](err); failed && !failure.Retryable && t.hasProvisionalRead() {
+	if failure, failed := errors.AsType[*api.Error](err); failed && !failure.Retryable && t.mayEndOnProvisionalRead() {
 		return api.Errorf(api.Error_SERVICE_FAILED, "%s: %s", startsAfresh, failure.Message)
 	}
 	return err

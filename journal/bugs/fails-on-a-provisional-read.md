@@ -10,7 +10,7 @@ The fix of [charged-on-each-pass](charged-on-each-pass.md) has such a read made 
 
 ## Fix
 
-An error that comes before the review is retryable if the run has a provisional read, so the workflow starts afresh.
+An error that comes before the review is retryable if the run has a provisional read, so the workflow starts afresh. At first that missed a run which had moved to another stream since the read. Its test showed that on a starved machine, in 5 runs of 42.
 
 ## Tests
 
