@@ -176,8 +176,8 @@ func (t *Attempt) submitWithBalances(ctx context.Context, seal *wire.Seal) (*wir
 		}
 		if t.hasMoved(b) && t.gateway.atLevel(3) {
 			if t.rechecks.moves++; t.rechecks.moves > maxMoves {
-				return nil, recurring{api.Errorf(api.Error_OVERLOADED, "workflow %q gave up for a reason that could not be validated, because balances had moved each of the "+
-					"%d times that they were asked for again. Have it return its reason as a result. It was %s", t.id.Workflow, maxMoves, seal.Decline.Message)}
+				return nil, t.unvalidated(api.Errorf(api.Error_OVERLOADED, "workflow %q gave up for a reason that could not be validated, because balances had moved each of the "+
+					"%d times that they were asked for again. Have it return its reason as a result. It was %s", t.id.Workflow, maxMoves, seal.Decline.Message))
 			}
 		}
 	}

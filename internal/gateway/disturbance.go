@@ -16,7 +16,7 @@ import (
 //	a run finds no order 1, opens it, and declines     the check cancels the order, and now the read finds one
 //	the next run takes that for "ordered already"      it commits, and mails the customer of an order that is cancelled
 //
-// So a run that may have seen such a trace commits only if it has made that very call again, or had replaced it before it saw that.
+// So a run that may have seen such a trace commits only if it has made that very call again, and the service has accepted it.
 // The log keeps what this needs, since the attempt may move. The error is final, as a new attempt would know nothing of it.
 
 // standingBeforePass adds a declining run's calls to those that stood before earlier passes. It returns nil if there are none.
@@ -65,14 +65,12 @@ func (t *Attempt) checkUndisturbed(reason string) *api.Error {
 		if slices.ContainsFunc(t.pendingCalls.list, func(p *wire.PendingCall) bool { return p.Effect == gone.Effect }) {
 			continue
 		}
-		trace := slices.IndexFunc(t.calls, func(c *Call) bool { return t.mayShowTrace(c, gone) })
-		if trace < 0 {
+		if !slices.ContainsFunc(t.calls, func(c *Call) bool { return t.mayShowTrace(c, gone) }) {
 			continue
 		}
 		sameTool := func(tool string, _ []byte) bool { return tool == gone.Tool }
 		sameCall := func(_ string, digest []byte) bool { return bytes.Equal(digest, gone.Digest) }
-		if !t.standAgain(t.calls[:trace], gone.Pass, sameTool) && !t.standAgain(t.calls, gone.Pass, sameCall) &&
-			(reason == "" || !t.standAgain(t.calls, gone.Pass, sameTool)) {
+		if !t.standAgain(gone.Pass, sameCall) && (reason == "" || !t.standAgain(gone.Pass, sameTool)) {
 			return t.disturbed("its call of " + gone.Tool + " was undone when that was validated, and does not stand in its next run")
 		}
 	}
@@ -88,15 +86,15 @@ func (t *Attempt) mayShowTrace(c *Call, gone *wire.Standing_Call) bool {
 	return !slices.ContainsFunc(t.rechecks.standing.Answers, func(known []byte) bool { return bytes.Equal(known, answer) })
 }
 
-// standAgain reports whether as many chosen calls stand among calls as stood before a pass.
-func (t *Attempt) standAgain(calls []*Call, pass uint32, chosen func(tool string, digest []byte) bool) bool {
+// standAgain reports whether as many chosen calls stand as stood before a pass.
+func (t *Attempt) standAgain(pass uint32, chosen func(tool string, digest []byte) bool) bool {
 	missing := 0
 	for _, old := range t.rechecks.standing.Calls {
 		if old.Pass == pass && chosen(old.Tool, old.Digest) {
 			missing++
 		}
 	}
-	for _, c := range calls {
+	for _, c := range t.calls {
 		if c != nil && c.reversible != nil && c.stands() && chosen(c.asked.tool, t.signedCall(c)) {
 			missing--
 		}
@@ -116,6 +114,15 @@ func (t *Attempt) checkPause() *api.Error {
 		return nil // a call has no name without those before it, and the commit is still checked
 	}
 	return t.checkUndisturbed("")
+}
+
+// unvalidated is the end of a decline whose answers keep changing. It is final if a call has stood, since a new attempt could take its trace for a fact.
+func (t *Attempt) unvalidated(err *api.Error) error {
+	if t.rechecks.standing == nil && !slices.ContainsFunc(t.calls, func(c *Call) bool { return c.reversible != nil && c.stands() }) {
+		return recurring{err}
+	}
+	err.Retryable = false
+	return err
 }
 
 func (t *Attempt) disturbed(how string) *api.Error {

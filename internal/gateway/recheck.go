@@ -78,14 +78,9 @@ func (t *Attempt) planPass(reason string) (*pass, error) {
 	p.standing = t.standingBeforePass(reason)
 	p.wantsClaims = !t.rechecks.claimed && (t.rechecks.passes > 0 || slices.ContainsFunc(p.calls, t.buried) || !t.gateway.atLevel(3))
 	if t.rechecks.passes == maxRechecks && !p.wantsClaims {
-		err := api.Errorf(api.Error_OVERLOADED, "workflow %q gave up for a reason that could not be validated, because its services' "+
+		return nil, t.unvalidated(api.Errorf(api.Error_OVERLOADED, "workflow %q gave up for a reason that could not be validated, because its services' "+
 			"answers changed each of the %d times that they were asked again. Keep request ids and the time out of reads and refusals, "+
-			"or have the workflow return its reason as a result. The reason was: %.256s", t.id.Workflow, maxRechecks, reason)
-		if p.standing != nil {
-			err.Retryable = false // a new attempt could take the trace of this one's calls for a fact: see disturbance.go
-			return nil, err
-		}
-		return nil, recurring{err}
+			"or have the workflow return its reason as a result. The reason was: %.256s", t.id.Workflow, maxRechecks, reason))
 	}
 	return p, nil
 }

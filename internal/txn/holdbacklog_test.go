@@ -131,48 +131,19 @@ func TestAPurchaseThatFailsHasItsHoldMadeAgainBeforeYoungerOnes(t *testing.T) {
 
 // Here only a purchase takes a second, so the venue could make every hold again at once.
 func TestHoldsAreMadeAgainInABacklogOfPurchasesThatOutlastsThem(t *testing.T) {
-	v := newSlowVenue(t, 80)
-	v.commitPurchases("")
-	v.wantEveryPurchase()
-}
-
-// wantEveryPurchase serves the whole backlog, and fails if a hold expires. A hold or its undo takes the time of the given steps.
-func (v *slowVenue) wantEveryPurchase(holdTakes ...string) {
-	for v.count("w") < v.purchases {
-		i := v.given()
-		if head := v.effects[i].job.Effects[0]; head.Undo && head.RenewedHold == nil {
-			v.t.Fatalf("a hold has expired, after the venue got %v", v.requests)
-		} else if head.HoldExpiresWallMs == 0 {
-			v.playSeam(append(holdTakes, fmt.Sprint("deliver e", i+1))...)
-		} else if v.serve(time.Second) {
-			v.t.Fatalf("a purchase has no hold, after the venue got %v", v.requests)
-		}
-	}
-}
-
-func TestAVenueThatRefusesASecondHoldIsNotAskedForOneBeforeEachPurchase(t *testing.T) {
-	v := newSlowVenue(t, 55)
-	v.commitPurchases("")
-	refused := 0
-	for v.count("w") < 55 {
-		if i := v.given(); v.effects[i].job.Effects[0].HoldExpiresWallMs == 0 {
-			v.step(fmt.Sprint("refuse e", i+1))
-			refused++
-		} else {
-			v.serve(time.Second)
-		}
-	}
-	if refused > 1 {
-		t.Errorf("it has refused %d holds", refused)
-	}
-}
-
-// A hold takes half as long as a purchase. The venue could make 40 purchases, and then the other holds again in 13 s.
-func TestHoldsAreMadeAgainInABacklogOfPurchasesAtAVenueThatIsSlowToMakeThem(t *testing.T) {
-	if knownbug.Open(t, "slow-renewals-in-a-backlog") {
+	if knownbug.Open(t, "purchase-takes-its-renewals-turn") {
 		return
 	}
-	v := newSlowVenue(t, 65)
+	v := newSlowVenue(t, 80)
 	v.commitPurchases("")
-	v.wantEveryPurchase("tick 500ms")
+	for v.count("w") < 80 {
+		i := v.given()
+		if head := v.effects[i].job.Effects[0]; head.Undo && head.RenewedHold == nil {
+			t.Fatalf("a hold has expired, after the venue got %v", v.requests)
+		} else if head.HoldExpiresWallMs == 0 {
+			v.step(fmt.Sprint("deliver e", i+1))
+		} else if v.serve(time.Second) {
+			t.Fatalf("a purchase has no hold, after the venue got %v", v.requests)
+		}
+	}
 }

@@ -20,7 +20,7 @@ To repeat the first read, the check of the decline undoes the order, and the fun
 The first way is gone with [the repeat of the call](decline-commits-on-its-own-undo.md). In the second, the read differs after the undo, and nothing tells the undo's trace from another program's change. So the function still runs again.
 
 But the log keeps the calls that stood when the check began, and the run's reads (`gateway/disturbance.go`). Once such a call is gone, a later run may have seen its trace:
-if it has a new answer from a read of its resources, or a new refusal there or from its tool. That run commits or pauses only if the very same call stands again, or if it had made as many calls of the tool before that answer.
+if it has a new answer from a read of its resources, or a new refusal there or from its tool. That run commits or pauses only if the very same call stands again.
 It declines only with the first reason, or with as many calls of the tool. Otherwise the workflow ends for good with `SERVICE_FAILED`, which quotes the first reason and names the ways out.
 
 A function that takes a cancelled order for an open one is still misled in a new attempt, as after its worker has died, and after a repair that a rival has caused. Any abort leaves that trace, with or without the check, and the read shows what the service holds.
@@ -32,4 +32,4 @@ and `TestNoRunPausesOnWhatItsDeclinesCheckHasUndone`. `TestARunThatMakesTheUndon
 
 ## Cost
 
-If another program really has changed that read during the run, and the function then rightly leaves the call out or gives it other arguments, it fails too, and must be run again. An attempt's row has a new field at level 3. At level 2 only the gateway remembers.
+If another program really has changed that read during the run, and the function then rightly leaves the call out or gives it other arguments, it [fails too](decline-guard-fails-a-rightful-run.md), and must be run again. An attempt's row has a new field at level 3. At level 2 only the gateway remembers.

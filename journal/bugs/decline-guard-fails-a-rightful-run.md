@@ -1,5 +1,7 @@
 # decline-guard-fails-a-rightful-run: a workflow failed for good though its price had really dropped
 
+This bug is open.
+
 ## How it showed
 
 A tester of recent fixes found it. A function read a price, added a line, read its total and raised. The price dropped, the next run added another line and read another total, and was refused its commit. So was a run that met the same refusal as the first.
@@ -8,14 +10,14 @@ A tester of recent fixes found it. A function read a price, added a line, read i
 
 The second form of [the guard](decline-commits-past-the-guard.md) took every new answer and every refusal on those resources for a trace.
 
-## Fix
+## What was tried
 
-A refusal that the first run had is none. And a run that has made as many calls of the tool before its first new answer there has chosen them without seeing a trace, so it may commit.
+A refusal that the first run had no longer counts. A run was also let through if it had made as many calls of the tool before its first new answer. That was undone, since it [gave wrong commits](decline-guard-passes-a-replaced-call.md).
+A total that is new because the line is new, and a count that is new because it includes the cancelled order, look the same to the gateway.
+
+A tester then found that even an answer with its old value counts as new, if it lies on a call with other arguments, as between two lines at a new price.
+What is left to try is to compare such an answer by the number of calls beneath it. Meanwhile, run the workflow again, or have it return its reason as a result.
 
 ## Tests
 
-`TestARepairedDeclineMayCommitOnWhatItReadsAfterItsNewCall` in `internal/gateway`, and the finder's script.
-
-## Cost
-
-None.
+`TestARepairedDeclineMayCommitOnWhatItReadsAfterItsNewCall`, in `internal/gateway`, is expected to fail.

@@ -18,4 +18,4 @@ It goes by the call's name, which includes the calls that stand beneath it.
 
 ## Cost
 
-None.
+An answer on top of a replaced call always counts as new, which [can fail a rightful run](decline-guard-fails-a-rightful-run.md).

@@ -18,4 +18,4 @@ A record that came after the load has the balance loaded again.
 
 ## Cost
 
-One more load, and one more repair on a busy account.
+One more load, and one more repair on a busy account. If the record is new in each run, the workflow [cannot decline](busy-balance-and-a-new-record-never-decline.md).

@@ -1,4 +1,6 @@
-# Holds expired in a backlog of purchases that outlasted them
+# Holds expire in a backlog of purchases that outlasts them
+
+This bug is open.
 
 ## How it showed
 
@@ -7,21 +9,16 @@ so another program took 13 to 17 seats, and their purchases were parked. There w
 
 ## Cause
 
-A purchase whose hold was good took its renewal's turn. So no renewal went out while the first in line had a good hold, and those behind it expired.
-And turns were counted in requests, so a renewal that takes no time would have waited for a whole purchase all the same.
+A purchase whose hold is good takes its renewal's turn (`preferPurchase` in `internal/txn/outbox/hold.go`). So no renewal goes out while the first in line has a good hold, and those behind it expire.
 
-## Fix
+## What was tried
 
-From level 3 the outbox keeps a moving mean of how long a service takes for a purchase, and for a renewal (`internal/txn/outbox/share.go`).
-If a renewal takes less than a quarter as long, due renewals go ahead of the queue, for as long as the last purchase took. A purchase whose hold is made again in time then waits for its own turn.
-Otherwise, or once the service has refused a second hold, purchases take their renewals' turns as before.
+Commit 6750beea measured how long a service takes for a purchase and for a renewal, and gave quick renewals up to half of its time. The finder's burst then lost no seat.
+It was undone, because a tester of recent fixes found that it did more harm, with no fault: a backlog at 81% of the service's capacity grew where it had drained, and about 100 of 314 purchases lost their seats.
+Holds were made again for purchases that would have been in time, and their undos were not timed. Holds that hung delayed purchases, one slow renewal turned the rule off, and it ignored `concurrency`.
+
+What is left to try is to renew only the holds of purchases that the queue's pace will make late. A service that can make neither the purchases nor the holds in time loses some whatever is chosen.
 
 ## Tests
 
-`TestHoldsAreMadeAgainInABacklogOfPurchasesThatOutlastsThem` in `internal/txn` fails without the fix. `TestAVenueThatRefusesASecondHoldIsNotAskedForOneBeforeEachPurchase` guards against its cost.
-
-## Cost
-
-Three new fields of a service's row. A backlog that would have been just in time now has its holds made again, and so takes up to half as long again. Until a service's first renewal has been timed, one goes after each purchase.
-
-A service that is not that quick to make a hold is an [open bug](slow-renewals-in-a-backlog.md).
+`TestHoldsAreMadeAgainInABacklogOfPurchasesThatOutlastsThem` in `internal/txn` is expected to fail.

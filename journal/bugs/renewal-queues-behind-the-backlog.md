@@ -17,7 +17,7 @@ In `internal/txn/outbox/hold.go`, from level 3:
 - A renewal waits among the postponed effects, which take turns with the queue (`queueRenewal`). A hold that follows the undo of the old one is the first of them.
   At the head of the queue, more renewals than the service can make in a lifetime would keep out for ever the effects that their purchases must follow.
 - A purchase that has yet to be tried, and whose hold is good, takes its own turn or its renewal's, whichever is first, unless the renewal has been given out (`preferPurchase`).
-  A purchase that has failed waits for its renewal, since it may fail again. Renewals that are much quicker than purchases [now go first](purchase-takes-its-renewals-turn.md).
+  A purchase that has failed waits for its renewal, since it may fail again.
 
 ## Tests
 

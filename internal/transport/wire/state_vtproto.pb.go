@@ -3155,21 +3155,6 @@ func (m *ServiceRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
-	if m.RenewalCreditUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewalCreditUs))
-		i--
-		dAtA[i] = 0x60
-	}
-	if m.RenewalUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewalUs))
-		i--
-		dAtA[i] = 0x58
-	}
-	if m.PurchaseUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurchaseUs))
-		i--
-		dAtA[i] = 0x50
-	}
 	if m.YieldedUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.YieldedUs))
 		i--
@@ -4810,15 +4795,6 @@ func (m *ServiceRow) SizeVT() (n int) {
 	}
 	if m.YieldedUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.YieldedUs))
-	}
-	if m.PurchaseUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PurchaseUs))
-	}
-	if m.RenewalUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RenewalUs))
-	}
-	if m.RenewalCreditUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RenewalCreditUs))
 	}
 	if m.Withholding {
 		n += 3
@@ -13063,63 +13039,6 @@ func (m *ServiceRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.YieldedUs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PurchaseUs", wireType)
-			}
-			m.PurchaseUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PurchaseUs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RenewalUs", wireType)
-			}
-			m.RenewalUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RenewalUs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RenewalCreditUs", wireType)
-			}
-			m.RenewalCreditUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RenewalCreditUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

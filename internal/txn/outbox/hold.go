@@ -343,12 +343,8 @@ func (o *Outbox) finishRenewal(r *wire.Effect, result *wire.Result) {
 		o.undoUnusedHold(e, r, result.Value)
 		return
 	case result.Kind == wire.Result_DONE:
-		first := !o.canQueue(e)
 		o.takeHold(e, r, result.Value)
-		o.requeue(e, first)
-		return
 	case o.holdLeftUs(e) > expiryMarginUs:
-		o.service(r.Service).noteFutileRenewal()
 		o.renewAtExpiry(e)
 	case mayUndoHold(e): // it expired meanwhile, and has not been undone
 		o.addRenewal(e, true)
@@ -373,11 +369,9 @@ func (o *Outbox) noteLatestEnd(e, r *wire.Effect) {
 
 // stopWaiting puts a purchase ahead of its queue. In a backlog that is longer than a hold's lifetime, one that queued again
 // would never have a good hold at its turn.
-func (o *Outbox) stopWaiting(e *wire.Effect) { o.requeue(e, true) }
-
-func (o *Outbox) requeue(e *wire.Effect, first bool) {
+func (o *Outbox) stopWaiting(e *wire.Effect) {
 	if e.Links.Blockers--; e.Links.Blockers == 0 && o.postponed.Get(e.Id) == nil {
-		o.enqueue(e, first)
+		o.enqueue(e, true)
 	}
 }
 

@@ -63,10 +63,6 @@ func (o *Outbox) Dispatch() {
 	}
 	for _, name := range slices.Sorted(maps.Keys(o.dirty)) {
 		for s := o.service(name); o.hasRoom(s); {
-			if r := o.quickRenewal(s); r != nil {
-				o.push(r)
-				continue
-			}
 			id := o.next(s)
 			if id == 0 {
 				break
@@ -324,7 +320,6 @@ func (o *Outbox) Report(gateway uint64, r *wire.Report) {
 	switch {
 	case r.Result != nil && kind == wire.Result_DONE:
 		o.endDetour(gateway, e.Service)
-		o.timeJob(e)
 		o.finishJob(e, r.Result)
 	case job == nil:
 	case job.Grant != r.Grant:
