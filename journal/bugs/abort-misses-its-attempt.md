@@ -19,3 +19,7 @@ The case "abort misses an attempt that is run directly" of `TestCommands` in `in
 ## Cost
 
 None.
+
+## The attempt to break it
+
+None of 40 aborted submissions committed. An abort during a deciding call said truly which came first, for submitted and direct workflows whose call was accepted or refused.

@@ -23,3 +23,7 @@ A gateway passes an abort on with the grant that it came with. `sluice abort` en
 ## Cost
 
 A worker without an SDK must name its grant in its own aborts, as it already had to on any other gateway. `sluice abort` makes one more request.
+
+## The attempt to break it
+
+None of 40 submissions that were aborted while their attempts kept ending started again. A worker that uses unary gRPC calls was not tried.

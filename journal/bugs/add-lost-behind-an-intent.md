@@ -19,3 +19,7 @@ From protocol level 3 that shortcut is not taken if a newcomer's field is above 
 ## Cost
 
 Such an add waits for the other's verdict.
+
+## The attempt to break it
+
+The finder's script passed with both kinds of store, also when the second add was a debit, and when it was to a field below the first one's. Nothing was found.

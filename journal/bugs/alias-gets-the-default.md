@@ -22,3 +22,11 @@ A required field that is given only by its alias is refused, as before.
 ## Cost
 
 A value whose type has aliases is parsed and walked once more. A search still compares only the member that has the field's name.
+
+## The attempt to break it
+
+Aliases arrive in plain and nested models, in all five kinds of call, and are refused under extra="forbid". They still get the default in the second class of a union, in a list that a validator filters or sorts, and under a key that its type lower-cases (alias-missed-in-a-union).
+
+## Who found it
+
+A tester of recent fixes suspected it, and a developer showed it.

@@ -19,3 +19,7 @@ If the JSON still has an alias without its field's name, Pydantic loads it by al
 ## Cost
 
 A value whose type has aliases is parsed and walked once more. An alias that is the name of a field anywhere in the type still counts as that name in such places.
+
+## The attempt to break it
+
+Sent ten values whose free-form dicts, extras or unions have keys that are aliases, and none arrived changed. If the model also has an alias that is another field's name, a valid value is now refused (alias-in-a-dict-refuses-its-model).

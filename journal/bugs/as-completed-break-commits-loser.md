@@ -19,3 +19,7 @@ A running task that only `as_completed` waits for counts as given up until its r
 ## Cost
 
 A workflow aborts if a wait gives up on a queue's worker task that runs bound jobs, as it did with unbound ones. Await that task, even after cancelling it. See [drained-queue-loses-a-race](drained-queue-loses-a-race.md).
+
+## The attempt to break it
+
+Ran seven correct programs with as_completed, task groups, queues and bound functions, of which six commit. One that waits for a queue to drain or its worker to crash now aborts, which is the stated cost (drained-queue-loses-a-race).

@@ -29,3 +29,7 @@ A renewal that was turned away, and gave way to its purchase, used to be tried n
 ## Cost
 
 One new field of a job. In an outage, one more report for each purchase and renewal. A request that is under way is not cut short, so a service's `timeout` should be well under a sixth of the hold's lifetime.
+
+## The attempt to break it
+
+Ran about 3,000 workflows with holds of 3 to 6 s through outages, lost answers, added homes, restores and killed nodes, and no replica panicked and nothing was bought twice. But the fix hands a purchase back in place of its first retry, so one lost answer near the time of renewal now parks it in doubt, which the build before did not (lost-answer-resent-under-a-new-hold).

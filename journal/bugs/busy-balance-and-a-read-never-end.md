@@ -19,3 +19,7 @@ A balance that has moved once is not loaded again if it was loaded after all the
 ## Cost
 
 None.
+
+## The attempt to break it
+
+With a ledger that another program keeps changing, all 400 random declining functions ended, where 24 had not after 15 s before the fix. But a balance that has moved once is no longer compared with a later record, so a function reported "balance 1, invoice paid", which was never true; and nine balances that each move once cost a new attempt.

@@ -41,3 +41,5 @@ Until then, leave gaps between the other programs' transactions, or write such a
 ## The attempt to break it
 
 This was tried against the doubling wait, before that was undone. The finder's script held, and workflows also got a row that one session held for 1 s at a time (in 11 to 13 s) or two sessions for 0.3 s (in 0.6 s). Two things broke. Behind one session that keeps reading a materialized view, or keeps taking an advisory lock, seven of eight workflows were unanswered after 25 to 30 s (one-session-starves). And one session that locks random rows for 300 ms now halves the commits on that table, and makes workflows on rows that nobody locks wait for 6 s, or up to 22 s with three sessions, where they used to wait under 0.2 s (patience-starves-bystanders).
+
+With three gateways and twelve outside sessions that kept three rows and an advisory lock busy, 9,229 workflows committed in three runs, two of them with 47 kills and pauses of nodes and of queueing sessions, and none was lost, applied twice or out of order. But a turn's old now() let a workflow redeem an offer that had been withdrawn before it began (turn-runs-in-the-past), and a workflow still starves if others call its tool on other rows (turn-taken-by-a-bystander), behind a definer's function or a row policy (turn-cannot-lock-the-row), or while four other rows are awaited (four-locked-rows-use-all-turns).

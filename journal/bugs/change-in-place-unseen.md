@@ -22,3 +22,7 @@ The tester also saw that a collection could not be an argument of a transactiona
 ## Cost
 
 Each comparison of a record also walks through its parts.
+
+## The attempt to break it
+
+Twelve kinds of Python record were read, or given an equal value of another class, before and after the fix, and no wrong commit was seen. An equal tuple in the place of a list in an untyped record is now a TypeError, and a RootModel with its own __iter__ that another program has stored can no longer be read.

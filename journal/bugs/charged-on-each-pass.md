@@ -42,6 +42,8 @@ A tester ran 820 submissions with outages, cancellations and nine faults. Nothin
 
 Before reads were provisional, a tester confirmed that the case with a read failed for the stated reason, with 7 charges and 6 refunds.
 
+Eight kinds of workflow had a read corrected during an outage. None was charged on each pass, and seven committed on the new value, also after an own error, a refusal or an invalid call. One whose old value made its result too large failed for good: see fails-on-a-provisional-read.
+
 ## Who found it
 
 A developer found it, while fixing or attacking related code.

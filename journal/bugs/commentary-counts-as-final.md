@@ -22,3 +22,7 @@ LangChain's old `output_version="v0"` drops the phase from a stream before the a
 ## Cost
 
 A LangChain model with `output_version="v0"` cannot stream from the Responses API in a workflow. The error says to choose another format, or to turn streaming off.
+
+## The attempt to break it
+
+Ended agents with commentary on the Responses API in all four adapters, whole and streamed, and in LangChain's v0 and v1 formats; all aborted. Commentary followed by a final answer committed, except in a v0 stream, which is refused as documented.

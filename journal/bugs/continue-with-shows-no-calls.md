@@ -21,3 +21,7 @@ If there are none, as at `interrupt_after=["tools"]`, it has the calls of the la
 ## Cost
 
 The graph's state is read once at each such pause. The question may list a call that will never be made, such as that of a discarded response. A workflow that is paused during the upgrade is asked again if its question has changed.
+
+## The attempt to break it
+
+Tried 13 graphs with static interrupts (before and after the tools, with subgraphs, checkpointers and a router) while a rival write changed the amount. One was wrong, and had been right before the fix: after the tools, a router's structured output hides the calls just made (continue-with-shows-only-the-router).

@@ -21,3 +21,7 @@ If none waits in the state, it also has the calls that no state has and that wer
 ## Cost
 
 The question still lists the structured output, which looks just like a call that waits elsewhere. It may also list calls that an agent within a tool has made. A workflow that is paused during the upgrade is asked again if its question has changed.
+
+## The attempt to break it
+
+Paused graphs before their tools in a subgraph, in two parallel subgraphs and within a tool, while a rival changed the amount; each question showed the refund, and was asked again. A pause after the tools within a subgraph aborts, as it did before, so the changed case of a flat graph was only read.

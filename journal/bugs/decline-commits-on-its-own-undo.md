@@ -27,3 +27,7 @@ In `internal/gateway`: `TestAFunctionWithTwoReadsIsNotRefusedBecauseOfItsDecline
 
 A decline that has answers to repeat takes one more entry in the log, and two if it must undo a call, since it then takes claims first. It takes fewer runs and fewer calls than before.
 `Seal` and `Stale` each have a new field at level 3. At level 2 the records are validated last, so a busy one can still cause a repair there, under the guard.
+
+## The attempt to break it
+
+On three replicas and two gateways, about 1,700 random declining functions (reads, refusals, holds, accounts, pauses; with PostgreSQL, busy records, killed nodes and protocol level 2) never committed. But a restart of the gateway in the run after the check still commits on the check's undo, and a lone read that shows the second now has a repair remake the call, so the caller is told the duplicate's refusal.

@@ -19,3 +19,7 @@ It now notes every call that stands when a pass begins, and asks later whether t
 ## Cost
 
 None beyond the guard's.
+
+## The attempt to break it
+
+The finder's cases no longer commit. But a function that looks for its order again after opening it commits on the check's undo, which the commit before stopped; and a run that rightly replaces its call after a real change of price now fails for good if it then reads its cart.

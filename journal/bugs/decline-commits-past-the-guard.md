@@ -33,3 +33,7 @@ and `TestNoRunPausesOnWhatItsDeclinesCheckHasUndone`. `TestARunThatMakesTheUndon
 ## Cost
 
 If another program really has changed that read during the run, and the function then rightly leaves the call out or gives it other arguments, it [fails too](decline-guard-fails-a-rightful-run.md), and must be run again. An attempt's row has a new field at level 3. At level 2 only the gateway remembers.
+
+## The attempt to break it
+
+The guard stops the simple look-first function. It is passed, with no fault, when the repair and not the pass undoes the call, and when the next run makes another call of the same tool; and a run that declines on a read of the undo's trace is believed.

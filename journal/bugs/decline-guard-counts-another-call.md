@@ -19,3 +19,7 @@ A run that may have seen the trace commits only if a call with the same tool and
 ## Cost
 
 Such a run fails if its call has a fresh request id. `TestARunThatMakesTheUndoneCallAgainMayCommit` had one, and no longer has.
+
+## The attempt to break it
+
+The finder's cases hold. The stricter rule fails a run that rightly gives the call other arguments, if it has the same refusal as its first run or reads on top of its new call; both committed before.

@@ -21,3 +21,7 @@ What is left to try is to compare such an answer by the number of calls beneath 
 ## Tests
 
 `TestARepairedDeclineMayCommitOnWhatItReadsAfterItsNewCall`, in `internal/gateway`, is expected to fail.
+
+## The attempt to break it
+
+Tried calls that pass for a replacement. An older call of the same tool does so after a second check (decline-guard-counts-an-older-call), and a run that has replaced its call commits on a count that includes the cancelled one (decline-guard-passes-a-replaced-call).

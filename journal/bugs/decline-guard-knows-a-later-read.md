@@ -19,3 +19,7 @@ It goes by the call's name, which includes the calls that stand beneath it.
 ## Cost
 
 An answer on top of a replaced call always counts as new, which [can fail a rightful run](decline-guard-fails-a-rightful-run.md).
+
+## The attempt to break it
+
+Tried a price that really drops, with an unchanged read between two replaced calls. That workflow now fails for good, though it committed before (decline-guard-fails-on-a-known-answer).

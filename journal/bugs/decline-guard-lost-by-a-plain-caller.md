@@ -19,3 +19,7 @@ It is also logged if the attempt [has been checked](decline-guard-lost-with-its-
 ## Cost
 
 None.
+
+## The attempt to break it
+
+Only read the fix, and saw nothing wrong.

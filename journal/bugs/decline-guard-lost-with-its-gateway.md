@@ -19,3 +19,7 @@ From protocol level 3 the seal that only checks carries it, the log keeps it wit
 ## Cost
 
 That seal is larger by a digest for each read and each reversible call.
+
+## The attempt to break it
+
+The guard holds for the Python SDK over stopped and killed gateways, and rightful runs still commit after a pause, an approval and a restart of every node. A plain HTTP caller that begins again without an incarnation loses it and commits, and so does the new attempt that follows the check's own OVERLOADED.

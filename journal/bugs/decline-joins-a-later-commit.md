@@ -22,3 +22,7 @@ Three narrower cases [remain](decline-on-one-outside-read.md).
 ## Cost
 
 Such a decline makes the read or the refused call twice, and takes one more entry in the log. If the read shows a clock that has moved on, it takes one repair.
+
+## The attempt to break it
+
+Three orders of an opaque read, another program's change and a later record each gave the impossible pair before the fix, and a true one after it. The new repeat has a cost: a lone read that shows the second causes a repair, which can replace the function's error by a duplicate's refusal.

@@ -19,3 +19,7 @@ A record that came after the load has the balance loaded again.
 ## Cost
 
 One more load, and one more repair on a busy account. If the record is new in each run, the workflow [cannot decline](busy-balance-and-a-new-record-never-decline.md).
+
+## The attempt to break it
+
+A busy balance followed by the same record in each run declines in two runs. With a record that is new in each run, even the run's own write, it now runs 45 times and ends with OVERLOADED (busy-balance-and-a-new-record-never-decline).

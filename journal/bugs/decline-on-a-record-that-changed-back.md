@@ -22,3 +22,7 @@ A refusal that came last is still spared, or the commonest decline, a read of st
 ## Cost
 
 A run that reads a record, makes an opaque read and declines makes that read twice. If the read shows a clock that has moved on, it takes one repair.
+
+## The attempt to break it
+
+A record was changed and changed back around an opaque read, on real processes. The old code reported the impossible pair, and the new code repaired the run and reported a true one.

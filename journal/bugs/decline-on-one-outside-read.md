@@ -39,3 +39,7 @@ So does `TestEveryAcceptedDeclineSawOneMomentIfEachNumberChangesOnce`, which pla
 ## Cost
 
 Such a decline repeats one read or load, and takes one repair if that has changed.
+
+## The attempt to break it
+
+A read followed by a reversible call that tells of a later change now gives a true pair; the cases listed as open were not tried. An opaque read together with a balance that another program keeps changing is now repaired without end, and blocks other workflows.

@@ -19,3 +19,7 @@ If a call of the run stands, the gateway waits for a second and asks once more. 
 ## Cost
 
 Such a decline takes a second longer if its read has changed, and is believed if the read changes again in that second.
+
+## The attempt to break it
+
+The finder's six cases end with the function's own error in one run. Nothing more was tried with clocks.

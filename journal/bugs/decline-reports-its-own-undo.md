@@ -19,3 +19,7 @@ A run that may have seen the trace declines only with the first reason, or with 
 ## Cost
 
 That is [not the function's own error](decline-sees-its-own-undos.md).
+
+## The attempt to break it
+
+The finder's cases now give the error that quotes the first reason. About 2,200 random declining functions (reads, refusals, holds, accounts, pauses and parallel calls; some with killed nodes, PostgreSQL or level 2) made no process panic, and nine in ten or more ended with their own error.

@@ -19,3 +19,7 @@ The error is final if a reversible call of the attempt has stood.
 ## Cost
 
 Such a workflow fails where another attempt might have got its answers twice. It no longer makes and undoes its calls in five attempts.
+
+## The attempt to break it
+
+Tried the other way in which a decline cannot be validated, two balances that keep moving. That is still tried again, and commits on its own cancelled order (decline-on-busy-balances-retried-onto-its-undo).

@@ -21,3 +21,9 @@ and no branch of that call makes another attempt. This needs nothing new of a ga
 ## Cost
 
 The SDKs depend on how a gateway words the outcome of an Abort.
+
+## The attempt to break it
+
+The finder's script passed in Python, with a retryable error of the function's own and with its gateways down. Go and TypeScript were only read.
+
+An operator's abort ended a direct run after one attempt in TypeScript (a retryable error, and a worker frozen for 7 s) and in Go. Nine retryable errors with long, empty or malformed messages were still retried; nothing was found.

@@ -20,3 +20,7 @@ If the caller's value no longer fits the worker's type, the arguments are refuse
 ## Cost
 
 That of the list.
+
+## The attempt to break it
+
+Ran workers with the SDK from before the fix against the new cluster: their reversible functions got unset None fields as set, and a new worker refused their undos (unset-list-of-an-earlier-sdk). Two releases of one model with different defaults were only read, not run.

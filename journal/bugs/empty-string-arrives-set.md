@@ -15,3 +15,7 @@ The list of unset fields goes beside the arguments, whatever their defaults are:
 ## Tests
 
 `TestEmptyStringArrivesSet` in internal/lab/repro, and `test_an_unset_field_arrives_unset_and_with_the_senders_value` in sdk/python/tests/test_value_meaning.py.
+
+## The attempt to break it
+
+Sent about 35 shapes of Pydantic argument through a read, a reversible, a held and a deciding call and a submitted workflow, at this release and before the fix; unset fields stay unset in the ordinary shapes. The list that carries them broke other things: see made-default-arrives-set.

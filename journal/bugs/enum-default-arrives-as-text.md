@@ -19,3 +19,7 @@ The recording of defaults was undone. [workflow-input-default-made-anew](workflo
 ## Cost
 
 None beyond that rule's.
+
+## The attempt to break it
+
+All four cases of the first script are dry runs again. Nothing was found.

@@ -21,3 +21,7 @@ To store such a field in spite of its tag would still miss the records that are 
 ## Cost
 
 A struct must have each field that it is searched by. A type with its own `MarshalJSON` is not checked.
+
+## The attempt to break it
+
+Of 18 searches by embedded, pointer, enum, omitzero and ",string" fields, 16 found their record and one was rightly refused. Only a string field tagged ",string" is not found by its stored, doubly quoted spelling.

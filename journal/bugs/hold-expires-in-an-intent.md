@@ -30,3 +30,7 @@ In `internal/txn`: `TestASeatIsNeverFreeWhileAnIntentAwaitsItsVerdict`, and the 
 
 Four new fields, at level 3. Each sweep looks at the holds of every intent. A workflow whose decider cannot be reached now aborts after half of a hold's lifetime, if its request is known never to have left.
 A stand-in counts as owed to its purchase's service. If a renewal is under way at the commit, the workflow's held effects stay in the built-in home, where they come on top of the added homes' share of a service's `concurrency`.
+
+## The attempt to break it
+
+Tried deciding calls, a deciding store and PostgreSQL that were down, unreachable or slow for longer than the hold, with a yes or a no, operators' aborts, added homes and killed nodes, and each workflow paid if and only if it committed. But while the hold is being made again, another workflow whose hold commutes can take the seat (stand-in-locks-nothing).

@@ -23,3 +23,7 @@ The survivor's state is the same in both. Nor can a hold be undone whose name on
 ## Cost
 
 An effect's links have a new field.
+
+## The attempt to break it
+
+After a restore and a resend, a purchase waited 20 s behind a mail with holds of 6 s, and was made once with a live hold. Only the hold that it had at the restore was left to run out. A home's recovery was not tried.

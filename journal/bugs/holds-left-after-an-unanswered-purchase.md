@@ -38,3 +38,7 @@ The model of a venue used to excuse a hold that a resend had named even if that 
 ## Cost
 
 Two new fields, and one undo for each renewal of such a purchase.
+
+## The attempt to break it
+
+Ran about 270 workflows with lost answers to holds and purchases, with killed nodes or a restore. No hold that a purchase had used was undone, and none was undone twice; whether every spare hold of a commit was undone was not checked.

@@ -19,3 +19,7 @@ The recording of defaults was undone. [workflow-input-default-made-anew](workflo
 ## Cost
 
 None beyond that rule's.
+
+## The attempt to break it
+
+A private id that is a string is refused. One inside a private model or dict, or set by a dataclass's __post_init__, is not, and its workflow is asked until it is parked (made-default-passes-the-check).

@@ -19,3 +19,7 @@ The recording of defaults was undone. [workflow-input-default-made-anew](workflo
 ## Cost
 
 None beyond that rule's.
+
+## The attempt to break it
+
+With its id given, the union committed the right fee 20 of 20 times, and with the id left out it was refused 20 of 20 times. Nothing was found.

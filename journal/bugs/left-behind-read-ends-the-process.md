@@ -22,3 +22,7 @@ Left-behind code still gets an error if it changes something, calls a transactio
 ## Cost
 
 The reads of such code join the workflow's footprint.
+
+## The attempt to break it
+
+The first script commits 20 of 20. But a caller that awaits a shared look-up which the refused function had started gets the copy, and its change in place is lost in silence (shared-look-up-gives-a-copy).

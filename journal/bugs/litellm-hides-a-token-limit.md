@@ -19,3 +19,7 @@ The adapter also reads `native_finish_reason`, where LiteLLM keeps the provider'
 ## Cost
 
 The list of Gemini's reasons must follow that provider.
+
+## The attempt to break it
+
+Sent the same cut response through LangChain's ChatLiteLLM, which the fix does not cover: unless it is streamed, the cut call still commits with its default (chatlitellm-hides-a-token-limit). LiteLLM's proxy was not tried.

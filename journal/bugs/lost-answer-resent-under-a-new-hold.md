@@ -21,3 +21,7 @@ It is still handed back in place of a wait for a probe. A purchase that goes una
 ## Cost
 
 If a purchase's service hangs, its renewal may be late by two of that service's `timeout`, and not one. So the `timeout` should be well under a sixth of the hold's lifetime.
+
+## The attempt to break it
+
+Lost 2% of the answers and failed 2% of the requests for about 950 purchases with holds of 6 s, while nodes were killed and paused. None was made twice and no used hold was undone; one was parked in doubt after its hold had expired.

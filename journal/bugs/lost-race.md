@@ -46,6 +46,10 @@ It missed one that was queued behind its replacement, and a time-out that was wr
 **No fix that would close the bug is left to try.** Replacing parts of a standard library could catch another form or two, and was not tried. But a time-out can be a plain variable that a branch sets, or a `select`, which nothing sees.
 Only an API in which every change beside another must be declared would tell the executions apart, and it would refuse execution 2 as it is written today.
 
+## The attempt to break it
+
+Ran 22 asyncio programs and 7 Pydantic AI and LangChain runs with parallel calls: 7 of 9 lost races abort, and only one correct program does, a loop that polls done(), which is a stated cost. A break out of as_completed, and a task whose function is wrapped in bind, still commit the loser (as-completed-break-commits-loser).
+
 ## Who found it
 
 A developer found it, while fixing or attacking related code.

@@ -37,3 +37,7 @@ A result need not be an object, and its readers include models, placeholders and
 The API has three more fields, and the list is sent only from level 3. It counts towards `max_arguments`, by about 12 bytes for each model in a list, and shows in approvals, and in a history that has no `redact`. With `redact`, any member named `$unset` is hidden, since the paths may have a redacted mapping's keys. A value with unset fields is dumped once more by its sender, and by its worker.
 The list at first counted as a part of a submitted input, which caused [unset-input-fails-in-other-languages](unset-input-fails-in-other-languages.md).
 A field that was changed in place, and a union's tag, now arrive as unset if they were so in the caller.
+
+## The attempt to break it
+
+An approval, text placeholders, a resubmission from fresh clients and nested or keyed models held. But a submission with an unset field failed for good in a Go, TypeScript or earlier Python worker (unset-input-fails-in-other-languages), a validator that sorts a list dropped a field that was set (unset-marks-the-wrong-item), and two equal charges escaped the guard against repeats (unset-list-hides-a-repeat).

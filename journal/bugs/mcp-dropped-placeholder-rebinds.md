@@ -21,3 +21,7 @@ The server remembers nothing of dropped calls, so this holds after a restart and
 ## Cost
 
 A model that makes a dropped call again must use the new placeholder, even if it repeats every call in the same order. The placeholders in a request for approval are the cluster's, and differ from the model's in their prefix.
+
+## The attempt to break it
+
+Ran 10 workflows over MCP, 5 of them with a stale commit, with kept, new, dropped and made-up placeholders and a failed call between them. Every mail had the right voucher, and the dropped and made-up placeholders failed their calls.

@@ -24,3 +24,7 @@ A call that finds the server full was never sent, and is tried again like any ca
 ## Cost
 
 Each call to a server with sessions takes one more request, within its `timeout`. A burst after a quiet second opens its sessions again. Neither was measured.
+
+## The attempt to break it
+
+2,000 workflows each read and sent once through servers that answer a ping, or turn it away in four different ways, and none failed or was parked. Unless the refusal is "method not found" with status 200, every call opens a new session.

@@ -20,3 +20,7 @@ A change to it cannot be written back, so the outermost function throws a `TypeE
 ## Cost
 
 Each nested call walks through the function's records. A function that used its input as a scratch copy of a record now changes the record, as the guide has always said.
+
+## The attempt to break it
+
+No lost write was seen. But a nested call that is given 3,000 records by a narrower schema now loses the worker's lease (nested-list-blocks-the-worker), and the new TypeError is thrown even if the record has been set (set-record-still-refused).

@@ -19,3 +19,7 @@ The input is walked once, and one check at the end covers all the copies.
 ## Cost
 
 None. Each nested call still walks through all of its caller's records, so a loop of such calls takes quadratic time.
+
+## The attempt to break it
+
+The first script's 3,000 records now take 0.3 s with either schema. Nothing was found.

@@ -36,3 +36,7 @@ The two tests named "code that a failed function has left behind changes ...", i
 
 A caller that catches the error of a function which has left work running, and then changes in place a record that had been read by then, ends with that error though the change is its own.
 In TypeScript a nested function's error waits one turn of the event loop.
+
+## The attempt to break it
+
+In Python and TypeScript a sibling's late set or change in place never committed, whether or not the caller had read the record, and a caller that marks its order as failed still commits unless a task is left, even a cancelled one. But a look-up that only reads and is not yet awaited now ends the Node process (left-behind-read-ends-the-process).

@@ -24,3 +24,7 @@ The person is asked once, and the workflow fails with an error that quotes its r
 ## Cost
 
 If another program changes that read just after the answer, a workflow that would now go on to another question fails too.
+
+## The attempt to break it
+
+With a version number, a busy record, or both and a request id, the person was asked once and no order was left standing, where the old code asked eight times. With a version number the workflow ends with Sluice's error, as documented.

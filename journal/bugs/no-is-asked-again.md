@@ -22,3 +22,7 @@ The next pass spares the quote, which is now the last answer, and [makes no call
 ## Cost
 
 None.
+
+## The attempt to break it
+
+With a request id or a clock in a read, before or after the order, and with a busy record, the person was asked once and the function's own error came back, where the old code asked eight times. At protocol level 2 a question that quotes a call on top of a read is still put again without end, as before the fix.

@@ -19,3 +19,7 @@ A new configuration is refused if a part of an add's `field` is a number or a pa
 ## Cost
 
 An add can no longer reach into a list that exists. Its `get` and `put` do not commute.
+
+## The attempt to break it
+
+Fields with a number are refused. But a field with an @ inside a name is accepted and its adds commit without changing anything, and one with an empty part still stores a list: see add-to-a-field-with-an-at.

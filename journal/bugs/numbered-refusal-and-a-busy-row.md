@@ -19,3 +19,7 @@ From the second pass on, the claims are kept.
 ## Cost
 
 Writers of that record wait for a later pass, as they did before.
+
+## The attempt to break it
+
+300 random declining functions with a busy PostgreSQL record and killed nodes all ended, with nothing left standing; the seven that did not end with their own error all had a refusal with a request id.

@@ -27,3 +27,7 @@ A model class that reads a stream without making LangChain's chunks, or in a thr
 
 A model class that streams and never gives a reason now fails its request, even if it is only a script. The error says to give a `finish_reason` in the last chunk, or to turn streaming off, which helps unless `_generate` streams too.
 The adapter wraps the constructor of `ChatGenerationChunk`, two more private methods of `BaseChatModel`, and the `_generate` and `_agenerate` of each class that a workflow uses. Outside a workflow they behave as before.
+
+## The attempt to break it
+
+Ran whole and cut streams through ChatOllama, ChatLiteLLM, a model class of the user's and seven classes that wrap another model; every whole stream committed, and every response that really was a cut stream aborted. The new patches make any request with LangChain's `model=` option raise a TypeError, even outside a workflow, as an older patch already did unless the model had cache=False (model-option-raises).

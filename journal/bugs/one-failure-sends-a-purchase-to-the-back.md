@@ -21,3 +21,7 @@ Renewals exist only at level 3.
 ## Cost
 
 Such a renewal also goes ahead of the service's other postponed effects that fell due after it first did.
+
+## The attempt to break it
+
+Read the fix, and ran backlogs of up to 90 purchases with 4% of requests failing and nodes killed, which drained. The finder's just-in-time case was not run again.

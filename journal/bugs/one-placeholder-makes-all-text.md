@@ -19,3 +19,7 @@ From protocol level 3 it starts from all text, and gives each whole placeholder 
 ## Cost
 
 Such an effect's arguments are validated once for each of those placeholders. One that is resent across the switch to level 3 can have another body under its key.
+
+## The attempt to break it
+
+The finder's script passed. The code was read, and no other case was run.

@@ -27,3 +27,5 @@ The log cannot see an outage end, or a gateway's own bound ease, so the pause af
 
 The finder's trial was run again with its seed, but on three cores of a busy machine, and it wants six. It did not drain with the fix or without it: 1,505 and 1,849 submissions were left.
 So that run shows nothing either way, and the trial is still to be repeated on enough cores.
+
+A submission that a full backlog had refused 15 times, with pauses of over 20 s by then, committed 1.4 s after the backlog had drained. Each replica had been restarted in between.

@@ -19,3 +19,7 @@ The recording of defaults was undone. [workflow-input-default-made-anew](workflo
 ## Cost
 
 The caller must pass such a field.
+
+## The attempt to break it
+
+A default of the time was refused by start 200 of 200 times, and constant defaults, sets, URLs and secrets committed. A default of milliseconds beside a date that the schema transforms can still be accepted and then fail by chance, as a random choice among three values did in 22 of 100 starts.

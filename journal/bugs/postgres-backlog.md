@@ -86,6 +86,8 @@ An operator or a cast that a user has defined between PostgreSQL's own types was
 
 A tester ran 2,457 declines and 728 commits, with another writer and nine faults, and found no wrong decline. A reviewer found [decline-between-two-seals](decline-between-two-seals.md).
 
+On a real cluster, 300 workflows were sent in bursts of 30, a third of them breaking a check, while the table gained a unique time, an exclusion constraint, a generated unique time, and a trigger that sets a setting and takes an advisory lock. The right number was refused each time and no setting or lock was left, and about 1,000 more refusals under load and faults changed nothing; the full load and its p99 were not run.
+
 ## Who found it
 
 A reviewer of delivery found it at 1ecd375.

@@ -22,3 +22,7 @@ What is left to try is to renew only the holds of purchases that the queue's pac
 ## Tests
 
 `TestHoldsAreMadeAgainInABacklogOfPurchasesThatOutlastsThem` in `internal/txn` is expected to fail.
+
+## The attempt to break it
+
+A burst of 50 purchases now keeps every seat, and about 950 purchases with killed or paused nodes and lost answers gave no panic and none bought twice. But the new rule makes a backlog at 81% load grow until seats are lost (renewals-feed-their-own-backlog), lets unanswered renewals delay purchases that were in time (unanswered-renewals-delay-purchases), is turned off by one slow answer (one-slow-renewal-ends-the-sharing), and falls short at a concurrency of 8 (renewal-credit-ignores-concurrency).

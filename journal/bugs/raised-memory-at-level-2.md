@@ -22,3 +22,7 @@ which is so if it was first tried before that change, or nearer to it than to th
 
 Such an id is refused as `FORGOTTEN` even if the change raised nothing and the id has never run. That ends one `outcome_memory` after the change, and concerns only callers that give `first_tried`.
 A cluster that stays at level 2 behaves as the last release did.
+
+## The attempt to break it
+
+A real upgrade from the last release refused the forgotten id if the raise was the second change of the configuration. If it was the first, the id paid again: see first-apply-at-level-2-not-counted.

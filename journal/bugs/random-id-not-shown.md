@@ -20,3 +20,11 @@ On any failure the command prints the `--id` with which it can safely be run aga
 ## Cost
 
 None.
+
+## The attempt to break it
+
+Ended `submissions add` eight times by its timeout, SIGINT, SIGTERM or a killed gateway while the replicas were paused. It always printed the id, and running it again with that id left exactly one submission, also in the four cases where the first had been taken.
+
+## Who found it
+
+A tester of the operator's tools suspected it, and a developer showed it.

@@ -23,3 +23,7 @@ From level 3 a purchase whose hold can expire is also owed on the resources of t
 Reads and reversible calls on such a hold's resources wait until the purchase has been delivered, or settled by an operator if it is parked. That was already so for a hold with no resources of its own.
 It is so for holds that commute too, which therefore go more slowly on one busy resource. A hold with `lifetime = "forever"` or `resources = []` is not affected.
 In one run of 400 purchases in one hall, 16 at a time, the time went from 3.0 s to 6.4 s, and from 1.8 s to 2.8 s with holds that commute.
+
+## The attempt to break it
+
+A committed purchase whose commuting hold was being undone and made again kept another workflow waiting, in two runs of two. A workflow that waits for its decider does not, and loses its seat (stand-in-locks-nothing).

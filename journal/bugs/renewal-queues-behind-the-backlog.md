@@ -27,3 +27,7 @@ In `internal/txn/outbox/hold.go`, from level 3:
 ## Cost
 
 Renewals may take half of a backlogged service's turns, and count as postponed in its status while they wait. A service that cannot make all the waiting holds again within a third of their lifetime still loses some.
+
+## The attempt to break it
+
+Backlogs of purchases within the hold's lifetime drained with no loss, but one that is longer still loses seats though holds cost the venue no time (purchase-takes-its-renewals-turn). In a backlog that is just in time, a single 429 or lost answer loses a seat or parks the purchase (one-failure-sends-a-purchase-to-the-back).

@@ -20,3 +20,7 @@ A reason fits a whole response if it consists only of reasons that do. So `stopl
 ## Cost
 
 None.
+
+## The attempt to break it
+
+Only read the new pattern, and found no pair of reasons that it wrongly accepts. Nothing was run for it.

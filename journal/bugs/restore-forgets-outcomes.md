@@ -19,3 +19,7 @@ The cache is emptied directly, and the clock moves on only by the longer of the 
 ## Cost
 
 None.
+
+## The attempt to break it
+
+The finder's script paid once after a restore with a record_memory of a day, with and without a home, and after a recovery with a home. Nothing was found.

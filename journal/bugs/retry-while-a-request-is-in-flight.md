@@ -21,3 +21,7 @@ A send that only a lost history had logged is not known. There the operator must
 ## Cost
 
 An operator waits for up to one time-out of the service.
+
+## The attempt to break it
+
+An early retry was refused after a gateway's loss, with and without a key or a home, and after a recovery for a call with no key. It is still accepted after a cut connection or a 502, and for a call with a key after a restore or a recovery: see retry-after-a-cut-connection.

@@ -25,3 +25,7 @@ Neither the log nor the protocol changes, so the fix applies at every level.
 
 A second try costs a round trip while some setting is watched, and a new connection if one has been defined or cannot be watched. In that last case each step takes a round trip of its own.
 A database whose code reads no custom setting pays nothing.
+
+## The attempt to break it
+
+500 workflows, eight at a time, mixed slow statements, serialization failures and refusals, with the setting's name given and computed. None stored a wrong author or a row twice, against 57 wrong before the fix, and slow workflows waited no longer than before.

@@ -21,3 +21,7 @@ The first fix excused a change to the copy once the record had been set. That [h
 ## Cost
 
 A function that fills in its copy must be rewritten, though its caller would have stored the result.
+
+## The attempt to break it
+
+The first script's three cases commit the right total. But any set now excuses the changed copy, so get, nested debit, set commits without the debit, where it was a TypeError (any-set-hides-a-lost-change).

@@ -40,3 +40,5 @@ Where settings cannot be watched, each workflow that may run the user's code cos
 ## The attempt to break it
 
 On PostgreSQL 15 the next workflow found the setting undefined when a default, a PL/pgSQL function or a standard SQL function read it, also with a name in mixed case, and so did 30 readers that committed together with 30 setters. It still found an empty string when the read was within a nullif of another value, or the name was cast, dollar-quoted, parenthesized or an escape string, which was reported as setting-spelled-otherwise.
+
+Behind a real PgBouncer 1.18, with the name given literally and computed, no workflow saw another's setting in about 1,600 inserted rows. But a workflow that the lane tries a second time, as after a statement of 0.3 s, finds the setting that its own first try left empty, and stores an empty string or is refused for good (second-try-finds-own-setting).

@@ -23,3 +23,7 @@ No fix has been tried. The undo of an old hold needs an id of its own, and those
 ## Tests
 
 `TestAnOldHoldIsUndoneThoughItsUndoFailsUntilTheNextRenewal` in `internal/txn` shows the first kind, and is expected to fail.
+
+## Who found it
+
+A developer found it, while fixing or attacking related code.

@@ -21,3 +21,7 @@ The reservation is the intent's and not the stand-in's, so that an attempt which
 ## Cost
 
 Holds that commute wait for the verdict of an intent whose hold has used half of its lifetime.
+
+## The attempt to break it
+
+Read the fix for pins that leak or are missed, and found none. In one run of the finder's deciding case the second workflow waited, and the first got its seat.

@@ -30,3 +30,7 @@ A count of references could show that something else holds the result, but a fut
 ## Cost
 
 Each step that runs is surveyed once. That took 0.05 ms for a function that calls a model through a helper. The limits keep it short for one that [names a large table](step-surveys-a-global-table.md).
+
+## The attempt to break it
+
+A repair finds an object in a list of a plain class, but still gets a copy of one that is in a set, is a dict's key, holds a lambda or a timestamp, or was changed by the step. The survey costs so much that a worker whose step names a table of 1,000 to 5,000 rows lost its lease repeatedly (step-surveys-a-global-table).

@@ -19,3 +19,7 @@ The survey looks into no container of over 100 items, and at no more than 500 re
 ## Cost
 
 More of step-picks-from-afar is open again: a later run gets a copy of an object that lies beyond those limits, unless the step's input, its records or its own closure's plain data hold it.
+
+## The attempt to break it
+
+The finder's script passes. A repair still gets the very object that a step picked from its closure's list of 5 to 20,000 items.

@@ -25,3 +25,7 @@ Pydantic AI also drops a reason that it does not know, such as `guardrail_interv
 ## Cost
 
 A server that never gives a reason cannot be streamed in a workflow, since its whole streams and its broken ones look the same. The error says to turn streaming off, and then it works as before.
+
+## The attempt to break it
+
+Cut streams in their text and after a call, in the first and in a later response; the OpenAI, Anthropic, Google, Groq, Mistral and LiteLLM clients aborted. LangChain's ChatOllama and a custom model with no model_provider still committed (ollama-cut-stream-commits).

@@ -23,3 +23,7 @@ LangChain still tells the model of calls that it could not parse at all.
 
 An agent that reaches its token limit among its calls aborts, where some used to be told of a malformed call and go on. So does one whose hook would have discarded that response. Raise the limit.
 With LangChain, a model that streams unclosed JSON fails its request. The adapter replaces two private methods of `BaseChatModel`, and changes nothing outside a workflow.
+
+## The attempt to break it
+
+Cut calls by a token limit, whole and streamed, through the real OpenAI, Anthropic, Google, Groq, Mistral and Ollama clients of the four frameworks against a scripted server; they aborted, except with LiteLLM on Gemini, which hides the limit (litellm-hides-a-token-limit), and a custom LangChain model that streams within _generate (ollama-cut-stream-commits). The fix also made LangChain abort whole streams whose finish reason comes twice (repeated-finish-reason-aborts).

@@ -12,3 +12,7 @@ Only records and hosted functions asked whether the function that the code belon
 ## Fix
 
 Every change asks, at the place where it joins the run. [nested-refusal-keeps-sibling-write](nested-refusal-keeps-sibling-write.md) has the rule, the tests and the cost.
+
+## The attempt to break it
+
+A late submission and a late after_commit from a nested function's sibling took effect before the fix, and no longer do, in Python and TypeScript. Nothing was found.

@@ -19,3 +19,7 @@ The value of a generated column is compared as JSON, with numbers by value. An o
 ## Cost
 
 None.
+
+## The attempt to break it
+
+Rows with the generated values 2.50, 0.0, 9007199254740993.0 and a jsonb with 1.50 were put back, and 2.51 or null in their place was refused. A wrong value that is the same as a float, 9007199254740992 for 9007199254740993.0, is now ignored and not refused; the row keeps its right value.

@@ -21,3 +21,7 @@ Two scenarios in sdk/scenarios/hosted_test.go, `a-caller-without-the-code` and `
 ## Cost
 
 Availability. While an irreversible function has no running worker, no workflow can call it, as was already so for reads and reversible functions. A submitted workflow is tried again until a worker is there.
+
+## The attempt to break it
+
+Called an irreversible function that had no worker for 68 seconds, from a direct and a submitted workflow: both committed once a worker came, each effect ran once, and a rival on the same record was not held up. Each 30-second pass makes and undoes the earlier reversible call again, and a worker that is stopping still commits its running submission.

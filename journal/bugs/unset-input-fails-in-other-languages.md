@@ -20,3 +20,7 @@ Three nodes of the last release were also upgraded one by one. An id that was su
 ## Cost
 
 Two submissions of one id count as the same if they differ only in the list, as when one leaves a field at its default and the other spells that default out. Pydantic also takes such models for equal. The first submission's list stands.
+
+## The attempt to break it
+
+The finder's script passes with Go and TypeScript workers. One id submitted again with the same input, or with a default spelled out, got the first outcome, and with another value it was refused.

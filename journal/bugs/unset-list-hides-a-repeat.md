@@ -19,3 +19,7 @@ The guard compares the arguments without that list.
 ## Cost
 
 Two such calls that are both meant need `repeat=True`, as they did before.
+
+## The attempt to break it
+
+The finder's script passes, and 250 distinct calls of one function in a workflow committed, in 1.7 seconds against 1.2 before on a busy machine.

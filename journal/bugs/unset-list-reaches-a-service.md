@@ -20,3 +20,7 @@ From level 3 a gateway refuses a call that has the list, unless its tool is a fu
 ## Cost
 
 A configured tool cannot have a top-level argument `$unset` of the list's exact form, whose entries are pairs of lists. MongoDB's forms, an object or a list of names, pass.
+
+## The attempt to break it
+
+Sent an HTTP tool MongoDB's forms of `$unset`, a nested list and the word as text, which all arrived unchanged. The list itself was refused.

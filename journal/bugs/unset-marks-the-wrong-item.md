@@ -20,3 +20,7 @@ The worker never marks a field that has neither its default nor the value that w
 ## Cost
 
 Such an argument is logged in its converted order, so a submitted id is `ID_REUSED` across this change of SDK. Its validators run a few more times in the caller.
+
+## The attempt to break it
+
+Sent lists of models through validators that sort, merge, copy, reverse, shorten or extend them, and no field that was set was lost. After the last three, an unset field with a default factory arrives as set (made-default-set-in-a-moved-item).

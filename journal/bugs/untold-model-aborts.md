@@ -21,3 +21,7 @@ The LangChain adapter gives an id to a malformed call that has none, so `create_
 ## Cost
 
 Such a call has an id in the agent's history that its model did not write.
+
+## The attempt to break it
+
+Read the change, and ran the two LangChain cases (a redacted refusal, and a malformed call with no id) on a real cluster; both pass. No new attack was run.

@@ -26,6 +26,8 @@ A workflow that would have got its lock later is now undone and tried again.
 
 With a retry_timeout of 3 s, one workflow and then twelve at once ran a statement on a row that another program had locked. They aborted with a retryable SERVICE_FAILED within 5.8 s and 7.0 s, none was applied, and the next one committed once the lock was gone.
 
+A commit whose deferred foreign key met another program's lock for 10 s was aborted after 4.5 s, with a retry_timeout of 3 s. With a lock of 1.5 s it committed.
+
 ## Who found it
 
 A developer found it, while fixing or attacking related code.

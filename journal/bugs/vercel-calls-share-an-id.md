@@ -20,3 +20,7 @@ The ending "two calls with one id", in `ai.test.ts`.
 ## Cost
 
 None, since such an agent could not commit before.
+
+## The attempt to break it
+
+Read the fix, and ran turns of two calls with distinct ids through the OpenAI, Anthropic and Google providers, which all committed. Two calls with one id were not run.

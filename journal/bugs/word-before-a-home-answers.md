@@ -24,3 +24,11 @@ A decision that the orderer takes before it hears that a home was lost can still
 ## Cost
 
 One new kind of item and three new fields, at level 3. After a restore, a home that stays down keeps `resend` from being used, as it already keeps workflows from starting.
+
+## The attempt to break it
+
+Restored an orderer and two homes three times, with one home 8 s late and twice a replica killed, and ran resend and resolve in a loop. They were refused until the home had answered; all 30 accepted give-ups stood, and all 30 mails went under one key each.
+
+## Who found it
+
+A tester of the operator's tools suspected it, and a developer showed it.

@@ -45,3 +45,13 @@ and [still missed some ids](input-default-still-made-anew.md). Those wrong commi
 Filling the submission itself would make a retried `start` fail with `ID_REUSED`, and a caller over HTTP has no schema.
 
 One fix is left to try: put the parsed input in the key of each step that is not pure, so that a step is run again when a default has changed. With a default of the time in seconds, every step would then be paid for again after each pause.
+
+## The attempt to break it
+
+Submitted Python inputs with iterables, a private iterator, and a random id and a time that the caller's model had made; all behaved as before the fix.
+
+Of 19 kinds of default in Python, 11 were the same in every run and two were refused. Six still differed with no refusal, as beside a default of infinity, or in a secret: see input-default-still-made-anew.
+
+About 40 schemas were run in TypeScript and Python, before and after the fix. Beside a random id, TypeScript now commits the default of the wrong member of a union (input-gets-another-choices-default); Python turns an enum default into text (enum-default-arrives-as-text); and in both, plain defaults such as a date now fail the workflow (plain-default-fails-its-workflow).
+
+A random id and the exact time were refused every time (220 of 220), and a clock of seconds never (600 of 600). But an id of milliseconds still gives a wrong commit if the schema drops a date (made-default-passes-the-check), and the check itself breaks programs that worked (iterable-model-fails-its-workflow, linked-input-blocks-the-worker, batch-of-starts-blocks-the-worker).
