@@ -5,77 +5,75 @@
 
 ## The last whole run
 
-It was made at 7bdb8113, with `make outside ARGS="--seed 592090 --jobs 6 --minutes 1.5"`, on 32 cores that other work shared. It took about 15 minutes, and was made once.
-Its 60 trials had 683,377 workflows, of which 587,071 committed, and 764 faults. **It failed, with 12 violations, all in the trial `database`. It printed 54 promises as held, 26 as broken, and 1 as not checked.**
-No run of the check includes a change that was made after that commit.
+It was made at 9030288c, with `make outside ARGS="--seed 159351 --jobs 6 --minutes 1.5"`, on 23 cores of a machine whose load was 80 to 100. An author of the fixes started it.
+Its 60 trials had 665,968 workflows, of which 553,453 committed, and 739 faults. **It failed, with 1,710 violations, all in the trial `database`. It printed 51 promises as held, 29 as broken, and 1 as not checked.**
+The other 59 trials had none. Only `database` has been run on later code.
 
-**One violation is that `database` did not drain within its limit of 150 s.** That breaks the five promises that are marked *not drained* below.
-The trial's backlog was gone 112 s after the faults ended, but two submitted workflows were still waiting at the limit, while nothing was open, owed or parked.
-Each had started 17 times, and had last been refused as `OVERLOADED` because too many workflows were waiting to overwrite one record. One then paused for 53 s and the other for 70 s, and both committed 154 s after the faults ended.
-That fits [a documented rule](../docs/durable.md#when-something-goes-wrong): once ten attempts have made reversible calls which were undone, the pause grows towards an hour.
-So a hot record can leave a workflow asleep long after the load has gone. This is finding 5. It is not put down to a busy machine, since the cluster was all but idle for the last 38 s.
+That trial did not drain within its limit of 150 s. It had refused 10,200 direct runs as `OVERLOADED`, still had 294 attempts open, and was committing at the pace that it had under load.
+The check then read a cluster that was not at rest. The violations that were looked at name workflows that were still open or waiting, or that committed after the limit. The rest were not traced.
 
-**The other eleven violations come from reading the record while those two workflows committed.** The check reads the outcomes, the history and the services one after another, and takes them for a cluster at rest.
-It read one workflow's outcome just before its commit, and its effects just after. It read the history just before the other's commit, and its outcome just after.
-Seven of the eleven name one of the two workflows. The other four are final values, of which the services' record traces three to the first workflow's last attempt.
-The fourth is a PostgreSQL row, which was not traced, since the record lacks that attempt's calls.
-These violations break the 21 promises that are marked *read too early*. They show no lost or half-applied commit, and the rules of those promises found nothing in the other 59 trials.
-The verdicts are given as they were printed all the same: the trial was not run again, and no rule or limit was changed.
+To see whether a recent fix was to blame, the trial was run again with the same seed on two builds at once, with 16 otherwise idle cores each. These runs do not replace the failed one.
 
-**Each of [the README's known issues](../README.md#known-issues) breaks a promise in a case that the check does not make.** [Finding 5](bugs/overload-backoff-outlasts-drain.md) has since been fixed. So some promises that are *held* here are not held in general.
-The check also excuses a direct run that ends as `OVERLOADED`, as 16,682 did, or at its deadline, as 2,343 did. It excuses a workflow that ends because a function without a key is in doubt, as 40 did.
+| commit | workflows | committed | faults | took | result |
+| --- | --- | --- | --- | --- | --- |
+| dda6b0bf | 22,433 | 15,240 | 40 | 134 s | passed |
+| c27849e4 | 22,123 | 14,676 | 40 | 137 s | passed |
+
+So the two drain alike when they have the CPU. They were not compared on a starved machine. That it would have drained in the end is not shown.
+
+Each of [the README's known issues](../README.md#known-issues) breaks a promise in a case that the check does not make, so some promises that are *held* here are not held in general.
 
 | | verdict | limits of the check |
 | --- | --- | --- |
-| B1 | **broken**: read too early | |
-| B2 | **broken**: read too early | |
-| B3 | held | |
+| B1 | **broken**: in `database` only | |
+| B2 | **broken**: in `database` only | |
+| B3 | **broken**: in `database` only | |
 | B4 | not checked | It needs the full load of `sluice bench`. |
-| B5 | **broken**: read too early | |
-| B6 | **broken**: read too early | |
+| B5 | **broken**: in `database` only | |
+| B6 | **broken**: in `database` only | |
 | B7 | held | It is checked at 400 workflows a second. |
-| B8 | **broken**: not drained | A direct run that passes its 90 s deadline is excused, as 1,067 of 14,860 workflows did in `crowded`. |
+| B8 | **broken**: in `database` only | A direct run that passes its 90 s deadline is excused, as 1,067 of 14,860 workflows did in `crowded`. |
 | B9 | held | |
-| B10 | **broken**: read too early | |
-| B11 | **broken**: read too early | |
-| B12 | **broken**: read too early | |
+| B10 | **broken**: in `database` only | |
+| B11 | **broken**: in `database` only | |
+| B12 | **broken**: in `database` only | |
 | B13 | held | |
-| B14 | **broken**: read too early | |
+| B14 | **broken**: in `database` only | |
 | B15 | held | |
 | B16 | held | |
 | B17 | held | The check sees only that the binary is a Go build. |
-| R1 | **broken**: not drained | |
-| R2 | **broken**: read too early | |
-| R3 | **broken**: read too early | |
+| R1 | **broken**: in `database` only | |
+| R2 | **broken**: in `database` only | |
+| R3 | **broken**: in `database` only | |
 | D1 | held | There were seven power losses that dropped what was not synced. |
-| D2 | **broken**: read too early | One probe sets `outcome_memory` to 10 s. No run lasts as long as its default. |
-| D3 | **broken**: read too early | |
-| D4 | **broken**: read too early | |
-| D5 | **broken**: read too early | |
+| D2 | **broken**: in `database` only | One probe sets `outcome_memory` to 10 s. No run lasts as long as its default. |
+| D3 | **broken**: in `database` only | |
+| D4 | **broken**: in `database` only | |
+| D5 | **broken**: in `database` only | |
 | D6 | held | |
-| D7 | held | |
-| D8 | **broken**: read too early | The order of undos is checked in two probes, and under load only for runs that declined. |
+| D7 | **broken**: in `database` only | |
+| D8 | **broken**: in `database` only | The order of undos is checked in two probes, and under load only for runs that declined. |
 | D9 | held | |
 | D10 | held | It is checked for calls without a key, for calls that always fail, and for what a recovery parks. |
-| D11 | **broken**: not drained | No effect was left owed. |
+| D11 | **broken**: in `database` only | No effect was left owed. |
 | D12 | held | |
 | D13 | held | |
-| D14 | **broken**: read too early | |
-| D15 | **broken**: read too early | |
+| D14 | **broken**: in `database` only | |
+| D15 | **broken**: in `database` only | |
 | D16 | held | |
-| D17 | **broken**: read too early | |
+| D17 | **broken**: in `database` only | |
 | D18 | held | |
 | D19 | held | |
 | D20 | held | |
 | D21 | held | |
-| D22 | held | |
+| D22 | **broken**: in `database` only | |
 | D23 | held | |
-| D24 | **broken**: read too early | |
-| D25 | **broken**: not drained | The check sees only that answers stay right and that all drains. Nothing was deadlocked. |
+| D24 | **broken**: in `database` only | |
+| D25 | **broken**: in `database` only | The check sees only that answers stay right and that all drains. Nothing was deadlocked. |
 | D26 | held | |
 | D27 | held | |
 | D28 | held | |
-| D29 | **broken**: not drained | |
+| D29 | **broken**: in `database` only | |
 | D30 | held | It is checked with a throttled leader, home and gateway. |
 | D31 | held | |
 | D32 | held | Only Python is checked. |
@@ -84,7 +82,7 @@ The check also excuses a direct run that ends as `OVERLOADED`, as 16,682 did, or
 | D35 | held | Only Pydantic AI and LangChain are checked. |
 | D36 | held | The same two are checked, with one process on a thread. |
 | D37 | held | One server is checked, over stdio. |
-| D38 | **broken**: read too early | |
+| D38 | **broken**: in `database` only | |
 | D39 | held | |
 | D40 | held | |
 | D41 | held | |
@@ -107,11 +105,41 @@ The check also excuses a direct run that ends as `OVERLOADED`, as 16,682 did, or
 | D58 | held | |
 | D59 | held | |
 | D60 | held | Paths, SQL and the stored configuration are checked. |
-| D61 | **broken**: read too early | Only commits and `redact` are checked. |
+| D61 | **broken**: in `database` only | Only commits and `redact` are checked. |
+
+## A tester's run at dda6b0bf
+
+A tester who had written none of the code ran all 60 trials on five cores, most at lower rates and with 36 s of faults. 62 runs had 294,171 workflows, 397 faults and no violation.
+Three more failed while up to five clusters shared those cores, and passed at a lower rate with another seed. `database` and `wild_waits` did not drain. `holds` drained, and [had 76 violations](bugs/holds-left-after-an-unanswered-purchase.md).
+
+With the tester's own finds and the known issues, the verdict was 69 promises held, B4 not checked, and 11 broken: B1, B2, B11, B14, D5, D11, D13, D17, D20, D33 and D40.
+The finds were [breaker-keeps-a-hold-from-renewal](bugs/breaker-keeps-a-hold-from-renewal.md), [renewal-queues-behind-the-backlog](bugs/renewal-queues-behind-the-backlog.md), [hold-expires-in-an-intent](bugs/hold-expires-in-an-intent.md),
+[add-lost-behind-an-intent](bugs/add-lost-behind-an-intent.md) and [numbered-field-becomes-a-list](bugs/numbered-field-becomes-a-list.md).
+
+## The whole run at 7bdb8113
+
+It was made at 7bdb8113, with `make outside ARGS="--seed 592090 --jobs 6 --minutes 1.5"`, on 32 cores that other work shared. It took about 15 minutes, and was made once.
+Its 60 trials had 683,377 workflows, of which 587,071 committed, and 764 faults. **It failed, with 12 violations, all in the trial `database`. It printed 54 promises as held, 26 as broken, and 1 as not checked.**
+
+**One violation is that `database` did not drain within its limit of 150 s.** That breaks five promises.
+The trial's backlog was gone 112 s after the faults ended, but two submitted workflows were still waiting at the limit, while nothing was open, owed or parked.
+Each had started 17 times, and had last been refused as `OVERLOADED` because too many workflows were waiting to overwrite one record. One then paused for 53 s and the other for 70 s, and both committed 154 s after the faults ended.
+That fits [a documented rule](../docs/durable.md#when-something-goes-wrong): once ten attempts have made reversible calls which were undone, the pause grows towards an hour.
+So a hot record can leave a workflow asleep long after the load has gone. This is finding 5. It is not put down to a busy machine, since the cluster was all but idle for the last 38 s.
+
+**The other eleven violations come from reading the record while those two workflows committed.** The check reads the outcomes, the history and the services one after another, and takes them for a cluster at rest.
+It read one workflow's outcome just before its commit, and its effects just after. It read the history just before the other's commit, and its outcome just after.
+Seven of the eleven name one of the two workflows. The other four are final values, of which the services' record traces three to the first workflow's last attempt.
+The fourth is a PostgreSQL row, which was not traced, since the record lacks that attempt's calls.
+These violations break 21 more promises. They show no lost or half-applied commit, and the rules of those promises found nothing in the other 59 trials.
+The trial was not run again, and no rule or limit was changed.
+
+**Each of [the README's known issues](../README.md#known-issues) breaks a promise in a case that the check does not make.** [Finding 5](bugs/overload-backoff-outlasts-drain.md) has since been fixed. So some promises that are *held* here are not held in general.
+The check also excuses a direct run that ends as `OVERLOADED`, as 16,682 did, or at its deadline, as 2,343 did. It excuses a workflow that ends because a function without a key is in doubt, as 40 did.
 
 ## The runs that led up to it
 
-These were made on the same day as the last whole run, while about seventy fixes landed. They had 3 to 7 cores of a busy machine, and each load trial had half a minute or a minute of faults.
+These were made on the same day as the whole run at 7bdb8113, while about seventy fixes landed. They had 3 to 7 cores of a busy machine, and each load trial had half a minute or a minute of faults.
 The commit is that of the binary. The check itself was being widened during the runs at 06b58953, and gained one more rule before those at 7b948b56.
 
 | commit | seed | trials | workflows | faults | result |
@@ -186,7 +214,7 @@ All were on one machine that was busy with other work, and all but the last two 
 | 2. After a home's recovery and a resend, mails were still listed as parked. Giving them up succeeded, and they were sent all the same | `resend_race` | [fixed](bugs/resend-race.md) |
 | 3. In an outage behind a function with a key, a direct run got an error that said not to retry | `blip` | [fixed](bugs/outage-fails-submission.md) |
 | 4. A trigger's stale plan refuses every workflow on its table | `trigger` | [fixed](bugs/stale-trigger-plan.md) |
-| 5. Submitted workflows that a hot record refused kept pausing after the load had gone | none; `database` showed it in [the last whole run](#the-last-whole-run) | open |
+| 5. Submitted workflows that a hot record refused kept pausing after the load had gone | none; `database` showed it in [a whole run](#the-whole-run-at-7bdb8113) | fixed |
 
 With seed 724315, `database` had 89 submissions left at its limit of 150 s. It shared 8 cores with two other trials, the machine's load was about 100, and it was still ending about 20 workflows a second.
 So that is taken for starvation. Its record was then read while workflows still committed, which broke the rules that compare final states. The trial drained in the next two runs, with the same limit.

@@ -63,7 +63,14 @@ The rate was 2,300 a second, and PostgreSQL was stopped for 1 s in the thirteent
 
 `BenchmarkLane` with batches of 60 had fallen a third below 3b041d9, and is now 9 to 16% below it. At 2,800 a second with no stall, which is about what nine cores can carry, the p99 of the cut-down workload was 1.9, 3.0 and 8.1 s in three runs.
 It was 0.1, 0.5 and 5.3 s at 3b041d9, and 14 s in one run before this fix. The whole workload at 1,200 a second also drained after a stall of 1 s.
-A p99 under a second in each of three whole runs has not been shown yet.
+
+The whole workload was then run three times at c27849e4, for 120 s each on an idle machine of 32 cores. No other whole run has been made since this fix, and none of these had a violation.
+
+| seed | workflows | added wait, median | p99 |
+| --- | --- | --- | --- |
+| 1203158814 | 359,665 | 21.7 ms | 49.3 ms |
+| 912191931 | 360,344 | 20.2 ms | 51.1 ms |
+| 2051648677 | 359,458 | 21.2 ms | 45.5 ms |
 
 ## Tests
 
