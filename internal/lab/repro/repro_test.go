@@ -189,10 +189,14 @@ func TestUnawaitedWork(t *testing.T) {
 }
 
 func TestUnseenWorkChangesTheCallersObject(t *testing.T) {
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unseen_work_changes_the_callers_object")
+}
+
+func TestUnboundJobChangesTheCallersObject(t *testing.T) {
 	if knownbug.Open(t, "nested-refusal-keeps-sibling-write") {
 		return
 	}
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unseen_work_changes_the_callers_object")
+	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py unbound_job_changes_the_callers_object")
 }
 
 func TestFrozenToolSet(t *testing.T) {

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import functools
 import threading
 import uuid
@@ -260,3 +261,50 @@ def test_code_that_a_failed_function_has_left_behind_changes_no_object(app, held
     with contextlib.nullcontext() if held == "by nobody" else pytest.raises(sluice.Refused):
         asyncio.run(app.run_async(pay))
     assert app.run(app.transactional(lambda: lists["bob"])).value == (["unpaid"] if held == "by nobody" else [])
+
+
+@pytest.mark.parametrize("work", ["running job", "queued job", "ended job", "foreign task", "ended task", "context"])
+def test_work_that_a_failed_function_has_left_outside_sluice_cannot_change_its_callers_object(app, work):
+    lists = app.records("l" + uuid.uuid4().hex, list[str])
+    app.run(lambda: lists.update(bob=[]))
+    started, caught, left = threading.Event(), threading.Event(), []
+    is_left = not work.startswith("ended")
+
+    def credit(entries):
+        started.set()
+        if is_left:
+            caught.wait(MAX_WAIT_SECONDS)
+            entries.append("credit")
+
+    @app.transactional
+    async def transfer(entries):
+        if work == "queued job":
+            pool.submit(caught.wait, MAX_WAIT_SECONDS)
+        if work.endswith("job"):
+            left.append(asyncio.wrap_future(pool.submit(sluice.bind(credit), entries)))
+        else:
+            context = contextvars.copy_context() if work == "context" else None
+            left.append(asyncio.create_task(asyncio.to_thread(credit, entries), context=context))
+        if work == "running job":
+            started.wait(MAX_WAIT_SECONDS)
+        if not is_left:
+            await left[0]
+        raise sluice.Refused("ada has too little")
+
+    @app.transactional
+    async def pay():
+        entries = await lists.get_async("bob")
+        with contextlib.suppress(sluice.Refused):
+            await transfer(entries)
+        caught.set()
+        await left[0]
+        entries.append("unpaid")
+
+    async def main():
+        if work.endswith("task"):
+            asyncio.get_running_loop().set_task_factory(lambda loop, job, **more: asyncio.Task(job, loop=loop, **more))
+        await app.run_async(pay)
+
+    with ThreadPoolExecutor(1) as pool, pytest.raises(sluice.Refused) if is_left else contextlib.nullcontext():
+        asyncio.run(main())
+    assert app.run(app.transactional(lambda: lists["bob"])).value == ([] if is_left else ["unpaid"])

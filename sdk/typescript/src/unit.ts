@@ -3,6 +3,7 @@
 // gateway at once, and stay in the run's footprint in either case.
 import { AsyncLocalStorage } from "node:async_hooks";
 import { setImmediate as nextTurn } from "node:timers/promises";
+import { Callbacks } from "./callbacks.js";
 import { type Activation, activations, recordActivity, startedCalls } from "./current.js";
 import { describe, howToWait, leftBehindError, SluiceError } from "./errors.js";
 import { copy, decode, encode, sameValue } from "./json.js";
@@ -11,6 +12,7 @@ import type { Call, Run } from "./tx.js";
 import { difference, isObject, keepUnknown } from "./values.js";
 
 const pageSize = 1000; // the most records that one call finds
+const maxCompared = 2_000_000; // characters of records, after which a unit stops comparing them around each callback
 
 /** What a unit needs to know of a collection. */
 export interface Kind {
@@ -45,6 +47,8 @@ export class Unit {
   failure?: { error: unknown };
   #slots = new Map<string, Slot>(); // by resource
   #uses = 0;
+  #compared = 0;
+  readonly #watchedFor = new Set<Activation>(); // the functions that have thrown, and since which no object may change
   readonly #objections: (() => void)[] = []; // each throws if the writes must not be sent
 
   constructor(
@@ -89,11 +93,43 @@ export class Unit {
    */
   async disown(threw: Activation, isRunning: boolean): Promise<void> {
     const own = new Set([...this.#slots.values()].filter((slot) => slot.stored !== undefined && slot.users?.includes(threw)));
-    for (const slot of isRunning ? this.#slots.values() : own) this.#watch(slot, threw);
+    if (isRunning) this.#watchAll(threw);
+    else for (const slot of own) this.#watch(slot, threw);
     for (const slot of own) {
       const [fresh, name] = [await readSlot(slot.kind, slot.key, slot.original), resource(slot.kind, slot.key)];
       if (this.#slots.get(name) === slot && slot.users?.includes(threw)) this.#slots.set(name, fresh);
     }
+  }
+
+  /**
+   * Comes before each callback of code that a nested function has left behind, and returns what follows that callback.
+   * A refused transfer's credit waits for an exchange rate, and then adds to an account that the caller holds too.
+   */
+  oversee(threw: Activation): (() => void) | undefined {
+    if (this.#compared > maxCompared) return void this.#failIfThrows(threw, () => this.#watchAll(threw));
+    const slots = [...this.#slots.values()];
+    const state = () => this.#failIfThrows(threw, () => slots.map(stateOf).join("\n")) ?? "";
+    const before = state();
+    this.#compared += before.length;
+    return () => {
+      if (state() !== before) this.failure ??= threw.failure;
+    };
+  }
+
+  /** A value that is half changed has no state to compare. */
+  #failIfThrows<T>(threw: Activation, look: () => T): T | undefined {
+    try {
+      return look();
+    } catch {
+      this.failure ??= threw.failure;
+      return undefined;
+    }
+  }
+
+  #watchAll(threw: Activation): void {
+    if (this.#watchedFor.has(threw)) return;
+    this.#watchedFor.add(threw);
+    for (const slot of this.#slots.values()) this.#watch(slot, threw);
   }
 
   #watch(slot: Slot, threw: Activation): void {
@@ -311,6 +347,15 @@ interface Queue {
 const queues = new WeakMap<Run, Queue>();
 const current = new AsyncLocalStorage<{ unit: Unit; nested: Queue }>();
 
+const callbacks: Callbacks = new Callbacks(() => {
+  const [unit, enclosing = []] = [currentUnit(), activations.getStore()];
+  if (!unit || enclosing.length < 2) return undefined; // it is no nested function's
+  return () => {
+    const threw = enclosing.find(({ run, failure }) => run === unit.run && failure);
+    return threw && !unit.failure && callbacks.areObservedFor(unit) ? unit.oversee(threw) : undefined;
+  };
+});
+
 /** Returns the unit of the transactional function that is running. It may have ended, if its function has left work behind. */
 export function currentUnit(): Unit | undefined {
   return current.getStore()?.unit;
@@ -326,8 +371,10 @@ export function runAsUnit<T>(run: Run, name: string, body: () => T | Promise<T>)
   const result = Promise.resolve(queue.last).then(() => {
     const unit = caller?.unit ?? new Unit(run, name);
     const own: Activation = { run, name };
-    const guarded = () => guardEffects(run, own, calls, () => (caller ? runNested(unit, own, body) : runAlone(unit, body)));
-    return activations.run([...(caller ? activations.getStore()! : []), own], () => current.run({ unit, nested: {} }, guarded));
+    // Only the body has the activation, so that what the SDK does after its error is not taken for code that it has left behind.
+    const activated = () => activations.run([...(caller ? activations.getStore()! : []), own], body);
+    const guarded = () => guardEffects(run, own, calls, () => (caller ? runNested(unit, own, activated) : runAlone(unit, activated)));
+    return current.run({ unit, nested: {} }, guarded);
   });
   let ended = false;
   const end = () => void (ended = true);
@@ -341,11 +388,13 @@ async function runAlone<T>(unit: Unit, body: () => T | Promise<T>): Promise<T> {
   try {
     value = await recordActivity.run(() => unit.activity(), body);
     unit.check();
+    await unit.close();
   } catch (error) {
-    unit.ending = "threw";
+    unit.ending ??= "threw";
     throw error;
+  } finally {
+    callbacks.release(unit);
   }
-  await unit.close();
   unit.check(); // code that was left behind may have run meanwhile
   await unit.flush();
   return value;
@@ -359,6 +408,7 @@ async function runNested<T>(unit: Unit, own: Activation, body: () => T | Promise
   const before = unit.writes();
   try {
     unit.use();
+    callbacks.observeFor(unit);
     const value = await body();
     unit.use(); // its writes have gone if its caller has thrown meanwhile, so its calls must go too
     return value;

@@ -180,6 +180,41 @@ test("code that a failed function has left behind changes no object", async () =
   }
 });
 
+test("code that a failed function has left waiting outside Sluice cannot change its caller's object, and the caller can", async () => {
+  const waits: Record<string, (caught: EventEmitter, then: () => void) => unknown> = {
+    promise: async (caught, then) => (await once(caught, "caught"), then()),
+    timer: (caught, then) => caught.once("caught", bind(() => setTimeout(then))),
+    listener: (caught, then) => caught.once("caught", bind(then)),
+    busy: async (caught, then) => {
+      await once(caught, "caught");
+      for (let turn = 0; turn < 1000; turn++) await undefined;
+      then();
+    },
+  };
+  const read = app.transactional("read", z.void(), () => anything.get("waited"));
+  for (const [name, wait] of Object.entries(waits)) {
+    for (const credits of [true, false]) {
+      const first = name === "busy" && credits ? "x".repeat(10_000) : "opened"; // too much to compare at each turn
+      await app.run(() => anything.set("waited", [first]));
+      const caught = new EventEmitter();
+      const transfer = app.transactional("transfer", z.any(), (entries) => {
+        wait(caught, () => (credits && entries.push("credit"), caught.emit("resumed")));
+        throw new Error("ada has too little");
+      });
+      const paying = app.run(
+        app.transactional("pay", z.void(), async () => {
+          const [entries, resumed] = [await read(), once(caught, "resumed")];
+          await transfer(entries).catch(() => (credits || entries.push("unpaid"), caught.emit("caught")));
+          await resumed;
+          if (!credits) entries.push("told");
+        }),
+      );
+      await (credits ? assert.rejects(paying, /too little/, name) : paying);
+      assert.deepEqual((await app.run(() => read())).value, credits ? [first] : [first, "unpaid", "told"]);
+    }
+  }
+});
+
 test("a repair is not given an input that an earlier run has changed", async () => {
   const order = { total: 20 };
   const outside = bind(() => app.run(() => increment("spent")));

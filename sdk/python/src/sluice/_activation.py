@@ -5,10 +5,12 @@ that nothing has changed, so the credit must change nothing.
 """
 
 import asyncio
+import contextlib
+import gc
 from collections.abc import Iterator
-from contextvars import ContextVar
+from contextvars import Context, ContextVar
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, cast
 
 from ._errors import Code, SluiceError
 from ._run import Run
@@ -23,15 +25,57 @@ class Activation:
     caller: "Activation | None"
     error: Exception | None = None  # set once the function has raised
     tasks: set[asyncio.Task[Any] | None] = field(default_factory=set)  # that it has started, or used Sluice in
+    has_bound: bool = False  # a function, which anybody may call at any time
+    jobs: list[None] = field(default_factory=list)  # an item for each running call of a function that it has bound
+    outlived: bool = False  # code that it has started is known to run after its error
 
     def with_callers(self) -> Iterator["Activation"]:
         yield self
         if self.caller:
             yield from self.caller.with_callers()
 
-    def has_other_tasks(self) -> bool:
-        """Reports whether code that the function has started is known to be unfinished."""
-        return any(task and not task.done() for task in self.tasks - {current_task()})
+    def note_unfinished(self) -> None:
+        """Follows the function's error."""
+        if self.jobs or any(task and not task.done() for task in self.tasks - {current_task()}):
+            self.outlived = True
+
+    def find_tasks(self) -> None:
+        """Looks through all the tasks of the running loop, for when the SDK has not made them itself."""
+        for task in asyncio.all_tasks():
+            if self in _enclosing_in(_context_of(task)):
+                self.tasks.add(task)
+
+
+def _context_of(task: asyncio.Task[Any]) -> Context:
+    if get_context := getattr(task, "get_context", None):  # from Python 3.12
+        return cast(Context, get_context())
+    held = [getattr(task, "_context", None), *gc.get_referents(task)]
+    return next((each for each in held if isinstance(each, Context)), Context())
+
+
+def _enclosing_in(context: Context) -> list[Activation]:
+    own = context.get(current_activation)
+    return list(own.with_callers()) if own else []
+
+
+def note_bound(bound: Context) -> None:
+    for activation in _enclosing_in(bound):
+        activation.has_bound = True
+
+
+@contextlib.contextmanager
+def running_job(bound: Context) -> Iterator[None]:
+    """Surrounds each call of a bound function, which may begin long after the function that bound it has raised."""
+    activations = _enclosing_in(bound)
+    for activation in activations:
+        activation.jobs.append(None)  # before the test, since another thread may be raising
+        if activation.error is not None:
+            activation.outlived = True
+    try:
+        yield
+    finally:
+        for activation in activations:
+            activation.jobs.pop()
 
 
 current_activation: ContextVar[Activation | None] = ContextVar("sluice.activation", default=None)

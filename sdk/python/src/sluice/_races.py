@@ -11,9 +11,9 @@ import contextvars
 from collections.abc import Callable, Generator
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any
+from typing import Any, cast
 
-from ._activation import enclosing
+from ._activation import current_activation
 from ._run import Entry, Run
 
 
@@ -60,13 +60,19 @@ def copy_for_this_task(bound: contextvars.Context) -> contextvars.Context:
 def _make_task(loop: asyncio.AbstractEventLoop, coroutine: Any, **options: Any) -> asyncio.Task[Any]:
     parent = _caller.get()
     if parent is None or parent.run.sealed or options.get("context") is not None:
-        return asyncio.Task(coroutine, loop=loop, **options)
-    caller, options["context"] = _Caller(parent.run, parent.changed, parent), contextvars.copy_context()
-    options["context"].run(_caller.set, caller)
-    task = _WatchedTask(caller, coroutine, loop=loop, **options)
-    for activation in enclosing(parent.run):
-        activation.tasks.add(task)
+        task = asyncio.Task(coroutine, loop=loop, **options)
+    else:
+        caller, options["context"] = _Caller(parent.run, parent.changed, parent), contextvars.copy_context()
+        options["context"].run(_caller.set, caller)
+        task = _WatchedTask(caller, coroutine, loop=loop, **options)
+    if (own := current_activation.get()) and not own.run.sealed:
+        for activation in own.with_callers():
+            activation.tasks.add(task)
     return task
+
+
+def sees_each_task(loop: asyncio.AbstractEventLoop) -> bool:
+    return cast(object, loop.get_task_factory()) is _make_task
 
 
 class _WatchedTask(asyncio.Task[Any]):

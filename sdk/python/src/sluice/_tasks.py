@@ -9,7 +9,7 @@ from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, ParamSpec, TypeVar, cast
 
-from ._activation import current_task
+from ._activation import current_task, note_bound, running_job
 from ._agent import async_tool, running
 from ._current import current_tx
 from ._errors import Code, SluiceError
@@ -31,15 +31,18 @@ def bind(function: F) -> F:
     or within the one that happened to start the queue's worker.
     """
     context = contextvars.copy_context()
+    note_bound(context)
 
     async def in_a_task(job: Coroutine[Any, Any, Any]) -> Any:
-        return await asyncio.create_task(job, context=copy_for_this_task(context))
+        with running_job(context):
+            return await asyncio.create_task(job, context=copy_for_this_task(context))
 
     async def call_async(*args: Any, **kwargs: Any) -> Any:
         return await call(*args, **kwargs)
 
     def call(*args: Any, **kwargs: Any) -> Any:
-        value = copy_for_this_task(context).run(function, *args, **kwargs)
+        with running_job(context):
+            value = copy_for_this_task(context).run(function, *args, **kwargs)
         return in_a_task(value) if inspect.iscoroutine(value) else value
 
     return cast(F, functools.wraps(function)(call_async if inspect.iscoroutinefunction(function) else call))

@@ -16,6 +16,7 @@ from ._errors import CallError, Code, SluiceError
 from ._event import Event
 from ._json import Verbatim, decode, encode, same_value
 from ._parts import contents
+from ._races import sees_each_task
 from ._run import Entry, Run
 from ._signature import HOW_TO_KEEP, Codec, DoesNotFit, plain
 from ._step_record import record_activity, records_in_use
@@ -148,6 +149,8 @@ class Unit:
         self.failure: Exception | None = None  # of a nested function, after which its writes cannot be trusted
         # Values that code which a nested function has left behind may hold, with their state and that function's error.
         self._watched: list[tuple[Slot, object, Exception]] = []
+        # The same for the values that its caller may hold too, which matter only if such code runs.
+        self._shared: list[tuple[Activation, list[tuple[Slot, object, Exception]]]] = []
 
     def use(self) -> None:
         """Comes before each use. Code that its function has left behind would get only a part of its work written."""
@@ -161,19 +164,27 @@ class Unit:
             self.tx.abort(error)
         raise error
 
-    def disown(self, raised: Activation, error: Exception) -> None:
+    def disown(self, raised: Activation, error: Exception, writes_before: object) -> None:
         """Follows a nested function's error. Code that it has left behind can change an object without asking anybody.
 
         So the other functions get new objects for the records that only it has had. They go on sharing the rest,
-        which must not change if such code is known to be running.
+        which must not change if such code is known to run. A thread may be running now, so the order matters:
+        a change is either among the writes, or later than the states that are kept.
         """
-        running = raised.has_other_tasks()
-        for (collection, key), slot in list(self._slots.items()):
-            is_own = slot.belongs_to(raised)
-            if is_own:
+        if (loop := running_loop()) and not sees_each_task(loop):
+            raised.find_tasks()
+        raised.note_unfinished()
+        slots = list(self._slots.items())
+        watches = [(Slot(slot.codec, slot.value), slot.state_if_whole(), error) for _, slot in slots]
+        if self.writes() != writes_before:
+            self.failure = self.failure or error
+            return
+        if raised.outlived or raised.has_bound:
+            self._shared.append((raised, watches))
+        for ((collection, key), slot), watch in zip(slots, watches, strict=True):
+            if slot.belongs_to(raised):
                 self._slots[collection, key] = Slot.read(slot.codec, f"{collection}/{key}", slot.original)
-            if is_own or running:
-                self._watch(slot, error)
+                self._watched.append(watch)
 
     def _watch(self, slot: Slot, error: Exception) -> None:
         self._watched.append((Slot(slot.codec, slot.value), slot.state_if_whole(), error))
@@ -190,7 +201,8 @@ class Unit:
         """Raises the error of a nested function if the writes may hold a part of that function's work."""
         if self.failure:
             raise self.failure
-        for slot, state, error in self._watched:
+        shared = [watch for raised, watches in self._shared if raised.outlived for watch in watches]
+        for slot, state, error in self._watched + shared:
             if slot.state_if_whole() != state:
                 raise error
 
@@ -279,6 +291,7 @@ class Unit:
     async def flush(self, style: Style) -> None:
         """Sends the writes. If only some of them are taken, `_Effects` keeps the run from committing."""
         writes = [(name, key, slot.document(f"{name}/{key}")) for (name, key), slot in self._changed()]
+        self.check()  # again, since a thread that was left behind may have run meanwhile
         if writes:
             note_change(self.tx, self.name)
         self.tx._run.documents.update({f"{name}/{key}": document for name, key, document in writes})
@@ -384,11 +397,7 @@ async def _run_nested(unit: Unit, activation: Activation, body: Callable[[], Awa
             return value
     except BaseException as error:
         interrupted = SluiceError("a transactional function was interrupted after records had changed")
-        failure = error if isinstance(error, Exception) else interrupted
-        if unit.writes() != before:
-            unit.failure = unit.failure or failure
-        else:
-            unit.disown(activation, failure)
+        unit.disown(activation, error if isinstance(error, Exception) else interrupted, before)
         raise
 
 
