@@ -2,21 +2,25 @@
 
 ## How it showed
 
-**Open.** A tester of recent fixes found it, as a part of [left-behind-read-ends-the-process](left-behind-read-ends-the-process.md). In TypeScript a transactional function starts a promise, and throws before it awaits that.
-If the promise's code then writes, or reads after the outermost function has ended, it gets an `INVALID` error. Nothing handles that, so Node ends the process, with its other workflows' attempts. Nothing wrong is committed.
+A tester of recent fixes found it, as a part of [left-behind-read-ends-the-process](left-behind-read-ends-the-process.md). In TypeScript a transactional function starts a promise, and throws before it awaits that.
+If the promise's code then writes, or reads after the outermost function has ended, it gets an `INVALID` error. Nothing handled that, so Node ended the process, with its other workflows' attempts. Nothing wrong was committed.
 
 ## Cause
 
 The promise that rejects is the program's own, so the SDK cannot attach a handler to it.
 
-## What is left to try
+## Fix
 
-- Dropping the write without an error would lose data if code that is not left behind awaits the same promise, as [a dropped change in place did](shared-look-up-gives-a-copy.md).
-- A call that never settles would hang such code, and would skip its `finally` blocks.
-- A handler of `unhandledRejection` in the SDK would change how the whole process treats its errors.
+When the SDK first throws an error at such code, it begins to listen for `unhandledRejection`. It turns a rejection into a warning only if the error is one of those, and the promise belongs to a function that has thrown.
+That function's writes have been dropped already, so nothing is lost. Code that is not left behind, and that awaits the same promise, still gets the error and must handle it.
+At any other rejection the SDK stops listening and rejects again, unless the application listens too. So Node treats that error as it always did.
 
-None of these has been built. Wait for all that a function starts, as by `Promise.allSettled`, or give each promise a `catch`.
+Dropping the write without an error would lose data if other code awaited the same promise, and a call that never settled would hang such code. In Python a task's error does not end the process.
 
 ## Tests
 
-`TestLeftBehindCodeDoesNotEndTheProcess` in internal/lab/repro is expected to fail.
+`TestLeftBehindCodeDoesNotEndTheProcess` in internal/lab/repro. It used to record errors with a listener for `unhandledRejection`, which Node calls whatever the SDK does. It now records those at which Node would exit.
+
+## Cost
+
+The process gains a listener. An application's own listener is still told of these errors, and `--unhandled-rejections=strict` still ends the process, since both are the application's choice.

@@ -13,7 +13,7 @@ Code that a nested function had left behind was refused its reads as well as its
 Such code may read until the outermost function ends. It is given copies, [which must not change](shared-look-up-gives-a-copy.md), and its reads do not count as the outermost function's unfinished work.
 Python still refuses these reads, since a task's error does not end the process there.
 
-Left-behind code still gets an error if it changes something, calls a transactional function, or reads after the outermost function has ended. Like any other error that nothing handles, that ends a Node process, which is [still open](left-behind-error-ends-the-process.md).
+Left-behind code still gets an error if it changes something, calls a transactional function, or reads after the outermost function has ended. That [no longer ends a Node process](left-behind-error-ends-the-process.md).
 
 ## Tests
 

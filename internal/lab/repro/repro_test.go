@@ -281,9 +281,6 @@ func TestEachRunHasTheSameDayInItsInput(t *testing.T) {
 }
 
 func TestLeftBehindCodeDoesNotEndTheProcess(t *testing.T) {
-	if knownbug.Open(t, "left-behind-error-ends-the-process") {
-		return
-	}
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs left_behind_code_ends_the_process")
 }
 

@@ -12,7 +12,7 @@ import { type Schedule, submitRequest } from "./submissions.js";
 import { type Signature, Transcript } from "./transcript.js";
 import type { OpenAttempt } from "./attempt.js";
 import { requireAdapter } from "./unadapted.js";
-import { trackUnhandled } from "./unhandled.js";
+import { excusedIfLeftBehind, trackUnhandled } from "./unhandled.js";
 import { Work } from "./work.js";
 import type { Attempt } from "./workflow.js";
 
@@ -268,7 +268,7 @@ export class Run implements Tx {
   /** Comes before each change. */
   refuseIfLeftBehind(): void {
     const threw = this.leftBehindBy();
-    if (threw) throw leftBehindError(threw.name);
+    if (threw) throw excusedIfLeftBehind(this, leftBehindError(threw.name));
   }
 
   /** Reports whether a call, a step or a function that a transactional function has started is unfinished. */
@@ -332,7 +332,7 @@ export class Run implements Tx {
     signal?.addEventListener("abort", abandon);
     await Promise.race([call.answered.promise, this.#owner.life.done]);
     signal?.removeEventListener("abort", abandon);
-    if (!call.answer) throw this.#owner.aborted();
+    if (!call.answer) throw excusedIfLeftBehind(this, this.#owner.aborted());
     return this.#present(call, call.answer, false);
   }
 
@@ -410,13 +410,13 @@ export class Run implements Tx {
 
   check(): void {
     this.#usedAfterSeal = this.#sealed;
-    if (this.#sealed) throw new SluiceError("SEALED", `run ${this.run} of workflow "${this.#owner.job.id}" is over: its function has returned`);
+    if (this.#sealed) throw excusedIfLeftBehind(this, new SluiceError("SEALED", `run ${this.run} of workflow "${this.#owner.job.id}" is over: its function has returned`));
     this.checkAlive();
-    if (this.declined) throw this.declined.error;
+    if (this.declined) throw excusedIfLeftBehind(this, this.declined.error);
   }
 
   checkAlive(): void {
-    if (this.#owner.life.over) throw this.#owner.aborted();
+    if (this.#owner.life.over) throw excusedIfLeftBehind(this, this.#owner.aborted());
   }
 }
 

@@ -9,6 +9,7 @@ import { describe, howToWait, leftBehindError, SluiceError } from "./errors.js";
 import { copy, decode, encode, sameValue } from "./json.js";
 import { parse, type Schema } from "./schema.js";
 import type { Call, Run } from "./tx.js";
+import { excusedIfLeftBehind } from "./unhandled.js";
 import { difference, isObject, keepUnknown } from "./values.js";
 
 const pageSize = 1000; // the most records that one call finds
@@ -69,7 +70,7 @@ export class Unit {
     }
     const error = leftBehindError(this.name);
     if (this.ending === "returned" && !this.run.leftBehindBy()) this.run.abort(error);
-    throw error;
+    throw excusedIfLeftBehind(this.run, error);
   }
 
   /** Counts some work as in progress until it has settled. */
