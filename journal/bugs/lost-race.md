@@ -43,7 +43,8 @@ Refusing changes that overlap would not do. The first charge may be answered bet
 A prototype for TypeScript used V8's promise hooks to find the changes that a race's loser had waited for. It caught a write behind an `async` function.
 It missed one that was queued behind its replacement, and a time-out that was written with `new Promise`. And it flagged a correct workflow, whose progress report raced a timer against an event that followed the write. It was dropped.
 
-**No fix that would close the bug is left to try.** Replacing parts of a standard library could catch another form or two, and was not tried. But a time-out can be a plain variable that a branch sets, or a `select`, which nothing sees.
+**No fix that would close the bug is left to try.** Replacing `Promise.race` or `asyncio.wait` is not safe, since it changes them for every library in the process. The first would also need to know which changes a loser had waited for, and that is where the prototype failed.
+And a time-out can be a plain variable that a branch sets, or a `select`, which nothing sees.
 Only an API in which every change beside another must be declared would tell the executions apart, and it would refuse execution 2 as it is written today.
 
 ## The attempt to break it

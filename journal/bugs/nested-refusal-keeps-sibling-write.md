@@ -56,7 +56,7 @@ In internal/lab/repro, `TestUnseenWorkChangesTheCallersObject` shows a promise t
 ## Cost
 
 A caller that catches the error of a function which has left work running, and then changes in place a record that had been read by then, may end with that error though the change is its own.
-In TypeScript a nested function's error waits one turn of the event loop, and the hook slows every promise of the process from a nested function's start until the outermost function ends.
+In TypeScript a nested function's error waits one turn of the event loop, and the hook slows every promise of the process from a nested function's start until the outermost function ends. That was 0.3 to 0.5 µs for each `await`, on Node 20 and 24.
 In Python, on a loop with the application's task factory, each nested function's error looks at every task of the loop.
 
 ## The attempt to break it

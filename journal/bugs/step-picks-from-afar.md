@@ -20,7 +20,25 @@ The survey comes before the step, since an object that the step has only left be
 ## What remains, and why
 
 Following libraries' references would walk through the whole process at each step. Copying in the first run too, as TypeScript and Go do, would silently lose the writes of programs that work today.
-A count of references could show that something else holds the result, but a future or a log holds most answers of a model, and those steps would never be reused.
+
+Without that walk, these two executions show the SDK the same calls and the same result, which something else holds too:
+
+1. A step returns a driver from a library's list, and the workflow marks it as busy. A later run must not be given a copy.
+2. A step returns a model's answer, which its client also keeps in a list, and the workflow edits it. A later run must be given a copy, since the step is paid for once.
+
+## Attempts that failed
+
+Two rules were built, and run against a real cluster. Each aborts a run that has changed its copy of a reused result.
+
+| the rule applies | execution 1 | execution 2 | a workflow edits an answer that nothing else holds |
+| --- | --- | --- | --- |
+| to every result | aborts | aborts | aborts |
+| if a count of references showed that something else held the result | aborts | aborts | commits |
+
+Both were dropped, since a correct program would pass its tests and then fail at its first repair. Running the step again in place of the abort would give a submitted workflow another draft after each answer, which is how an attempt at [unseen-step-input](unseen-step-input.md) failed.
+A count also misses a holder that keeps weak references, as an ORM's session may.
+
+**No fix is left to try** while execution 2 must be paid for once. Teaching the survey one more class, or raising its limits, would only move the boundary.
 
 ## Tests
 

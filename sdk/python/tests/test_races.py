@@ -109,6 +109,26 @@ def test_a_wait_for_a_queue_or_its_worker_commits_if_the_worker_is_awaited(app, 
     assert count_of(app, add) == 1
 
 
+def test_a_task_that_waits_on_a_queue_after_a_bound_change_still_loses_its_race(app, add):
+    async def workflow():
+        charged, receipts, bound = asyncio.Event(), asyncio.Queue(), sluice.bind(sluice.to_thread)
+
+        async def charge():
+            await bound(add, 1)
+            charged.set()
+            await receipts.get()
+
+        task = asyncio.create_task(charge())
+        await charged.wait()
+        await wait_with_a_timeout(task)
+        task.cancel()
+        await sluice.to_thread(add, 2)
+
+    with pytest.raises(sluice.AbortedError, match="lost a race"):
+        asyncio.run(app.run_async(workflow))
+    assert count_of(app, add) == 0
+
+
 async def read_the_result(task):
     task.result()
 
