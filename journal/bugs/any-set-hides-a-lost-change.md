@@ -10,7 +10,7 @@ The debit changed a copy, and any set of the key counted as proof that the chang
 
 ## Fix
 
-A set is no excuse. A changed copy is a `TypeError` unless that very object is stored, and the error no longer advises a set.
+A set is no excuse. A changed copy is a `TypeError` unless that very object is [set as its own record](logged-copy-hides-a-lost-change.md), and the error no longer advises a set.
 
 Comparing the copy's members with the record's would not do. If the nested function and its caller each add one to a count, the record equals the copy, and one of the two is lost.
 

@@ -10,14 +10,14 @@ Code that a nested function had left behind was refused its reads as well as its
 
 ## Fix
 
-Such code may read until the outermost function ends. It is given copies, [which must not change](shared-look-up-gives-a-copy.md), and its reads do not count as the outermost function's unfinished work.
+Such code may read until the outermost function ends. It is given [the records' own objects](left-behind-copy-goes-stale.md), and its reads do not count as the outermost function's unfinished work.
 Python still refuses these reads, since a task's error does not end the process there.
 
 Left-behind code still gets an error if it changes something, calls a transactional function, or reads after the outermost function has ended. That [no longer ends a Node process](left-behind-error-ends-the-process.md).
 
 ## Tests
 
-"code that a failed nested function has left behind may read, and is given copies that must not change" in sdk/typescript/test/records.test.ts.
+"code that a failed nested function has left behind may read, and is given the records' own objects" in sdk/typescript/test/records.test.ts.
 
 ## Cost
 

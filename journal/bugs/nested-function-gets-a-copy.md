@@ -11,7 +11,7 @@ A function is given what its schema makes of its input, and `z.object` makes a c
 ## Fix
 
 In the input of a nested call, each record or part of one takes the place of its copy, if the two are equal. If the schema has made something else of it, as by leaving members out, the function gets that.
-A change to it cannot be written back, so the outermost function throws a `TypeError`, unless that very value has been stored meanwhile. Objects that are no records are copied as before, so a caller may still reuse its own.
+A change to it cannot be written back, so the outermost function throws a `TypeError`, unless that very value is [set as its own record](logged-copy-hides-a-lost-change.md). Objects that are no records are copied as before, so a caller may still reuse its own.
 
 ## Tests
 

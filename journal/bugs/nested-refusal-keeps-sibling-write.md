@@ -16,7 +16,7 @@ if it changes a record ([or, in Python, reads one](left-behind-read-ends-the-pro
 
 A change in place passes no check, so a nested function's error is followed by two more rules.
 
-- The records that only it has had get new objects, and the old ones must not change.
+- The records that only it has had must not change until other code reads them. They used to get new objects, which [left a cache stale](left-behind-copy-goes-stale.md).
 - If it leaves behind work that the SDK can see, none of the objects that it could hold may change. That is a call, a step or a function in TypeScript, and a task in Python.
 
 If one does change, the outermost function raises the nested one's error, as it does after a change that came before that error.

@@ -13,9 +13,11 @@ Left-behind code is given copies, and nothing watched them. A promise, a cache o
 
 If such a copy has changed when the outermost function ends, that function throws a `TypeError`, which says to wait for the look-up and to read the record again.
 
+Such a copy [could still go stale](left-behind-copy-goes-stale.md), so left-behind code is now given the record itself.
+
 ## Tests
 
-"code that a failed nested function has left behind may read, and is given copies that must not change" in sdk/typescript/test/records.test.ts.
+"code that a failed nested function has left behind may read, and is given the records' own objects" in sdk/typescript/test/records.test.ts.
 
 ## Cost
 

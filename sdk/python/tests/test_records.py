@@ -251,3 +251,27 @@ def test_a_change_in_place_that_json_hides_is_refused(app):
 
 def test_a_collection_may_be_an_argument(app, counts):
     assert app.run(lambda: app.transactional(lambda given: given.get("a", 7))(counts)).value == 7
+
+
+def test_a_record_keeps_its_object_after_a_nested_functions_error(app):
+    lists = app.records(f"lists-{uuid.uuid4().hex}", list[str])
+    app.run(lambda: lists.update(bob=[]))
+
+    @app.transactional
+    def order(through_the_cache):
+        cache = {}
+
+        @app.transactional
+        def quote():
+            cache["bob"] = lists["bob"]
+            raise sluice.Refused("no such coupon")
+
+        with pytest.raises(sluice.Refused):
+            quote()
+        (cache if through_the_cache else lists)["bob"].append("sold")
+        lists["bob"] = [*cache["bob"], "asked"]
+
+    with pytest.raises(TypeError, match="read the record again after the error"):
+        app.run(lambda: order(True))
+    app.run(lambda: order(False))
+    assert app.run(app.transactional(lambda: lists["bob"])).value == ["sold", "asked"]

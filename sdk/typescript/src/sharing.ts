@@ -1,34 +1,83 @@
-// A nested transactional function shares its caller's records, but most schemas make a copy of what they are given.
+// A record has one object, which all the functions of a unit share. But most schemas make a copy of what they are given.
+// So a nested function gets the record in the place of an equal copy. Any other copy never becomes the record's object.
 import { isDeepStrictEqual } from "node:util";
+import { snapshot } from "./json.js";
 import type { Unit } from "./unit.js";
 import { isObject } from "./values.js";
 
-/**
- * Returns what a schema has made of an input, with each record, or part of one, in the place of its equal copy.
- * If the schema has made something else of a record, nobody can write a change of that back, so the unit refuses one.
- */
+/** The objects that stand for a record, or for a part of one, and are not that. A change to one would be lost, so it is refused. */
+export class Copies {
+  readonly #guarded = new Map<object, { name: string; surface: unknown[] }>();
+  readonly #origins = new Map<unknown, { name: string; record: unknown; surfaces: unknown[] }>();
+
+  /** Takes objects that must stay as they are now, with the name of the function whose schema is the reason. */
+  guard(name: string, parts: Iterable<object>): void {
+    for (const part of parts) if (!this.#guarded.has(part)) this.#guarded.set(part, { name, surface: surfaceOf(part) });
+  }
+
+  has(part: object): boolean {
+    return this.#guarded.has(part);
+  }
+
+  noteOrigin(name: string, copy: unknown, record: unknown): void {
+    this.#origins.set(copy, { name, record, surfaces: surfacesIn(record) });
+  }
+
+  /**
+   * Returns the object that a record has after a set, which holds no copy. If the value is that record's own copy, its members
+   * are written into the record's object. The caller still holds that object, and would otherwise go on with what it had before the set.
+   */
+  toStore(value: unknown, record: unknown, resource: string): unknown {
+    const origin = this.#origins.get(value);
+    if (!origin || origin.record !== record || !isObject(value) || !isObject(record) || !Object.isExtensible(record)) return this.#withoutCopies(value);
+    if (!isSameList(surfacesIn(record), origin.surfaces)) {
+      throw new TypeError(`${resource} has changed since the schema of ${origin.name} made a copy of it, and to set that copy would undo the change: ${advice}`);
+    }
+    const before = objectsIn(record);
+    for (const name of Object.keys(record)) if (!Object.hasOwn(value, name)) delete record[name];
+    for (const [name, member] of Object.entries(value)) if (!isDeepStrictEqual(record[name], member)) record[name] = snapshot(member);
+    const after = objectsIn(record);
+    for (const part of objectsIn(value)) this.#guarded.delete(part);
+    this.guard(origin.name, [...before, ...objectsIn(value)].filter((part) => !after.has(part)));
+    this.noteOrigin(origin.name, value, record);
+    return record;
+  }
+
+  #withoutCopies(value: unknown): unknown {
+    if (this.#guarded.size === 0) return value;
+    if (this.has(value as object)) return snapshot(value);
+    for (const holder of objectsIn(value)) {
+      if (this.has(holder) || !(isObject(holder) || Array.isArray(holder))) continue;
+      for (const [key, part] of partsOf(holder)) if (this.has(part as object)) Reflect.set(holder, key as string, snapshot(part));
+    }
+    return value;
+  }
+
+  refuseChanges(): void {
+    for (const [copy, { name, surface }] of this.#guarded) {
+      if (isSameList(surfaceOf(copy), surface)) continue;
+      throw new TypeError(`${name} was given what its schema makes of a record, and a change to that would be lost: ${advice}, or have it return a new value and leave its input as it is`);
+    }
+  }
+}
+
+const advice = "give it the collection's schema or the record's key";
+
+/** Returns what a schema has made of an input, with each record, or part of one, in the place of its equal copy. */
 export function withOwnRecords(unit: Unit, name: string, input: unknown, parsed: unknown): unknown {
   const [records, shared] = [objectsIn(unit.values()), objectsIn(input)];
-  const guarded: [copy: object, before: unknown[]][] = [];
-  const holdsARecord = (value: unknown) => [...objectsIn(value)].some((part) => records.has(part));
+  const isRecord = (part: object) => records.has(part) || unit.copies.has(part); // a copy may be passed on
+  const holdsARecord = (value: unknown) => [...objectsIn(value)].some(isRecord);
 
-  const guard = (made: unknown): unknown => {
-    for (const part of objectsIn(made)) if (!shared.has(part)) guarded.push([part, surfaceOf(part)]);
+  const guard = (made: unknown, record?: unknown): unknown => {
+    unit.copies.guard(name, [...objectsIn(made)].filter((part) => !shared.has(part)));
+    if (record && isObject(made) && !shared.has(made)) unit.copies.noteOrigin(name, made, record);
     return made;
-  };
-
-  // A set of the record is no excuse, since nothing shows whether its new value has the change.
-  const refuseLostChanges = () => {
-    const changed = guarded.filter(([copy, before]) => !isSameList(surfaceOf(copy), before));
-    if (changed.length === 0) return;
-    const stored = objectsIn(unit.values());
-    if (changed.every(([copy]) => stored.has(copy))) return;
-    throw new TypeError(`${name} was given what its schema makes of a record, and a change to that would be lost: give it the collection's schema or the record's key, or have it return a new value and leave its input as it is`);
   };
 
   const restore = (given: any, made: any): unknown => {
     if (given === made || !holdsARecord(given)) return made;
-    if (records.has(given)) return isDeepStrictEqual(given, made) ? given : guard(made);
+    if (isRecord(given)) return isDeepStrictEqual(given, made) ? given : guard(made, given);
     if (Array.isArray(given) && Array.isArray(made) && given.length === made.length) return made.map((item, i) => restore(given[i], item));
     if (given instanceof Map && made instanceof Map) return new Map([...made].map(([key, item]) => [key, given.has(key) ? restore(given.get(key), item) : guard(item)]));
     if (!isObject(given) || !isObject(made)) return guard(made);
@@ -37,9 +86,7 @@ export function withOwnRecords(unit: Unit, name: string, input: unknown, parsed:
     return Object.fromEntries(Object.keys(made).map((key) => [key, member(key)]));
   };
 
-  const restored = restore(input, parsed);
-  if (guarded.length > 0) unit.checkAtEnd(refuseLostChanges);
-  return restored;
+  return restore(input, parsed);
 }
 
 /** Lists a value, if it is an object, and every object that it holds. */
@@ -54,6 +101,10 @@ export function objectsIn(value: unknown): Set<object> {
 /** Lists an object's own keys and members, without looking inside those. */
 function surfaceOf(value: object): unknown[] {
   return value instanceof Date ? [value.getTime()] : partsOf(value).flat();
+}
+
+function surfacesIn(value: unknown): unknown[] {
+  return [...objectsIn(value)].flatMap((part) => [part, ...surfaceOf(part)]);
 }
 
 function isSameList(a: unknown[], b: unknown[]): boolean {

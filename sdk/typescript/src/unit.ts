@@ -8,6 +8,7 @@ import { type Activation, activations, recordActivity, startedCalls } from "./cu
 import { describe, howToWait, leftBehindError, SluiceError } from "./errors.js";
 import { copy, decode, encode, sameValue } from "./json.js";
 import { parse, type Schema } from "./schema.js";
+import { Copies } from "./sharing.js";
 import type { Call, Run } from "./tx.js";
 import { excusedIfLeftBehind } from "./unhandled.js";
 import { difference, isObject, keepUnknown } from "./values.js";
@@ -29,6 +30,7 @@ interface Slot {
   stored?: string; // the value's state when it was read, unless it has been set since
   original?: unknown; // the record's JSON as the run last saw it, with any members that the schema does not know
   users?: readonly Activation[]; // the functions within which all its uses have been, once it has had one
+  orphaned?: { by: Activation; state: string }; // while only a function that has thrown has had it
 }
 
 export interface Search {
@@ -49,8 +51,9 @@ export class Unit {
   #slots = new Map<string, Slot>(); // by resource
   #uses = 0;
   #compared = 0;
-  readonly #watchedFor = new Set<Activation>(); // the functions that have thrown, and since which no object may change
-  readonly #objections: (() => void)[] = []; // each throws if the writes must not be sent
+  readonly #watched = new Map<Slot, { by: Activation; state: string }>(); // the records that must not change any more
+  /** What the schemas of its nested functions have made of its records. */
+  readonly copies = new Copies();
 
   constructor(
     readonly run: Run,
@@ -89,16 +92,14 @@ export class Unit {
   }
 
   /**
-   * Follows a nested function's error. Code that it has left behind can change an object without asking anybody. So the other functions
-   * get new objects for the records that only it has had. They go on sharing the rest, which must not change if such code is known to be running.
+   * Follows a nested function's error. Code that it has left behind can change an object without asking anybody. So a record that only it
+   * has had must not change until other code reads it, and the rest must not change if such code is known to be running.
+   * Each record keeps its object. A cache may hold that, and would go stale if the other functions were given a new one.
    */
-  async disown(threw: Activation, isRunning: boolean): Promise<void> {
-    const own = new Set([...this.#slots.values()].filter((slot) => slot.stored !== undefined && slot.users?.includes(threw)));
-    if (isRunning) this.#watchAll(threw);
-    else for (const slot of own) this.#watch(slot, threw);
-    for (const slot of own) {
-      const [fresh, name] = [await readSlot(slot.kind, slot.key, slot.original), resource(slot.kind, slot.key)];
-      if (this.#slots.get(name) === slot && slot.users?.includes(threw)) this.#slots.set(name, fresh);
+  disown(threw: Activation, isRunning: boolean): void {
+    for (const slot of this.#slots.values()) {
+      if (slot.stored !== undefined && slot.users?.includes(threw)) slot.orphaned ??= { by: threw, state: stateOf(slot) };
+      else if (isRunning && (slot.users || slot.stored === undefined)) this.#watch(slot, threw);
     }
   }
 
@@ -107,7 +108,7 @@ export class Unit {
    * A refused transfer's credit waits for an exchange rate, and then adds to an account that the caller holds too.
    */
   oversee(threw: Activation): (() => void) | undefined {
-    if (this.#compared > maxCompared) return void this.#failIfThrows(threw, () => this.#watchAll(threw));
+    if (this.#compared > maxCompared) return void this.#failIfThrows(threw, () => this.#slots.forEach((slot) => this.#watch(slot, threw)));
     const slots = [...this.#slots.values()];
     const state = () => this.#failIfThrows(threw, () => slots.map(stateOf).join("\n")) ?? "";
     const before = state();
@@ -127,22 +128,8 @@ export class Unit {
     }
   }
 
-  #watchAll(threw: Activation): void {
-    if (this.#watchedFor.has(threw)) return;
-    this.#watchedFor.add(threw);
-    for (const slot of this.#slots.values()) this.#watch(slot, threw);
-  }
-
   #watch(slot: Slot, threw: Activation): void {
-    const before = stateOf(slot);
-    this.checkAtEnd(() => {
-      if (stateOf(slot) !== before) throw threw.failure!.error;
-    });
-  }
-
-  /** Has a function called before the writes are sent. If it throws, they are dropped. */
-  checkAtEnd(objection: () => void): void {
-    this.#objections.push(objection);
+    if (!this.#watched.has(slot)) this.#watched.set(slot, { by: threw, state: stateOf(slot) });
   }
 
   /** Lists the records that its functions have. */
@@ -150,31 +137,31 @@ export class Unit {
     return [...this.#slots.values()].map((slot) => slot.value);
   }
 
-  /** Is what left-behind code reads. It may pass that on to code that is not left behind, so a change to it is refused, and not dropped. */
-  async #copyOf(kind: Kind, key: string, threw: Activation): Promise<unknown> {
-    const slot = this.#slots.get(resource(kind, key));
-    if (slot?.value === undefined) return undefined;
-    const own = await readSlot(kind, key, slot.stored === stateOf(slot) ? slot.original : decode(jsonOf(slot)));
-    this.checkAtEnd(() => {
-      if (stateOf(own) === own.stored) return;
-      const advice = `have ${threw.name} wait for all that it starts, as by Promise.allSettled, and read the record again after its error`;
-      throw new TypeError(`${resource(kind, key)} was read by code that ${threw.name} left running when it threw, and a change to that copy would be lost: ${advice}`, { cause: threw.failure!.error });
-    });
-    return own.value;
-  }
-
   #handOut(kind: Kind, key: string): unknown {
     const [slot, callers, threw] = [this.#slots.get(resource(kind, key)), activations.getStore() ?? [], this.run.leftBehindBy()];
     if (!slot) return undefined;
-    slot.users = callers.filter((caller) => slot.users?.includes(caller) ?? true);
-    if (threw) this.#watch(slot, threw); // which has thrown during the read
+    if (!threw) this.#reclaim(slot);
+    else if (!slot.users && slot.stored !== undefined) slot.orphaned = { by: threw, state: slot.stored };
+    if (!threw || !slot.users) slot.users = callers.filter((caller) => slot.users?.includes(caller) ?? true);
     return slot.value;
+  }
+
+  /** Lets a record change again that only a failed function has had, unless it has changed already. */
+  #reclaim(slot: Slot): void {
+    if (!slot.orphaned) return;
+    const { by, state } = slot.orphaned;
+    slot.orphaned = undefined;
+    if (this.#failIfThrows(by, () => stateOf(slot)) === state) return;
+    const what = `${resource(slot.kind, slot.key)} was changed through an object that only ${by.name} had read, and that threw "${describe(by.failure!.error)}"`;
+    this.failure ??= { error: new TypeError(`${what}: read the record again after the error, and then change it`, { cause: by.failure!.error }) };
   }
 
   /** Throws the error of a nested function if the writes may hold a part of that function's work. */
   check(): void {
+    for (const slot of this.#slots.values()) if (slot.orphaned && stateOf(slot) !== slot.orphaned.state) this.#reclaim(slot);
     if (this.failure) throw this.failure.error;
-    for (const objection of this.#objections) objection();
+    for (const [slot, { by, state }] of this.#watched) if (stateOf(slot) !== state) throw by.failure!.error;
+    this.copies.refuseChanges();
   }
 
   /** Aborts if the function has returned in the middle of its work, as between a debit and its credit. */
@@ -205,12 +192,11 @@ export class Unit {
 
   async get(kind: Kind, key: string): Promise<unknown> {
     this.#uses++;
-    const threw = this.run.leftBehindBy();
     if (!this.#slots.has(resource(kind, key))) {
       const read = this.run.call(`${kind.name}.get`, { key }).then((document) => this.#adopt(kind, key, document));
       await this.#read(`a read of ${kind.name}`, read);
     }
-    return threw ? this.#copyOf(kind, key, threw) : this.#handOut(kind, key);
+    return this.#handOut(kind, key);
   }
 
   async #adopt(kind: Kind, key: string, document: unknown): Promise<void> {
@@ -220,9 +206,11 @@ export class Unit {
     this.run.documents.set(resource(kind, key), document);
   }
 
-  set(kind: Kind, key: string, value: unknown): void {
+  set(kind: Kind, key: string, given: unknown): void {
     this.#uses++;
     const earlier = this.#slots.get(resource(kind, key));
+    if (earlier) this.#reclaim(earlier);
+    const value = this.copies.toStore(given, earlier?.value, resource(kind, key));
     const original = earlier ? earlier.original : this.run.documents.get(resource(kind, key)); // an earlier function may have read it
     // It is written even if it equals what was read, since it may add members that were read as defaults.
     this.#slots.set(resource(kind, key), { kind, key, value, original: value === undefined ? undefined : original });
@@ -234,7 +222,6 @@ export class Unit {
   }
 
   async #find(kind: Kind, search: Search): Promise<Map<string, unknown>> {
-    const threw = this.run.leftBehindBy();
     const own = new Map(this.#changed().filter((slot) => slot.kind.name === kind.name).map((slot) => [slot.key, slot]));
     const documents = await Promise.all([...own.values()].map((slot) => (search.field === undefined ? slot.value : documentOf(slot))));
     const keys = [...own.keys()].filter((key, i) => matches(search, key, documents[i]));
@@ -250,8 +237,7 @@ export class Unit {
       after = rows.at(-1)!.key;
     }
     const found = keys.sort(compareKeys).slice(0, search.limit);
-    const values = threw ? await Promise.all(found.map((key) => this.#copyOf(kind, key, threw))) : found.map((key) => this.#handOut(kind, key));
-    return new Map(found.map((key, i) => [key, values[i]] as const).filter(([, value]) => value !== undefined));
+    return new Map(found.map((key) => [key, this.#handOut(kind, key)] as const).filter(([, value]) => value !== undefined));
   }
 
   #changed(): Slot[] {
@@ -418,7 +404,7 @@ async function runNested<T>(unit: Unit, own: Activation, body: () => T | Promise
     const isRunning = unit.run.hasWorkOf(own);
     await nextTurn(); // code that it has left behind may have just been answered, and be about to change a record
     if (unit.writes() !== before) unit.failure ??= { error };
-    else await unit.disown(own, isRunning);
+    else unit.disown(own, isRunning);
     throw error;
   }
 }

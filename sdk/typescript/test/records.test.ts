@@ -413,21 +413,57 @@ test("a nested call does not walk through its list of records once for each of t
   assert.ok(walks < 10, `${walks} walks`);
 });
 
-test("code that a failed nested function has left behind may read, and is given copies that must not change", async () => {
-  await app.run(() => anything.set("looked/up", ["rate"]));
-  const caught = new EventEmitter();
-  let late!: Promise<unknown[][]>;
-  const quote = app.transactional("quote", z.void(), () => {
-    late = once(caught, "caught").then(async () => [await anything.get("looked/up"), ...(await anything.find({}, { prefix: "looked/" })).values()]);
-    throw new Error("none left");
-  });
-  const order = app.transactional("order", z.number().optional(), async (changed) => {
-    await quote().catch(() => caught.emit("caught"));
-    assert.deepEqual(await late, [["rate"], ["rate"]]);
-    if (changed !== undefined) (await late)[changed]!.push("credit");
-    (await anything.get("looked/up")).push("sold out");
-  });
-  for (const changed of [0, 1]) await assert.rejects(app.run(() => order(changed)), /a change to that copy would be lost: have quote wait/);
-  await app.run(() => order(undefined));
-  assert.deepEqual((await app.run(app.transactional("read", z.void(), () => anything.get("looked/up")))).value, ["rate", "sold out"]);
+test("code that a failed nested function has left behind may read, and is given the records' own objects", async () => {
+  const read = app.transactional("read", z.void(), () => anything.get("looked/up"));
+  for (const when of ["before the error", "during the error", "after the error"]) {
+    await app.run(() => anything.set("looked/up", ["rate"]));
+    const order = app.transactional("order", z.enum(["nobody", "left-behind code", "the cache's user"]), async (changer) => {
+      const caught = new EventEmitter();
+      const lookUp = async () => [await anything.get("looked/up"), ...(await anything.find({}, { prefix: "looked/" })).values()];
+      let cached!: Promise<unknown[][]>;
+      let late!: Promise<unknown>;
+      const quote = app.transactional("quote", z.void(), async () => {
+        const over = once(caught, "caught");
+        cached = when === "after the error" ? over.then(lookUp) : lookUp();
+        late = over.then(() => cached).then(([entries]) => changer === "left-behind code" && entries!.push("credit"));
+        if (when === "before the error") await cached;
+        throw new Error("none left");
+      });
+      await quote().catch(() => caught.emit("caught"));
+      await late;
+      if (changer === "the cache's user") (await cached)[0]!.push("credit");
+      (await read()).push("sold out");
+      for (const entries of await cached) assert.equal(entries, await read());
+    });
+    await assert.rejects(app.run(() => order("left-behind code")), /^Error: none left/, when);
+    await assert.rejects(app.run(() => order("the cache's user")), /read the record again after the error/, when);
+    await app.run(() => order("nobody"));
+    assert.deepEqual((await app.run(() => read())).value, ["rate", "sold out"]);
+  }
+});
+
+test("a changed copy counts only if it is set as its own record, which keeps its object", async () => {
+  type Order = z.infer<typeof Order>;
+  const nested = (fn: (order: Order) => unknown) => app.transactional("price", Order.extend({ by: z.string().default("sea") }), fn);
+  const ship = nested((order) => ((order.shipped = true), order.stops.push({ city: "Son" }), orders.set("own", order)));
+  const to = { city: "Rome" };
+  const ways: [way: (order: Order) => Promise<unknown>, refusal?: RegExp][] = [
+    [async (order) => (await ship(order), orders.set("own", { ...(await orders.get("own"))!, to }))],
+    [async (order) => (await ship(order), orders.set("own", { ...order, to }))],
+    [async (order) => (await ship(order), (order.to.city = "Rome"))],
+    [(order) => nested((copy) => anything.set("own", { stops: copy.stops }))(order).then(async () => ((await anything.get("own")).stops.push(to), await ship(order), (order.to = to)))],
+    [nested((order) => nested((same) => (same.shipped = true))(order)), /would be lost/],
+    [nested((order) => ((order.shipped = true), anything.set("own", order))), /would be lost/],
+    [nested((order) => ((order.shipped = true), orders.set("another", order))), /would be lost/],
+    [nested(async (order) => (await orders.set("own", order), (order.shipped = true))), /would be lost/],
+    [nested(async (order) => (((await orders.get("own"))!.shipped = true), orders.set("own", order))), /would undo the change/],
+    [async (order) => ((stops) => ship(order).then(() => stops.push(to)))(order.stops), /would be lost/],
+  ];
+  for (const [way, refusal] of ways) {
+    await app.run(async () => (await orders.delete("own"), orders.set("own", { to: { city: "Oslo" }, stops: [], shipped: false })));
+    const shipping = app.run(app.transactional("outer", z.void(), async () => void (await way((await orders.get("own"))!))));
+    await (refusal ? assert.rejects(shipping, refusal) : shipping);
+    const { value } = await app.run(app.transactional("read", z.void(), () => orders.get("own")));
+    assert.deepEqual(value, refusal ? { to: { city: "Oslo" }, stops: [], shipped: false } : { to, stops: [{ city: "Son" }], shipped: true });
+  }
 });

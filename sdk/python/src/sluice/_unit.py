@@ -42,6 +42,7 @@ class Slot:
     stored: object = None  # the value's state when it was read; None if it has been set since, or was not read
     original: Any = None  # the record's JSON as the run last saw it, with any members that the type does not know
     users: set[Activation | None] = dataclasses.field(default_factory=set)  # the functions that have had its value
+    orphaned: tuple[object, Activation] | None = None  # its state, while only this failed function has had it
 
     @classmethod
     def read(cls, codec: Codec, resource: str, document: Any) -> "Slot":
@@ -167,9 +168,10 @@ class Unit:
     def disown(self, raised: Activation, error: Exception, writes_before: object) -> None:
         """Follows a nested function's error. Code that it has left behind can change an object without asking anybody.
 
-        So the other functions get new objects for the records that only it has had. They go on sharing the rest,
-        which must not change if such code is known to run. A thread may be running now, so the order matters:
-        a change is either among the writes, or later than the states that are kept.
+        So a record that only it has had must not change until other code reads it, and no record may change if such
+        code is known to run. Each record keeps its object. A cache may hold that, and would go stale if the other
+        functions were given a new one. A thread may be running now, so the order matters: a change is either among
+        the writes, or later than the states that are kept.
         """
         if (loop := running_loop()) and not sees_each_task(loop):
             raised.find_tasks()
@@ -181,16 +183,29 @@ class Unit:
             return
         if raised.outlived or raised.has_bound:
             self._shared.append((raised, watches))
-        for ((collection, key), slot), watch in zip(slots, watches, strict=True):
+        for (_, slot), (_, state, _) in zip(slots, watches, strict=True):
             if slot.belongs_to(raised):
-                self._slots[collection, key] = Slot.read(slot.codec, f"{collection}/{key}", slot.original)
-                self._watched.append(watch)
+                slot.orphaned = slot.orphaned or (state, raised)
+
+    def _reclaim(self, resource: str, slot: Slot) -> None:
+        """Lets a record change again that only a failed function has had, unless it has changed already."""
+        orphaned, slot.orphaned = slot.orphaned, None
+        if not orphaned or self.failure or slot.state_if_whole() == orphaned[0]:
+            return
+        raised = orphaned[1]
+        refusal = TypeError(
+            f"{resource} was changed through an object that only {raised.name} had read, and that raised: "
+            "read the record again after the error, and then change it"
+        )
+        refusal.__cause__ = raised.error
+        self.failure = raised.error if raised.outlived and raised.error else refusal
 
     def _watch(self, slot: Slot, error: Exception) -> None:
         self._watched.append((Slot(slot.codec, slot.value), slot.state_if_whole(), error))
 
     def _hand_out(self, collection: str, key: str) -> Any:
         slot = self._slots[collection, key]
+        self._reclaim(f"{collection}/{key}", slot)
         slot.users.add(current_activation.get())
         for activation in enclosing(self.tx._run):
             if activation.error is not None:  # it has raised during the read
@@ -205,6 +220,10 @@ class Unit:
         for slot, state, error in self._watched + shared:
             if slot.state_if_whole() != state:
                 raise error
+        for (collection, key), slot in list(self._slots.items()):
+            self._reclaim(f"{collection}/{key}", slot)
+        if self.failure:
+            raise self.failure
 
     def close(self) -> None:
         """Aborts if the function has returned in the middle of its work, as between a debit and its credit."""
@@ -259,6 +278,7 @@ class Unit:
         self._uses += 1
         original = self.tx._run.documents.get(f"{collection}/{key}")  # an earlier function may have read it
         slot = self._slots.setdefault((collection, key), Slot(codec, value, original=original))
+        self._reclaim(f"{collection}/{key}", slot)
         slot.value, slot.stored = value, None  # even an equal value may add members that were read as defaults
         slot.users.add(current_activation.get())
         if value is ABSENT:
