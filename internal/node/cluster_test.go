@@ -175,6 +175,17 @@ func (c *cluster) curlAt(gateway int, method, body string) response {
 	return response{gjson.ParseBytes(text), c.t, r.StatusCode, r.Header}
 }
 
+// resolveAfterTimeout resolves a listed effect as soon as its service can no longer be at work on it.
+func (c *cluster) resolveAfterTimeout(action string, parked gjson.Result) {
+	c.t.Helper()
+	var r response
+	c.await("its time-out has passed", func() bool {
+		r = c.curl("Resolve", "{'action':'"+action+"','effect':"+parked.Get("effect").Raw+",'round':"+parked.Get("round").Raw+"}")
+		return !strings.Contains(r.Get("message").Str, "may still be running")
+	})
+	r.has("code", "")
+}
+
 func doubleQuotes(text string) string { return strings.ReplaceAll(text, "'", `"`) }
 
 // has takes paths, each followed by the value that must be there.

@@ -151,7 +151,7 @@ func TestALoneSurvivorIsRecoveredWithItsWholeLogAndRepeatsNoEffect(t *testing.T)
 	}
 	c.await("the mail and the undo are parked", func() bool { return c.status().Get("parked").Int() == 2 })
 	for _, parked := range c.curl("ListParked", "{}").has("parked.#.in_doubt", "[true,true]").Get("parked").Array() {
-		c.curl("Resolve", "{'round':1,'action':'GIVE_UP','effect':"+parked.Get("effect").Raw+"}")
+		c.resolveAfterTimeout("GIVE_UP", response{Result: parked, t: t}.has("round", "1").Result)
 	}
 	c.once("new", "note", "{'key':'3'}")
 	c.delivered(append(before, "note 3")...)

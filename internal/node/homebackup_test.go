@@ -214,7 +214,7 @@ func TestAGroupThatHasLostItsMajorityIsRecoveredBesideTheOthers(t *testing.T) {
 			c.curl("GetOutcome", "{'workflow':'new'}").has("epoch", fmt.Sprint(again.Epoch))
 			c.await("the mail is sent or in doubt", func() bool { return c.status().Get("held_effects").Int() == c.status().Get("parked").Int() })
 			if mail := c.curl("ListParked", "{}").Get("parked.0"); mail.Exists() { // it was committed in the log's last seconds
-				c.curl("Resolve", fmt.Sprintf("{'action':'RETRY','effect':%s,'round':%s}", mail.Get("effect").Raw, mail.Get("round").Raw))
+				c.resolveAfterTimeout("RETRY", mail)
 			}
 			c.delivered("mail 1", "mail 2", "note new")
 		})

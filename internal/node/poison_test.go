@@ -127,7 +127,7 @@ func TestAnEntryThatStopsTheClusterIsLeftOutAndWhatIsOwedIsParked(t *testing.T) 
 		c.curl("GetOutcome", "{'workflow':'"+workflow+"'}").has("state", "COMMITTED")
 	}
 	c.await("the mail is parked", func() bool { return c.status().Get("parked").Int() == 1 })
-	c.curl("Resolve", "{'round':1,'action':'RETRY','effect':"+c.curl("ListParked", "{}").Get("parked.0.effect").Raw+"}")
+	c.resolveAfterTimeout("RETRY", c.curl("ListParked", "{}").has("parked.0.round", "1").Get("parked.0"))
 	c.once("new", "note", "{'key':'2'}")
 	c.delivered("a=1", "mail 1", "note 2")
 }

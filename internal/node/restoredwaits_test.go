@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"context"
-	"fmt"
 	"testing"
 
 	"sluice/api"
@@ -58,7 +57,7 @@ func TestAPausedSubmissionIsChargedOnceAcrossARestoreOrARecovery(t *testing.T) {
 			if waiting := c.awaitState(worker, api.Submission_WAITING); waiting.Starts != 1 {
 				t.Fatalf("it has run before its refund: %v", waiting)
 			}
-			c.curl("Resolve", fmt.Sprintf("{'action':'RETRY','effect':%s,'round':%s}", refund.Get("effect").Raw, refund.Get("round").Raw)).has("code", "")
+			c.resolveAfterTimeout("RETRY", refund.Result)
 			must(t, worker.Answer(t.Context(), "w", c.awaitState(worker, api.Submission_PAUSED).Question, true))
 			balance, err := client.Await[int](t.Context(), worker, "w")
 			if err != nil || balance != 100 {

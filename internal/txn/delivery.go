@@ -118,7 +118,7 @@ func (m *Machine) backlogged(t *attempts.Attempt, service string) *api.Error {
 	return nil
 }
 
-func (m *Machine) resolve(r *api.ResolveRequest) *wire.Reply {
+func (m *Machine) resolve(r *api.ResolveRequest, timeoutsMs map[string]int64) *wire.Reply {
 	if r.Action == api.ResolveRequest_RESEND {
 		return m.resend(r)
 	}
@@ -137,16 +137,17 @@ func (m *Machine) resolve(r *api.ResolveRequest) *wire.Reply {
 		return cluster.Failure(api.Error_NOT_FOUND, "effect %d is parked in round %d, not %d: it has been retried, so look at it anew",
 			r.Effect, e.Round(), r.Round)
 	}
+	runningUntilMs := m.runningUntil(e, timeoutsMs[e.Service])
 	switch retry := r.Action == api.ResolveRequest_RETRY; {
 	case !retry && r.Action != api.ResolveRequest_DONE && r.Action != api.ResolveRequest_GIVE_UP:
 		return cluster.Failure(api.Error_INVALID, "action must be RETRY, DONE or GIVE_UP")
 	case e.Parked == nil && r.Action != api.ResolveRequest_DONE:
-		m.outbox.StopResending(r.Effect)
+		m.outbox.StopResending(r.Effect, m.log.WallMs+timeoutsMs[e.Service])
 		return cluster.Failure(api.Error_NOT_FOUND, "effect %d was still being resent, and may have taken effect since you looked. "+
 			"Its resends have now stopped: look at it anew once its service's timeout has passed, and resolve round %d", r.Effect, r.Round+1)
-	case m.mayBeRunning(e) && r.Action != api.ResolveRequest_DONE:
+	case m.log.WallMs < runningUntilMs && r.Action != api.ResolveRequest_DONE:
 		return cluster.Failure(api.Error_INVALID, "effect %d may still be running at its service, or in a worker whose answer will settle it. "+
-			"If it is still parked when its timeout ends, in %d s, look at it anew and resolve it", r.Effect, (e.DeadlineWallNs/1e6-m.log.WallMs+999)/1000)
+			"If it is still parked when its timeout ends, in %d s, look at it anew and resolve it", r.Effect, (runningUntilMs-m.log.WallMs+999)/1000)
 	case retry && len(e.Ops) > 0:
 		return cluster.Failure(api.Error_INVALID, "effect %d cannot be sent: make its write yourself and say DONE, or GIVE_UP", r.Effect)
 	case e.Links.Proxy:
@@ -162,12 +163,22 @@ func (m *Machine) resolve(r *api.ResolveRequest) *wire.Reply {
 	return &wire.Reply{}
 }
 
-// mayBeRunning reports whether it is too early to say that a parked call had no effect. Otherwise:
+// runningUntil returns until what time of day it is too early to say that a parked call had no effect. Otherwise:
 //
 //	a gateway stops while a worker runs a function with no key     the effect is parked, and an operator finds no mail
 //	the operator retries it                                        both runs send the mail
-func (m *Machine) mayBeRunning(e *wire.Effect) bool {
-	return e.Parked.GetMayBeRunning() && m.log.WallMs < e.DeadlineWallNs/1e6
+//
+// A relay says so with its doubt. The sends of a lost history are not known, and a restore has logged its own time as their
+// deadline. A relay of that history may have gone on sending for as long as its lease lasted.
+func (m *Machine) runningUntil(e *wire.Effect, timeoutMs int64) int64 {
+	until := e.Parked.GetRunningUntilWallMs()
+	if e.InheritedSend == 0 || e.Sends != e.InheritedSend {
+		return until
+	}
+	if timeoutMs > 0 {
+		timeoutMs += m.log.Settings.RelayLeaseUs / 1000
+	}
+	return max(until, e.DeadlineWallNs/1e6+timeoutMs)
 }
 
 // noteGivenUp marks the records of a write that its home is about to give up. The home will have no write left to follow

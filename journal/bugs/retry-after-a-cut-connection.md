@@ -1,6 +1,4 @@
-# retry-after-a-cut-connection: an operator can still retry a request on which its service is at work
-
-This bug is open.
+# retry-after-a-cut-connection: an operator could still retry a request on which its service was at work
 
 ## How it showed
 
@@ -9,16 +7,35 @@ The operator found no mail at the service and retried it, and two went out. A ch
 
 ## Cause
 
-The fix of [retry-while-a-request-is-in-flight](retry-while-a-request-is-in-flight.md) marks a doubt only if the relay that sent the request was lost. A send under a key logs no deadline, so a restore knows of none.
+The fix of [retry-while-a-request-is-in-flight](retry-while-a-request-is-in-flight.md) marked a doubt only if the relay that sent the request was lost. A send under a key logs no deadline, so a restore knew of none.
 
 ## What was tried
 
 Every request that ended with no answer was marked, which held in the finder's cases with a cut connection. But a service that has failed looks the same as one that works on behind a cut connection.
 So `retry` and `give-up` were refused for a whole time-out after any error, and seven older tests failed that resolve such an effect at once. The outside check does that too. The change was taken out.
 
-What is left to try is that change, with those tests and checks waiting for the time-out, and the service's time-out in the log's settings for a restore.
-Meanwhile, let the service's `timeout` pass before you ask it what happened.
+To accept an early `retry` and send it later would fix nothing. The operator looked at 1 s, the first mail goes out at 15 s, and a second at 60 s is still a second. A `give-up` rests on the same look.
+It is the look that must come after the time-out.
+
+## Fix
+
+From protocol level 3, in `internal/gateway/relay/running.go` and `runningUntil` in `internal/txn/delivery.go`:
+
+- Every doubt says until when a request may be running, whichever relay sent it and however it ended. The log refuses `retry` and `give-up` until then. That replaces the mark, and the send that was logged only for its deadline.
+- A relay hands such a job back until that time, and the next relay only reports the doubt. So whoever finds the effect in the list looks late enough, and can resolve it at once. Meanwhile it takes none of its service's `concurrency`.
+  A function's call, a purchase whose hold expires, a call that a workflow waits for, and one whose relay was lost are still parked at once.
+- After a restore or a recovery, the refusal lasts for the service's `timeout` and one `relay_lease`. After an operator has stopped a call's resends, it lasts for the `timeout`.
+  The gateway sends the time-outs with the operator's command, since settings from before an upgrade would not have them.
+
+Sluice cannot know when an operator looked. For an effect that is parked at once, a look before the time-out and a `retry` after it is still the operator's mistake.
 
 ## Tests
 
-`TestTheDoubtAboutARequestThatWasCutOffLastsUntilItsDeadline`, in `internal/gateway/relay`, is expected to fail.
+The four tests in `internal/gateway/relay/running_test.go`, and `TestNoEffectIsRetriedOrGivenUpWithinATimeoutOfARestore` in `internal/txn`.
+`TestARetryAfterA502` in `internal/lab/repro` plays the finder's case with real processes.
+Four tests in `internal/lab/stub` waited for less than their service's time-out for such an effect to be parked. They now have the default time-out, and check what they did before.
+Four tests in `internal/node` retried or gave up an effect just after a restore or a recovery, and now wait until that is accepted.
+
+## Cost
+
+An effect in doubt is listed up to one `timeout` later, as it would be if its request had hung, and what follows it waits for that long too. After a restore an operator waits for as long. There are five new fields, behind level 3.

@@ -12,7 +12,7 @@ The fix of [retry-while-still-running](retry-while-still-running.md) marked only
 
 From protocol level 3 the mark is set for every driver when another relay may have sent the call. For a call with a key, the relay first logs a deadline that is no earlier than that copy's. A restore sets it on an effect whose logged deadline is still ahead. `retry` and `give-up` are refused until then.
 
-A send that only a lost history had logged is not known. There the operator must let the service's time-out pass.
+[A later fix](retry-after-a-cut-connection.md) has replaced the mark with a time, and covers the sends of a lost history too.
 
 ## Tests
 

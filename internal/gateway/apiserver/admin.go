@@ -105,7 +105,11 @@ func (a admin) Resolve(ctx context.Context, r *api.ResolveRequest) (*api.Resolve
 	if err := a.gateway.PrepareResolution(ctx, r); err != nil {
 		return typed(&api.ResolveResponse{}, err)
 	}
-	reply, err := a.gateway.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Resolve{Resolve: r}})
+	timeoutsMs := map[string]int64{}
+	for name, service := range a.gateway.Catalog().Services {
+		timeoutsMs[name] = service.Timeout.Milliseconds()
+	}
+	reply, err := a.gateway.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Resolve{Resolve: r}, TimeoutsMs: timeoutsMs})
 	if reply.GetError() != nil {
 		return nil, reply.Error
 	}

@@ -239,9 +239,10 @@ func (e *retryLoop) park() *wire.Result {
 
 func (e *retryLoop) handBack(pause time.Duration) {
 	first, f := e.job.Effects[0], &e.failing
+	e.noteRunning(f)
 	postponement := &wire.Postponement{
 		PauseUs: pause.Microseconds(), NoEffect: !e.uncertain, NeverSent: !f.Sent, Failing: f,
-		Stalled: f.LastWallMs-f.FirstWallMs > e.service.RetryTimeout.Milliseconds(), Overdue: e.overdue,
+		Stalled: f.Doubt != nil || f.LastWallMs-f.FirstWallMs > e.service.RetryTimeout.Milliseconds(), Overdue: e.overdue,
 		HoldUnused: first.RenewedHold != nil && !e.holdUsed,
 	}
 	report := &wire.Report{Effect: first.Id, Grant: e.job.Grant, Generation: first.Generation, Postponement: postponement, Home: e.job.Home}

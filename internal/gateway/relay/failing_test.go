@@ -9,7 +9,6 @@ import (
 
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -205,36 +204,5 @@ func TestACallIsOverdueOnlyOnceAnOutageMayNotBeTheReason(t *testing.T) {
 			}
 			w.pass(w.service.RetryTimeout / 10)
 		}
-	}
-}
-
-// The log refuses an operator's retry until the deadline that it has, if the doubt says that the call may be running.
-func TestTheDoubtAboutAnotherRelaysRequestLastsUntilItsDeadline(t *testing.T) {
-	for _, dedupe := range []catalog.Dedupe{catalog.DedupeNone, catalog.DedupeKey} {
-		w := newWorld(t, dedupe, false)
-		effect := w.job.Effects[0]
-		if effect.Grants, w.fates = 2, []fate{refused}; dedupe == catalog.DedupeNone {
-			effect.Sends, effect.DeadlineWallNs = 1, w.now.Add(time.Second).UnixNano()
-		}
-		relay := w.relay()
-		relay.config.AtLevel = func(uint32) bool { return true }
-		result, _, err := relay.Deliver(t.Context(), proto.CloneOf(w.job))
-		if err != nil || !result.MayBeRunning || effect.DeadlineWallNs <= w.now.UnixNano() {
-			t.Errorf("%s: got %v, %v, and the deadline %d", dedupe, result, err, effect.DeadlineWallNs)
-		}
-	}
-}
-
-// The service goes on with the request after its connection has been cut.
-func TestTheDoubtAboutARequestThatWasCutOffLastsUntilItsDeadline(t *testing.T) {
-	if knownbug.Open(t, "retry-after-a-cut-connection") {
-		return
-	}
-	w := newWorld(t, "none", false)
-	w.fates = []fate{lastMoment}
-	relay := w.relay()
-	relay.config.AtLevel = func(uint32) bool { return true }
-	if result, _, err := relay.Deliver(t.Context(), proto.CloneOf(w.job)); err != nil || !result.MayBeRunning {
-		t.Errorf("got %v, %v", result, err)
 	}
 }

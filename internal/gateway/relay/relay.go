@@ -97,6 +97,10 @@ func (c *Relay) deliver(ctx context.Context, job *wire.Job, by waiter) (*wire.Re
 	if by == caller {
 		e.began = e.now()
 	}
+	if doubt := first.Failing.GetDoubt(); doubt != nil {
+		c.report(job, doubt)
+		return doubt, nil, nil
+	}
 	var result *wire.Result
 	err := e.checkTerms(ctx)
 	if err == nil {
@@ -121,6 +125,9 @@ func (c *Relay) deliver(ctx context.Context, job *wire.Job, by waiter) (*wire.Re
 	if errors.Is(err, keepsFailing{}) {
 		result, err = e.park(), nil
 	}
+	if err == nil && result.Kind == wire.Result_IN_DOUBT {
+		err = e.dateDoubt(result)
+	}
 	if pause, ok := errors.AsType[postponed](err); ok {
 		e.handBack(time.Duration(pause))
 	}
@@ -130,6 +137,8 @@ func (c *Relay) deliver(ctx context.Context, job *wire.Job, by waiter) (*wire.Re
 	c.report(job, result)
 	return result, e.waits, nil
 }
+
+func (c *Relay) atLevel(level uint32) bool { return c.config.AtLevel != nil && c.config.AtLevel(level) }
 
 func (c *Relay) report(job *wire.Job, result *wire.Result) {
 	first := job.Effects[0]

@@ -58,6 +58,9 @@ type retryLoop struct {
 	raises     int           // how often a hosted function has raised an error
 	reason     string        // of the last failure
 	retryAfter time.Duration // what the last answer asked for
+
+	runningUntilMs int64 // for this relay's requests: see running.go
+	logsEverySend  bool  // so the log has the deadlines of other relays' requests
 }
 
 func (e *retryLoop) aim(service *catalog.Service) {
@@ -153,6 +156,9 @@ func (e *retryLoop) ask(ctx context.Context, deadline time.Time, request func(de
 		e.health.noteAnswer(e.kind, start, end)
 	} else if ctx.Err() == nil { // one that was dropped says nothing of its service
 		e.noteFailure(answer, end)
+	}
+	if answer.Kind == driver.NoAnswer {
+		e.noteUnanswered(answer, start, deadline)
 	}
 	e.uncertain = e.uncertain || answer.Kind != driver.Retry
 	e.failing.Sent = e.failing.Sent || !answer.NotSent

@@ -50,7 +50,7 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 	call.Job = job
 	e.aim(call.Tool.Service)
 	e.kind, e.reversible = requestKind{name: call.Tool.Name, undo: call.Undo}, !call.Tool.Held() && !call.Undo
-	e.repeatable = call.Tool.Dedupe != catalog.DedupeNone
+	e.repeatable, e.logsEverySend = call.Tool.Dedupe != catalog.DedupeNone, call.Tool.Dedupe != catalog.DedupeKey
 	d := e.deliveryOf(job, call)
 	d.holdEnds = d.sendUntil(effect)
 	result, err := d.deliverOnce(ctx, effect)
@@ -135,7 +135,7 @@ func (c *Relay) callOf(effect *wire.Effect) (*driver.Call, error) {
 
 // fill goes by the schema of an effect's commit. After a retry the schema of that time will do too, since an operator may have widened it.
 func (c *Relay) fill(tool *catalog.Tool, arguments []byte, effect *wire.Effect) ([]byte, error) {
-	singly := c.config.AtLevel != nil && c.config.AtLevel(3)
+	singly := c.atLevel(3)
 	if first := effect.VersionAtCommit; first != nil {
 		if filled, err := c.config.Catalog.AsCommitted(tool, *first).Fill(arguments, effect.References, singly); err == nil {
 			return filled, nil
@@ -147,7 +147,6 @@ func (c *Relay) fill(tool *catalog.Tool, arguments []byte, effect *wire.Effect) 
 // underKey resends until there is an answer, while the service remembers the key.
 // If it forgets refusals, one proves nothing while another copy may still land.
 func (d *delivery) underKey(ctx context.Context, copyInFlight bool) (*wire.Result, error) {
-	lostRelay := copyInFlight && d.job.Effects[0].Failing == nil // and not one that has handed the job back
 	for again := false; ; again = true {
 		if err := d.awaitRetry(ctx); err != nil {
 			return nil, err
@@ -172,14 +171,7 @@ func (d *delivery) underKey(ctx context.Context, copyInFlight bool) (*wire.Resul
 		}
 		switch answer := d.sendOnce(ctx, deadline); {
 		case answer.Kind == driver.Refused && copyInFlight && !d.remembered(answer):
-			doubt := ended(wire.Result_IN_DOUBT, "a resend was refused, but an earlier copy may have taken effect: %s", answer.Reason)
-			if lostRelay && d.unseen(doubt).MayBeRunning {
-				err = d.logSend(ctx, deadline) // that copy's deadline is not in the log, and is no later than this one's
-			}
-			if err != nil {
-				return nil, err
-			}
-			return doubt, nil
+			return ended(wire.Result_IN_DOUBT, "a resend was refused, but an earlier copy may have taken effect: %s", answer.Reason), nil
 		case answered(answer):
 			return resultOf(answer), nil
 		case answer.Kind == driver.NoAnswer:
@@ -331,7 +323,7 @@ func (d *delivery) atMostOnce(ctx context.Context, harmlessSends uint32) (*wire.
 		if err := d.awaitWorker(ctx); err != nil {
 			return nil, err
 		}
-		return d.unseen(ended(wire.Result_IN_DOUBT, "an earlier relay may have sent it, and service %s cannot deduplicate", d.service.Name)), nil
+		return ended(wire.Result_IN_DOUBT, "an earlier relay may have sent it, and service %s cannot deduplicate", d.service.Name), nil
 	}
 	for {
 		answer, err := d.logAndSend(ctx)
@@ -353,15 +345,9 @@ func (d *delivery) atMostOnce(ctx context.Context, harmlessSends uint32) (*wire.
 			if err := d.awaitWorker(ctx); err != nil {
 				return nil, err
 			}
-			return d.unseen(doubt), nil
+			return doubt, nil
 		}
 	}
-}
-
-// unseen marks the doubt about a call on which its worker or its service may still be at work: see txn.Machine.mayBeRunning.
-func (d *delivery) unseen(doubt *wire.Result) *wire.Result {
-	doubt.MayBeRunning = d.config.AtLevel != nil && d.config.AtLevel(3)
-	return doubt
 }
 
 // awaitWorker hands back a reversible function's call while a worker that has lost its gateway may still answer it.

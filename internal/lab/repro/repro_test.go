@@ -371,6 +371,10 @@ func TestAnOutageKeepsTheOrderOfUndos(t *testing.T) {
 	play(t, "python3 $SCRIPTS/outage_keeps_the_order_of_undos.py $SLUICE")
 }
 
+func TestARetryAfterA502(t *testing.T) {
+	play(t, "python3 $SCRIPTS/retry_after_a_502.py $SLUICE")
+}
+
 func TestSoundCallsWait(t *testing.T) {
 	play(t, "python3 $SCRIPTS/sound_calls_wait_behind_bad_ones.py $SLUICE")
 }

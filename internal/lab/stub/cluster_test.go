@@ -75,6 +75,9 @@ func briefTimeout(service string) string {
 	return fmt.Sprintf("services.%s.timeout = '%v'\n", service, Timeout(time.Millisecond))
 }
 
+// defaultMailTimeout is for a test that waits for a mail to be parked in doubt, which takes a whole time-out.
+const defaultMailTimeout = "services.email.timeout = '10s'\n"
+
 // merge takes the value "REMOVE" to remove a key.
 func merge(into, from map[string]any) {
 	for key, value := range from {

@@ -417,10 +417,11 @@ func (x *Batch) GetCommands() []*Command {
 // every unanswered one again, in the original order, before any new one. Its
 // reply may come with a much later entry, and there may be more than one.
 type Command struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`          // unique for its gateway, and not 0
-	Attempt *Attempt               `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"` // for begin to abort
-	Lookup  *Lookup                `protobuf:"bytes,19,opt,name=lookup,proto3" json:"lookup,omitempty"`  // with attempt, unless the cluster has only its built-in home
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`                                                                                                               // unique for its gateway, and not 0
+	Attempt    *Attempt               `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`                                                                                                      // for begin to abort
+	Lookup     *Lookup                `protobuf:"bytes,19,opt,name=lookup,proto3" json:"lookup,omitempty"`                                                                                                       // with attempt, unless the cluster has only its built-in home
+	TimeoutsMs map[string]int64       `protobuf:"bytes,870,rep,name=timeouts_ms,json=timeoutsMs,proto3" json:"timeouts_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // with resolve, by service. Ignored below level 3
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Command_Begin
@@ -510,6 +511,13 @@ func (x *Command) GetAttempt() *Attempt {
 func (x *Command) GetLookup() *Lookup {
 	if x != nil {
 		return x.Lookup
+	}
+	return nil
+}
+
+func (x *Command) GetTimeoutsMs() map[string]int64 {
+	if x != nil {
+		return x.TimeoutsMs
 	}
 	return nil
 }
@@ -8114,14 +8122,18 @@ func (x *Postponement) GetHoldUnused() bool {
 
 // Failing is the record of an effect's requests that were not answered.
 type Failing struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
-	FirstWallMs   int64                  `protobuf:"varint,2,opt,name=first_wall_ms,json=firstWallMs,proto3" json:"first_wall_ms,omitempty"`
-	LastWallMs    int64                  `protobuf:"varint,3,opt,name=last_wall_ms,json=lastWallMs,proto3" json:"last_wall_ms,omitempty"`
-	BlamedMs      int64                  `protobuf:"varint,4,opt,name=blamed_ms,json=blamedMs,proto3" json:"blamed_ms,omitempty"` // for how much of that time there was evidence that its service was up
-	Sent          bool                   `protobuf:"varint,215,opt,name=sent,proto3" json:"sent,omitempty"`                       // some request may have left a gateway
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Count       uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	FirstWallMs int64                  `protobuf:"varint,2,opt,name=first_wall_ms,json=firstWallMs,proto3" json:"first_wall_ms,omitempty"`
+	LastWallMs  int64                  `protobuf:"varint,3,opt,name=last_wall_ms,json=lastWallMs,proto3" json:"last_wall_ms,omitempty"`
+	BlamedMs    int64                  `protobuf:"varint,4,opt,name=blamed_ms,json=blamedMs,proto3" json:"blamed_ms,omitempty"` // for how much of that time there was evidence that its service was up
+	Sent        bool                   `protobuf:"varint,215,opt,name=sent,proto3" json:"sent,omitempty"`                       // some request may have left a gateway
+	// From level 3: see relay/running.go.
+	RunningUntilWallMs int64   `protobuf:"varint,870,opt,name=running_until_wall_ms,json=runningUntilWallMs,proto3" json:"running_until_wall_ms,omitempty"` // as in Result, for the requests of the effect's first
+	Grants             uint32  `protobuf:"varint,871,opt,name=grants,proto3" json:"grants,omitempty"`
+	Doubt              *Result `protobuf:"bytes,872,opt,name=doubt,proto3" json:"doubt,omitempty"` // its delivery has ended so, which the next relay only reports
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Failing) Reset() {
@@ -8189,21 +8201,42 @@ func (x *Failing) GetSent() bool {
 	return false
 }
 
+func (x *Failing) GetRunningUntilWallMs() int64 {
+	if x != nil {
+		return x.RunningUntilWallMs
+	}
+	return 0
+}
+
+func (x *Failing) GetGrants() uint32 {
+	if x != nil {
+		return x.Grants
+	}
+	return 0
+}
+
+func (x *Failing) GetDoubt() *Result {
+	if x != nil {
+		return x.Doubt
+	}
+	return nil
+}
+
 type Result struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Kind           Result_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=sluice.wire.Result_Kind" json:"kind,omitempty"`
-	Value          []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"` // JSON; may be left out unless the effect is referenced or a pending call
-	Reason         string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	Balance        *int64                 `protobuf:"zigzag64,4,opt,name=balance,proto3,oneof" json:"balance,omitempty"` // of an account, just after this entry or refusal
-	Version        uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
-	HoldExpired    bool                   `protobuf:"varint,6,opt,name=hold_expired,json=holdExpired,proto3" json:"hold_expired,omitempty"`              // it was parked because of its hold_expires_wall_ms
-	MayBeRunning   bool                   `protobuf:"varint,870,opt,name=may_be_running,json=mayBeRunning,proto3" json:"may_be_running,omitempty"`       // from level 3, with IN_DOUBT: its worker or its request was lost from sight before its send's deadline
-	Loaded         bool                   `protobuf:"varint,7,opt,name=loaded,proto3" json:"loaded,omitempty"`                                           // with DONE, for a load: value and version are the record's
-	Status         uint32                 `protobuf:"varint,260,opt,name=status,proto3" json:"status,omitempty"`                                         // of a refusal over HTTP
-	HoldLifetimeMs int64                  `protobuf:"varint,910,opt,name=hold_lifetime_ms,json=holdLifetimeMs,proto3" json:"hold_lifetime_ms,omitempty"` // with DONE, for a renewal: the lifetime that its tool has now, or 0 for ever
-	Verdict        *Verdict               `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`                                        // with DONE, from a store that decides
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Kind               Result_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=sluice.wire.Result_Kind" json:"kind,omitempty"`
+	Value              []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"` // JSON; may be left out unless the effect is referenced or a pending call
+	Reason             string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Balance            *int64                 `protobuf:"zigzag64,4,opt,name=balance,proto3,oneof" json:"balance,omitempty"` // of an account, just after this entry or refusal
+	Version            uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	HoldExpired        bool                   `protobuf:"varint,6,opt,name=hold_expired,json=holdExpired,proto3" json:"hold_expired,omitempty"`                            // it was parked because of its hold_expires_wall_ms
+	RunningUntilWallMs int64                  `protobuf:"varint,871,opt,name=running_until_wall_ms,json=runningUntilWallMs,proto3" json:"running_until_wall_ms,omitempty"` // from level 3, with IN_DOUBT: until when its service or its worker may be at work on it
+	Loaded             bool                   `protobuf:"varint,7,opt,name=loaded,proto3" json:"loaded,omitempty"`                                                         // with DONE, for a load: value and version are the record's
+	Status             uint32                 `protobuf:"varint,260,opt,name=status,proto3" json:"status,omitempty"`                                                       // of a refusal over HTTP
+	HoldLifetimeMs     int64                  `protobuf:"varint,910,opt,name=hold_lifetime_ms,json=holdLifetimeMs,proto3" json:"hold_lifetime_ms,omitempty"`               // with DONE, for a renewal: the lifetime that its tool has now, or 0 for ever
+	Verdict            *Verdict               `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`                                                      // with DONE, from a store that decides
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -8278,11 +8311,11 @@ func (x *Result) GetHoldExpired() bool {
 	return false
 }
 
-func (x *Result) GetMayBeRunning() bool {
+func (x *Result) GetRunningUntilWallMs() int64 {
 	if x != nil {
-		return x.MayBeRunning
+		return x.RunningUntilWallMs
 	}
-	return false
+	return 0
 }
 
 func (x *Result) GetLoaded() bool {
@@ -8464,7 +8497,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8476,7 +8509,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8542,11 +8575,13 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xe6\x0e\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xed\x0f\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\aattempt\x18\x02 \x01(\v2\x14.sluice.wire.AttemptR\aattempt\x12+\n" +
-	"\x06lookup\x18\x13 \x01(\v2\x13.sluice.wire.LookupR\x06lookup\x12*\n" +
+	"\x06lookup\x18\x13 \x01(\v2\x13.sluice.wire.LookupR\x06lookup\x12F\n" +
+	"\vtimeouts_ms\x18\xe6\x06 \x03(\v2$.sluice.wire.Command.TimeoutsMsEntryR\n" +
+	"timeoutsMs\x12*\n" +
 	"\x05begin\x18\x03 \x01(\v2\x12.sluice.wire.BeginH\x00R\x05begin\x12'\n" +
 	"\x04read\x18\x04 \x01(\v2\x11.sluice.wire.ReadH\x00R\x04read\x12:\n" +
 	"\vopaque_read\x18\x05 \x01(\v2\x17.sluice.wire.OpaqueReadH\x00R\n" +
@@ -8585,7 +8620,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\badd_home\x18\xad\x02 \x01(\v2\x11.sluice.wire.HomeH\x00R\aaddHome\x12\"\n" +
 	"\vraise_level\x18\xbc\x05 \x01(\rH\x00R\n" +
 	"raiseLevel\x12:\n" +
-	"\rpause_returns\x18\xae\x02 \x01(\v2\x12.sluice.wire.PauseH\x00R\fpauseReturnsB\x06\n" +
+	"\rpause_returns\x18\xae\x02 \x01(\v2\x12.sluice.wire.PauseH\x00R\fpauseReturns\x1a=\n" +
+	"\x0fTimeoutsMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x06\n" +
 	"\x04body\"\xe4\n" +
 	"\n" +
 	"\x05Query\x12\x0e\n" +
@@ -9279,22 +9317,25 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"never_sent\x18\xd7\x01 \x01(\bR\tneverSent\x12 \n" +
 	"\vhold_unused\x18\xa4\a \x01(\bR\n" +
-	"holdUnused\"\x97\x01\n" +
+	"holdUnused\"\x90\x02\n" +
 	"\aFailing\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\"\n" +
 	"\rfirst_wall_ms\x18\x02 \x01(\x03R\vfirstWallMs\x12 \n" +
 	"\flast_wall_ms\x18\x03 \x01(\x03R\n" +
 	"lastWallMs\x12\x1b\n" +
 	"\tblamed_ms\x18\x04 \x01(\x03R\bblamedMs\x12\x13\n" +
-	"\x04sent\x18\xd7\x01 \x01(\bR\x04sent\"\xc1\x03\n" +
+	"\x04sent\x18\xd7\x01 \x01(\bR\x04sent\x122\n" +
+	"\x15running_until_wall_ms\x18\xe6\x06 \x01(\x03R\x12runningUntilWallMs\x12\x17\n" +
+	"\x06grants\x18\xe7\x06 \x01(\rR\x06grants\x12*\n" +
+	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\"\xd6\x03\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1d\n" +
 	"\abalance\x18\x04 \x01(\x12H\x00R\abalance\x88\x01\x01\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12!\n" +
-	"\fhold_expired\x18\x06 \x01(\bR\vholdExpired\x12%\n" +
-	"\x0emay_be_running\x18\xe6\x06 \x01(\bR\fmayBeRunning\x12\x16\n" +
+	"\fhold_expired\x18\x06 \x01(\bR\vholdExpired\x122\n" +
+	"\x15running_until_wall_ms\x18\xe7\x06 \x01(\x03R\x12runningUntilWallMs\x12\x16\n" +
 	"\x06loaded\x18\a \x01(\bR\x06loaded\x12\x17\n" +
 	"\x06status\x18\x84\x02 \x01(\rR\x06status\x12)\n" +
 	"\x10hold_lifetime_ms\x18\x8e\a \x01(\x03R\x0eholdLifetimeMs\x12/\n" +
@@ -9305,7 +9346,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bIN_DOUBT\x10\x02\x12\x12\n" +
 	"\x0eEXTERNAL_WRITE\x10\x03B\n" +
 	"\n" +
-	"\b_balance\"\xe1\x01\n" +
+	"\b_balanceJ\x06\b\xe6\x06\x10\xe7\x06\"\xe1\x01\n" +
 	"\aReceipt\x12%\n" +
 	"\x04base\x18\x01 \x01(\v2\x11.sluice.wire.BaseR\x04base\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x128\n" +
@@ -9333,7 +9374,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 84)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
@@ -9422,216 +9463,219 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Result)(nil),                      // 84: sluice.wire.Result
 	(*Receipt)(nil),                     // 85: sluice.wire.Receipt
 	(*Digest)(nil),                      // 86: sluice.wire.Digest
-	(*Standing_Call)(nil),               // 87: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 88: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 89: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 90: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 91: sluice.v1.Release
-	(*api.ResolveRequest)(nil),          // 92: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 93: sluice.v1.ApprovalDecision
-	(*api.GetOutcomeRequest)(nil),       // 94: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 95: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 96: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 97: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 98: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 99: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 100: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 101: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 102: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 103: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 104: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 105: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 106: sluice.v1.Status
-	(*api.HotResource)(nil),             // 107: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 108: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 109: sluice.v1.ListWorkflowsResponse
-	(*api.Submission)(nil),              // 110: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 111: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 112: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 113: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 114: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 115: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 116: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 117: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 118: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 119: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 120: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 121: sluice.v1.Return
+	nil,                                 // 87: sluice.wire.Command.TimeoutsMsEntry
+	(*Standing_Call)(nil),               // 88: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 89: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 90: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 91: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 92: sluice.v1.Release
+	(*api.ResolveRequest)(nil),          // 93: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 94: sluice.v1.ApprovalDecision
+	(*api.GetOutcomeRequest)(nil),       // 95: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 96: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 97: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 98: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 99: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 100: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 101: sluice.v1.ListSubmissionsRequest
+	(*api.ListResolutionsRequest)(nil),  // 102: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 103: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 104: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 105: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 106: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 107: sluice.v1.Status
+	(*api.HotResource)(nil),             // 108: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 109: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 110: sluice.v1.ListWorkflowsResponse
+	(*api.Submission)(nil),              // 111: sluice.v1.Submission
+	(*api.Assignment)(nil),              // 112: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 113: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 114: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 115: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 116: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 117: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 118: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 119: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 120: sluice.v1.Declaration
+	(*api.Invocation)(nil),              // 121: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 122: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	6,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
 	7,   // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
 	20,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
 	11,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	21,  // 4: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
-	24,  // 5: sluice.wire.Command.read:type_name -> sluice.wire.Read
-	25,  // 6: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
-	26,  // 7: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
-	28,  // 8: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
-	29,  // 9: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	38,  // 10: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
-	39,  // 11: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	40,  // 12: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	88,  // 13: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	89,  // 14: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	44,  // 15: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	90,  // 16: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	91,  // 17: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	42,  // 18: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	41,  // 19: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	54,  // 20: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	55,  // 21: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	59,  // 22: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	70,  // 23: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	67,  // 24: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	72,  // 25: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	80,  // 26: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	81,  // 27: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	92,  // 28: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	8,   // 29: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	61,  // 30: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	37,  // 31: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	93,  // 32: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	49,  // 33: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	19,  // 34: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	12,  // 35: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	13,  // 36: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	20,  // 37: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	11,  // 38: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	18,  // 39: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	20,  // 40: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	23,  // 41: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	33,  // 42: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	25,  // 43: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	79,  // 44: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	94,  // 45: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	95,  // 46: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	96,  // 47: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	97,  // 48: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	98,  // 49: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	99,  // 50: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	100, // 51: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	101, // 52: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	102, // 53: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	103, // 54: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	10,  // 55: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	104, // 56: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	105, // 57: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	22,  // 58: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	27,  // 59: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	78,  // 60: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	36,  // 61: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	43,  // 62: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	30,  // 63: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	62,  // 64: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	58,  // 65: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	106, // 66: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	107, // 67: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	108, // 68: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	109, // 69: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	74,  // 70: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	48,  // 71: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	110, // 72: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	110, // 73: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	111, // 74: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	112, // 75: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	113, // 76: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	11,  // 77: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	15,  // 78: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	19,  // 79: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	16,  // 80: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	86,  // 81: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	14,  // 82: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	12,  // 83: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	17,  // 84: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	16,  // 85: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	16,  // 86: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	0,   // 87: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	22,  // 88: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	22,  // 89: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	22,  // 90: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	20,  // 91: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	27,  // 92: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	84,  // 93: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	32,  // 94: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	25,  // 95: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	33,  // 96: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	35,  // 97: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	40,  // 98: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	104, // 99: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	31,  // 100: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	45,  // 101: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	43,  // 102: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	30,  // 103: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	87,  // 104: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	114, // 105: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	22,  // 106: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	34,  // 107: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,   // 108: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	52,  // 109: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	104, // 110: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	104, // 111: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	43,  // 112: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	115, // 113: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	91,  // 114: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	43,  // 115: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	25,  // 116: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	84,  // 117: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	116, // 118: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	2,   // 119: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	47,  // 120: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	52,  // 121: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	51,  // 122: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	34,  // 123: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	84,  // 124: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	3,   // 125: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	53,  // 126: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	63,  // 127: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	62,  // 128: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	117, // 129: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	63,  // 130: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	56,  // 131: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	65,  // 132: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	118, // 133: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	60,  // 134: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	56,  // 135: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	57,  // 136: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	119, // 137: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	119, // 138: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	63,  // 139: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	66,  // 140: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	65,  // 141: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	64,  // 142: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	68,  // 143: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	86,  // 144: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	69,  // 145: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	120, // 146: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	121, // 147: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	81,  // 148: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	80,  // 149: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	76,  // 150: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	77,  // 151: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	84,  // 152: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	83,  // 153: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	75,  // 154: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	34,  // 155: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	27,  // 156: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	74,  // 157: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	46,  // 158: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	70,  // 159: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	84,  // 160: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	82,  // 161: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	83,  // 162: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	4,   // 163: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	52,  // 164: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	22,  // 165: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	25,  // 166: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	84,  // 167: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	168, // [168:168] is the sub-list for method output_type
-	168, // [168:168] is the sub-list for method input_type
-	168, // [168:168] is the sub-list for extension type_name
-	168, // [168:168] is the sub-list for extension extendee
-	0,   // [0:168] is the sub-list for field type_name
+	87,  // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	21,  // 5: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
+	24,  // 6: sluice.wire.Command.read:type_name -> sluice.wire.Read
+	25,  // 7: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
+	26,  // 8: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
+	28,  // 9: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
+	29,  // 10: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
+	38,  // 11: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
+	39,  // 12: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	40,  // 13: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
+	89,  // 14: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	90,  // 15: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	44,  // 16: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	91,  // 17: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	92,  // 18: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	42,  // 19: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	41,  // 20: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
+	54,  // 21: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	55,  // 22: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	59,  // 23: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	70,  // 24: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	67,  // 25: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	72,  // 26: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	80,  // 27: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	81,  // 28: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	93,  // 29: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	8,   // 30: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	61,  // 31: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	37,  // 32: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	94,  // 33: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	49,  // 34: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	19,  // 35: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	12,  // 36: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	13,  // 37: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	20,  // 38: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	11,  // 39: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	18,  // 40: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	20,  // 41: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	23,  // 42: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	33,  // 43: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	25,  // 44: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	79,  // 45: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	95,  // 46: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	96,  // 47: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	97,  // 48: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	98,  // 49: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	99,  // 50: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	100, // 51: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	101, // 52: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	102, // 53: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	103, // 54: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	104, // 55: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	10,  // 56: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	105, // 57: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	106, // 58: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	22,  // 59: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	27,  // 60: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	78,  // 61: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	36,  // 62: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	43,  // 63: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	30,  // 64: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	62,  // 65: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	58,  // 66: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	107, // 67: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	108, // 68: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	109, // 69: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	110, // 70: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	74,  // 71: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	48,  // 72: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	111, // 73: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	111, // 74: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	112, // 75: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	113, // 76: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	114, // 77: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	11,  // 78: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	15,  // 79: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	19,  // 80: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	16,  // 81: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	86,  // 82: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	14,  // 83: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	12,  // 84: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	17,  // 85: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	16,  // 86: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	16,  // 87: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	0,   // 88: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	22,  // 89: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	22,  // 90: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	22,  // 91: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	20,  // 92: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	27,  // 93: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	84,  // 94: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	32,  // 95: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	25,  // 96: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	33,  // 97: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	35,  // 98: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	40,  // 99: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	105, // 100: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	31,  // 101: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	45,  // 102: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	43,  // 103: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	30,  // 104: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	88,  // 105: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	115, // 106: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	22,  // 107: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	34,  // 108: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	1,   // 109: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	52,  // 110: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	105, // 111: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	105, // 112: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	43,  // 113: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	116, // 114: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	92,  // 115: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	43,  // 116: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	25,  // 117: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	84,  // 118: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	117, // 119: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	2,   // 120: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	47,  // 121: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	52,  // 122: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	51,  // 123: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	34,  // 124: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	84,  // 125: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	3,   // 126: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	53,  // 127: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	63,  // 128: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	62,  // 129: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	118, // 130: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	63,  // 131: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	56,  // 132: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	65,  // 133: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	119, // 134: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	60,  // 135: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	56,  // 136: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	57,  // 137: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	120, // 138: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	120, // 139: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	63,  // 140: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	66,  // 141: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	65,  // 142: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	64,  // 143: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	68,  // 144: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	86,  // 145: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	69,  // 146: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	121, // 147: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	122, // 148: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	81,  // 149: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	80,  // 150: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	76,  // 151: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	77,  // 152: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	84,  // 153: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	83,  // 154: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	75,  // 155: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	34,  // 156: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	27,  // 157: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	74,  // 158: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	46,  // 159: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	70,  // 160: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	84,  // 161: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	82,  // 162: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	83,  // 163: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	84,  // 164: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	4,   // 165: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	52,  // 166: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	22,  // 167: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	25,  // 168: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	84,  // 169: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	170, // [170:170] is the sub-list for method output_type
+	170, // [170:170] is the sub-list for method input_type
+	170, // [170:170] is the sub-list for extension type_name
+	170, // [170:170] is the sub-list for extension extendee
+	0,   // [0:170] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -9711,7 +9755,7 @@ func file_internal_transport_wire_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   83,
+			NumMessages:   84,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

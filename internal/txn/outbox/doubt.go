@@ -82,5 +82,8 @@ func doubted(parked *wire.Result) *wire.Result {
 	if kind == wire.Result_REFUSED {
 		kind = wire.Result_IN_DOUBT
 	}
-	return &wire.Result{Kind: kind, MayBeRunning: parked.MayBeRunning, Reason: "the cluster was restored, and it may have been retried since; before that: " + parked.Reason}
+	return &wire.Result{
+		Kind: kind, RunningUntilWallMs: parked.RunningUntilWallMs,
+		Reason: "the cluster was restored, and it may have been retried since; before that: " + parked.Reason,
+	}
 }

@@ -36,7 +36,7 @@ func (o *Outbox) parkInherited(e *wire.Effect) {
 		advice = "resolve it, since `sluice resend` speaks only for a later restore"
 	}
 	o.Park(e, &wire.Result{
-		Kind: wire.Result_IN_DOUBT, MayBeRunning: o.owner.Level() >= 3 && e.DeadlineWallNs/1e6 > o.owner.WallMs(),
+		Kind:   wire.Result_IN_DOUBT,
 		Reason: "the cluster was restored, and this may have been sent, retried or given up in the history that was lost: " + advice,
 	})
 }

@@ -340,8 +340,8 @@ func (o *Outbox) Report(gateway uint64, r *wire.Report) {
 	case kind == wire.Result_REFUSED && (isCall(e) || e.Links.Intent != 0):
 		o.finishJob(e, r.Result) // an answer to a call, which owes nothing
 	default:
-		if kind == wire.Result_IN_DOUBT && o.owner.Level() >= 3 {
-			o.startDetour(job.Gateway, e) // a request that cannot be repeated is never handed back
+		if kind == wire.Result_IN_DOUBT && o.owner.Level() >= 3 && e.Failing.GetDoubt() == nil {
+			o.startDetour(job.Gateway, e) // since the relay that failed has not handed it back
 		}
 		o.Park(e, r.Result)
 	}

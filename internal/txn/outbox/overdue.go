@@ -45,10 +45,12 @@ func (o *Outbox) Overdue(id uint64) *wire.Effect {
 // StopResending parks a listed call, in a new round. That it had no effect must be found out after its last copy has left:
 //
 //	an operator finds no hold, and gives the call up     a resend makes the hold meanwhile, and nothing undoes it
-func (o *Outbox) StopResending(id uint64) {
+func (o *Outbox) StopResending(id uint64, runningUntilMs int64) {
 	e := o.edit(id)
 	o.resume(e)
-	o.Park(e, &wire.Result{Kind: wire.Result_IN_DOUBT, Reason: "it kept failing, and an operator has stopped its resends"})
+	o.Park(e, &wire.Result{
+		Kind: wire.Result_IN_DOUBT, RunningUntilWallMs: runningUntilMs, Reason: "it kept failing, and an operator has stopped its resends",
+	})
 }
 
 // CountListed counts the effects that are parked or overdue.

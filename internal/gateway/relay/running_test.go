@@ -1,0 +1,91 @@
+package relay
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"sluice/internal/catalog"
+	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
+)
+
+// cutOnce loses the connection of the first request at once.
+type cutOnce struct {
+	*world
+	cut bool
+}
+
+func (c *cutOnce) Send(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
+	if c.cut {
+		return c.world.Send(ctx, deadline, call)
+	}
+	c.cut = true
+	return driver.Answer{Reason: "the connection was cut"}
+}
+
+// give has a new relay at level 3 take the job, and keeps what it hands back as the outbox would.
+func (w *world) give(service driver.Driver, by waiter) *wire.Report {
+	effect, relay := w.job.Effects[0], w.relay()
+	relay.config.AtLevel, relay.config.Drivers["s"] = func(uint32) bool { return true }, service
+	effect.Service, effect.Grants, w.job.Grant, w.report = "s", effect.Grants+1, w.job.Grant+1, nil
+	_, _, _ = relay.deliver(context.Background(), proto.CloneOf(w.job), by) // the report says the same
+	effect.Failing = w.report.Postponement.GetFailing()
+	return w.report
+}
+
+// The log refuses an operator's retry until the time that the doubt gives.
+func TestTheDoubtAboutAnotherRelaysRequestLastsUntilItsDeadline(t *testing.T) {
+	for _, dedupe := range []catalog.Dedupe{catalog.DedupeNone, catalog.DedupeKey} {
+		w := newWorld(t, dedupe, false)
+		effect, deadline := w.job.Effects[0], w.now.Add(w.service.Timeout)
+		if effect.Grants, w.fates = 1, []fate{refused}; dedupe == catalog.DedupeNone {
+			effect.Sends, effect.DeadlineWallNs = 1, deadline.UnixNano()
+		}
+		if report := w.give(w, untilDone); report.Result.GetRunningUntilWallMs() < deadline.UnixMilli() {
+			t.Errorf("%s: got %v", dedupe, report)
+		}
+	}
+}
+
+// The service goes on with the request after its connection has been cut.
+func TestTheDoubtAboutARequestThatWasCutOffLastsUntilItsDeadline(t *testing.T) {
+	for _, dedupe := range []catalog.Dedupe{catalog.DedupeNone, catalog.DedupeKey} {
+		w := newWorld(t, dedupe, false)
+		deadline := w.now.Add(w.service.Timeout)
+		w.fates = []fate{refused}
+		if report := w.give(&cutOnce{world: w}, caller); report.Result.GetRunningUntilWallMs() < deadline.UnixMilli() {
+			t.Errorf("%s: got %v", dedupe, report)
+		}
+	}
+}
+
+func TestAnEffectThatWasCutOffIsParkedOnlyAfterItsDeadline(t *testing.T) {
+	for _, dedupe := range []catalog.Dedupe{catalog.DedupeNone, catalog.DedupeKey} {
+		w := newWorld(t, dedupe, false)
+		deadline := w.now.Add(w.service.Timeout)
+		w.fates = []fate{refused}
+		report := w.give(&cutOnce{world: w}, pooled)
+		w.pass(time.Duration(report.Postponement.GetPauseUs()) * time.Microsecond)
+		if report.Result != nil || report.Postponement.NoEffect || w.now.Before(deadline) {
+			t.Fatalf("%s: got %v", dedupe, report)
+		}
+		sent := len(w.requests)
+		doubt := w.give(w, pooled).Result
+		if doubt.GetKind() != wire.Result_IN_DOUBT || doubt.RunningUntilWallMs > w.now.UnixMilli() || len(w.requests) > sent {
+			t.Errorf("%s: got %v, after %d more requests", dedupe, doubt, len(w.requests)-sent)
+		}
+	}
+}
+
+func TestARelayHearsOfTheRequestThatWasCutOffAtTheRelayBefore(t *testing.T) {
+	w := newWorld(t, catalog.DedupeKey, false)
+	deadline := w.now.Add(w.service.Timeout)
+	w.fates = []fate{unavailable, unavailable, refused}
+	w.give(&cutOnce{world: w}, pooled)
+	if report := w.give(w, caller); report.Result.GetRunningUntilWallMs() != deadline.UnixMilli() {
+		t.Errorf("got %v, and not the deadline %d", report, deadline.UnixMilli())
+	}
+}
