@@ -88,7 +88,7 @@ func (m owner) Parked(e *wire.Effect) {
 	defer m.accounts.MarkParked(e) // after the abort, whose undos follow it
 	defer m.markParkedUndos(e)
 	m.accounts.NoteFalseBounds(e)
-	m.resources.Narrow(e)
+	m.narrowFrom(e)
 	// Nobody may commit on top of a write that its service has refused, or may have.
 	if e.Parked.Kind == wire.Result_EXTERNAL_WRITE || len(e.Writes) > 0 && e.Links.Refusable {
 		for _, name := range e.Links.Resources {
@@ -101,6 +101,15 @@ func (m owner) Parked(e *wire.Effect) {
 		m.abort(t, reason)
 	}
 }
+
+// narrowFrom keeps a parked effect, and all that wait behind it, from holding up the readers of other resources.
+func (m *Machine) narrowFrom(parked *wire.Effect) {
+	m.resources.Narrow(parked)
+	m.dispatch.Trace(parked, m.resources.NarrowBefore())
+}
+
+// Traced implements dispatch.Owner.
+func (m owner) Traced(e *wire.Effect) { m.resources.Narrow(e) }
 
 // backlogged refuses new work. A repair is not that: turned away, it would have to earn its budget again.
 func (m *Machine) backlogged(t *attempts.Attempt, service string) *api.Error {

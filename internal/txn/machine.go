@@ -246,7 +246,7 @@ func (m *Machine) passTime() {
 		m.intents.TendLanes()
 		m.tendHolds()
 		m.embedded.BuildIndexes()
-		m.resources.NarrowParked(m.outbox.SweepParked)
+		m.resources.NarrowParked(m.outbox.SweepParked, m.narrowFrom)
 		m.claims.TendReadQueues()
 		m.resumeYields()
 		m.wakeThoseThatStandBack()

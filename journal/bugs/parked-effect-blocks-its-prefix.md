@@ -12,20 +12,19 @@ Under a first segment where nothing has been read, effects are counted on one ro
 
 From protocol level 3 such an effect carries its own resources too. Once it is parked and its first segment is watched, in either order, the orderer counts it on those instead.
 
-## What is still open
-
-An effect that only waits behind a parked one is still counted on its first segment, so all readers there wait until the parked one is resolved. `sluice why` names that.
-The orderer could follow the links in its built-in home, but another home tells it only of the effects that are parked. That takes a new item in the feeds, which we have not built.
-It can only happen to effects that committed before the first read under their first segment.
+That first fix left out the effects that only wait behind a parked one. A trace now follows the links from each parked effect (`internal/txn/outbox/trace.go`), and the orderer moves every effect that it reaches.
+An added home traces its own effects when it is fed a `TRACE`, and returns a `TRACED` for each. The orderer then goes on in every home that awaits that effect.
+A trace leaves out the effects that committed after the last first segment came to be watched, since those need no moving. So a cluster whose tools have all been used traces nothing.
 
 ## Tests
 
-`TestAParkedEffectHoldsUpOnlyTheReadersOfItsOwnResources`, in `internal/txn`. `TestAnEffectBehindAParkedOneHoldsUpOnlyTheReadersOfItsOwnResources` is expected to fail.
+`TestAParkedEffectHoldsUpOnlyTheReadersOfItsOwnResources` and `TestAnEffectBehindAParkedOneHoldsUpOnlyTheReadersOfItsOwnResources`, in `internal/txn`.
 
 ## Cost
 
-A new table and two new fields, behind level 3. Each such effect stores the names of its resources, and one that has been moved has rows in memory.
+Two new tables, four new fields and two new kinds of item in the feeds, behind level 3. Each such effect stores the names of its resources, and one that has been moved has rows in memory.
+A trace passes 1,024 effects in each sweep of 100 ms, and takes a sweep or two for each step from one home to another. The first reader waits for that.
 
 ## The attempt to break it
 
-With two homes, six effects with three resources each, under two first segments, were parked before anything had been read there. Readers of other tickets and users were answered, while readers of the effects' own resources and of the whole segment waited. That held after a retry that parked again, a restore, and a restart of every process, and all readers were answered once the effects had been retried, given up or declared done.
+This was before the trace. With two homes, six effects with three resources each, under two first segments, were parked before anything had been read there. Readers of other tickets and users were answered, while readers of the effects' own resources and of the whole segment waited. That held after a retry that parked again, a restore, and a restart of every process, and all readers were answered once the effects had been retried, given up or declared done.

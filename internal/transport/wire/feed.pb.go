@@ -37,12 +37,14 @@ const (
 	Item_TICK     Item_Kind = 6  // `clock_us` and `owed_spans`, by which outcomes expire
 	Item_RESTORED Item_Kind = 10 // a history has been lost, which may have sent anything that came before this item: see `loss`
 	Item_RESEND   Item_Kind = 11 // an operator lets go what was in doubt for that reason, for the service in `resolve`
+	Item_TRACE    Item_Kind = 35 // from level 3: return TRACED for `effect` and for all that wait behind it, as far as their ids are below `before`
 	// From a home to the orderer.
 	Item_FINISHED  Item_Kind = 7  // `effect` has left the outbox with `result`
 	Item_PARKED    Item_Kind = 8  // `effect` needs an operator
 	Item_LOAD      Item_Kind = 9  // `services`
 	Item_RECOVERED Item_Kind = 12 // the home has lost a history of its own, and asks for a RESTORED with the same `loss`
 	Item_DOUBTED   Item_Kind = 34 // the home has taken the RESTORED with this `loss`, and has returned all that it parked for it
+	Item_TRACED    Item_Kind = 36 // `effect` is parked, or waits behind one that is. `before` is as in the TRACE
 )
 
 // Enum value maps for Item_Kind.
@@ -57,11 +59,13 @@ var (
 		6:  "TICK",
 		10: "RESTORED",
 		11: "RESEND",
+		35: "TRACE",
 		7:  "FINISHED",
 		8:  "PARKED",
 		9:  "LOAD",
 		12: "RECOVERED",
 		34: "DOUBTED",
+		36: "TRACED",
 	}
 	Item_Kind_value = map[string]int32{
 		"UNSPECIFIED": 0,
@@ -73,11 +77,13 @@ var (
 		"TICK":        6,
 		"RESTORED":    10,
 		"RESEND":      11,
+		"TRACE":       35,
 		"FINISHED":    7,
 		"PARKED":      8,
 		"LOAD":        9,
 		"RECOVERED":   12,
 		"DOUBTED":     34,
+		"TRACED":      36,
 	}
 )
 
@@ -128,6 +134,7 @@ type Item struct {
 	Loss                 *Loss                  `protobuf:"bytes,15,opt,name=loss,proto3" json:"loss,omitempty"`
 	Loaded               *Result                `protobuf:"bytes,16,opt,name=loaded,proto3" json:"loaded,omitempty"`                    // with FINISHED, what a load found
 	LastFed              uint64                 `protobuf:"varint,880,opt,name=last_fed,json=lastFed,proto3" json:"last_fed,omitempty"` // with RECOVERED, the number of the last chunk that the recovered state had applied
+	Before               uint64                 `protobuf:"varint,881,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -277,6 +284,13 @@ func (x *Item) GetLoaded() *Result {
 func (x *Item) GetLastFed() uint64 {
 	if x != nil {
 		return x.LastFed
+	}
+	return 0
+}
+
+func (x *Item) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
 	}
 	return 0
 }
@@ -1113,7 +1127,7 @@ var File_internal_transport_wire_feed_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/transport/wire/feed.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a#internal/transport/wire/state.proto\"\xcc\x06\n" +
+	"\"internal/transport/wire/feed.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a#internal/transport/wire/state.proto\"\xfc\x06\n" +
 	"\x04Item\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.sluice.wire.Item.KindR\x04kind\x12+\n" +
 	"\x06effect\x18\x02 \x01(\v2\x13.sluice.wire.EffectR\x06effect\x12\x1a\n" +
@@ -1133,7 +1147,8 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\bservices\x18\x0e \x03(\v2\x18.sluice.v1.ServiceStatusR\bservices\x12%\n" +
 	"\x04loss\x18\x0f \x01(\v2\x11.sluice.wire.LossR\x04loss\x12+\n" +
 	"\x06loaded\x18\x10 \x01(\v2\x13.sluice.wire.ResultR\x06loaded\x12\x1a\n" +
-	"\blast_fed\x18\xf0\x06 \x01(\x04R\alastFed\"\xb9\x01\n" +
+	"\blast_fed\x18\xf0\x06 \x01(\x04R\alastFed\x12\x17\n" +
+	"\x06before\x18\xf1\x06 \x01(\x04R\x06before\"\xd0\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03OWE\x10\x01\x12\v\n" +
@@ -1145,13 +1160,16 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\bRESTORED\x10\n" +
 	"\x12\n" +
 	"\n" +
-	"\x06RESEND\x10\v\x12\f\n" +
+	"\x06RESEND\x10\v\x12\t\n" +
+	"\x05TRACE\x10#\x12\f\n" +
 	"\bFINISHED\x10\a\x12\n" +
 	"\n" +
 	"\x06PARKED\x10\b\x12\b\n" +
 	"\x04LOAD\x10\t\x12\r\n" +
 	"\tRECOVERED\x10\f\x12\v\n" +
-	"\aDOUBTED\x10\"\"\x99\x01\n" +
+	"\aDOUBTED\x10\"\x12\n" +
+	"\n" +
+	"\x06TRACED\x10$\"\x99\x01\n" +
 	"\x04Loss\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\"\n" +
 	"\rsince_wall_ms\x18\x02 \x01(\x03R\vsinceWallMs\x12\x18\n" +

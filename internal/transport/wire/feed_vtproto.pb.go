@@ -51,6 +51,13 @@ func (m *Item) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Before != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Before))
+		i--
+		dAtA[i] = 0x37
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.LastFed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastFed))
 		i--
@@ -1144,6 +1151,9 @@ func (m *Item) SizeVT() (n int) {
 	if m.LastFed != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastFed))
 	}
+	if m.Before != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Before))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2132,6 +2142,25 @@ func (m *Item) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastFed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 881:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Before", wireType)
+			}
+			m.Before = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Before |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -7179,6 +7179,7 @@ type Links struct {
 	Gateway           uint64                 `protobuf:"fixed64,11,opt,name=gateway,proto3" json:"gateway,omitempty"`                  // the preferred relay
 	Resources         []string               `protobuf:"bytes,12,rep,name=resources,proto3" json:"resources,omitempty"`
 	ExactResources    []string               `protobuf:"bytes,871,rep,name=exact_resources,json=exactResources,proto3" json:"exact_resources,omitempty"` // from level 3, if a first segment stands for any of them in resources
+	TracedBefore      uint64                 `protobuf:"varint,872,opt,name=traced_before,json=tracedBefore,proto3" json:"traced_before,omitempty"`      // from level 3, the highest bound of a trace that has reached it: see outbox/trace.go
 	Attempt           uint64                 `protobuf:"varint,13,opt,name=attempt,proto3" json:"attempt,omitempty"`                                     // for a pending call or an undo, when its attempt was born
 	Submission        uint64                 `protobuf:"varint,410,opt,name=submission,proto3" json:"submission,omitempty"`                              // for an undo, the birth of the submission that counts it as owed
 	Account           bool                   `protobuf:"varint,14,opt,name=account,proto3" json:"account,omitempty"`                                     // it makes or undoes an entry of
@@ -7459,6 +7460,13 @@ func (x *Links) GetExactResources() []string {
 		return x.ExactResources
 	}
 	return nil
+}
+
+func (x *Links) GetTracedBefore() uint64 {
+	if x != nil {
+		return x.TracedBefore
+	}
+	return 0
 }
 
 func (x *Links) GetAttempt() uint64 {
@@ -9207,7 +9215,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\xdb\f\n" +
+	"\x12_version_at_commit\"\x81\r\n" +
 	"\x05Links\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12,\n" +
 	"\x11inherited_earlier\x18\xe6\x06 \x01(\bR\x10inheritedEarlier\x12 \n" +
@@ -9248,7 +9256,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x01(\bR\x04noop\x12\x18\n" +
 	"\agateway\x18\v \x01(\x06R\agateway\x12\x1c\n" +
 	"\tresources\x18\f \x03(\tR\tresources\x12(\n" +
-	"\x0fexact_resources\x18\xe7\x06 \x03(\tR\x0eexactResources\x12\x18\n" +
+	"\x0fexact_resources\x18\xe7\x06 \x03(\tR\x0eexactResources\x12$\n" +
+	"\rtraced_before\x18\xe8\x06 \x01(\x04R\ftracedBefore\x12\x18\n" +
 	"\aattempt\x18\r \x01(\x04R\aattempt\x12\x1f\n" +
 	"\n" +
 	"submission\x18\x9a\x03 \x01(\x04R\n" +

@@ -7786,6 +7786,13 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x98
 	}
+	if m.TracedBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TracedBefore))
+		i--
+		dAtA[i] = 0x36
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.ExactResources) > 0 {
 		for iNdEx := len(m.ExactResources) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ExactResources[iNdEx])
@@ -12456,6 +12463,9 @@ func (m *Links) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.TracedBefore != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TracedBefore))
 	}
 	if m.HoldUnsent {
 		n += 3
@@ -31817,6 +31827,25 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExactResources = append(m.ExactResources, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 872:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TracedBefore", wireType)
+			}
+			m.TracedBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TracedBefore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 931:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HoldUnsent", wireType)

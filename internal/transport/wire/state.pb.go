@@ -2475,9 +2475,10 @@ func (x *ResourceRow) GetDeferredOps() uint32 {
 // ResourcesRow is about all resources.
 type ResourcesRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Horizon       uint64                 `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"`                           // the last change to any resource that has been forgotten
-	Watched       []string               `protobuf:"bytes,2,rep,name=watched,proto3" json:"watched,omitempty"`                            // the first segments under which opaque tools read
-	NarrowFrom    uint64                 `protobuf:"varint,870,opt,name=narrow_from,json=narrowFrom,proto3" json:"narrow_from,omitempty"` // unless 0, parked effects from this id on may be counted on a first segment that is now watched
+	Horizon       uint64                 `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"`                                 // the last change to any resource that has been forgotten
+	Watched       []string               `protobuf:"bytes,2,rep,name=watched,proto3" json:"watched,omitempty"`                                  // the first segments under which opaque tools read
+	NarrowFrom    uint64                 `protobuf:"varint,870,opt,name=narrow_from,json=narrowFrom,proto3" json:"narrow_from,omitempty"`       // unless 0, parked effects from this id on may be counted on a first segment that is now watched
+	NarrowBefore  uint64                 `protobuf:"varint,871,opt,name=narrow_before,json=narrowBefore,proto3" json:"narrow_before,omitempty"` // no effect from this id on is, since no first segment has come to be watched since then
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2529,6 +2530,13 @@ func (x *ResourcesRow) GetWatched() []string {
 func (x *ResourcesRow) GetNarrowFrom() uint64 {
 	if x != nil {
 		return x.NarrowFrom
+	}
+	return 0
+}
+
+func (x *ResourcesRow) GetNarrowBefore() uint64 {
+	if x != nil {
+		return x.NarrowBefore
 	}
 	return 0
 }
@@ -4005,12 +4013,13 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\aversion\x18\r \x01(\x04R\aversion\x12&\n" +
 	"\x0frepair_times_us\x18\x0e \x03(\x03R\rrepairTimesUs\x12\x1a\n" +
 	"\bdeferred\x18\x0f \x03(\x04R\bdeferred\x12!\n" +
-	"\fdeferred_ops\x18\x10 \x01(\rR\vdeferredOps\"d\n" +
+	"\fdeferred_ops\x18\x10 \x01(\rR\vdeferredOps\"\x8a\x01\n" +
 	"\fResourcesRow\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\x12\x18\n" +
 	"\awatched\x18\x02 \x03(\tR\awatched\x12 \n" +
 	"\vnarrow_from\x18\xe6\x06 \x01(\x04R\n" +
-	"narrowFrom\"+\n" +
+	"narrowFrom\x12$\n" +
+	"\rnarrow_before\x18\xe7\x06 \x01(\x04R\fnarrowBefore\"+\n" +
 	"\vNarrowedRow\x12\x1c\n" +
 	"\tresources\x18\x01 \x03(\tR\tresources\"\x81\x01\n" +
 	"\bIndexRow\x12\x1e\n" +

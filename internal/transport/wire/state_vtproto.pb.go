@@ -2400,6 +2400,13 @@ func (m *ResourcesRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NarrowBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NarrowBefore))
+		i--
+		dAtA[i] = 0x36
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.NarrowFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NarrowFrom))
 		i--
@@ -4479,6 +4486,9 @@ func (m *ResourcesRow) SizeVT() (n int) {
 	}
 	if m.NarrowFrom != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NarrowFrom))
+	}
+	if m.NarrowBefore != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NarrowBefore))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11016,6 +11026,25 @@ func (m *ResourcesRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NarrowFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 871:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NarrowBefore", wireType)
+			}
+			m.NarrowBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NarrowBefore |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

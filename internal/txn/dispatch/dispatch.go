@@ -33,6 +33,8 @@ type Owner interface {
 	Settings() *wire.Settings
 	// ExpectReturns is shown some of a home's returns just before they are applied. It must change nothing.
 	ExpectReturns(items []*wire.Item)
+	// Traced says that an effect is parked, or waits behind one that is. It may have only its id and its resources.
+	Traced(e *wire.Effect)
 }
 
 // Dispatcher is everything that the orderer knows of what is owed, and of how workflows ended.
@@ -155,6 +157,8 @@ func (d *Dispatcher) takeReturn(home uint32, item *wire.Item) {
 			d.noteAwaited(item.Effect.Id, BuiltIn) // so that its proxy goes when it finishes
 			d.owner.Parked(d.Outbox.ParkProxy(item.Effect, home))
 		}
+	case wire.Item_TRACED:
+		d.traced(item.Effect, item.Before)
 	case wire.Item_LOAD:
 		d.row.Homes[home-1].Load = item.Services
 	case wire.Item_RECOVERED:
@@ -183,6 +187,7 @@ func (d *Dispatcher) Pull(pull *wire.Pull) *wire.Reply {
 func (d *Dispatcher) PassTime() (forgotten uint64) {
 	nowUs := d.owner.ClockUs()
 	d.Outbox.PassTime()
+	d.Outbox.ContinueTraces(d.traced)
 	if d.row.UnlistFrom != 0 {
 		d.unlistResent(d.row.UnlistFrom)
 	}

@@ -93,3 +93,28 @@ func (d *Dispatcher) finished(e *wire.Effect, result *wire.Result) {
 	}
 	d.owner.Finished(e, result)
 }
+
+// Trace has the owner told of a parked effect and of all that wait behind it, in any home, as far as their ids are below before.
+func (d *Dispatcher) Trace(parked *wire.Effect, before uint64) {
+	home := uint32(BuiltIn)
+	if parked.Links.Proxy {
+		home = parked.Links.Home
+	}
+	d.traceIn(home, parked.Id, before)
+}
+
+func (d *Dispatcher) traceIn(home uint32, effect, before uint64) {
+	if home == BuiltIn {
+		d.Outbox.Trace(effect, before)
+	} else if effect < before {
+		d.send(home, &wire.Item{Kind: wire.Item_TRACE, Effect: &wire.Effect{Id: effect}, Before: before})
+	}
+}
+
+// traced takes an effect that a trace has reached in its own home, and goes on in the homes that await it.
+func (d *Dispatcher) traced(e *wire.Effect, before uint64) {
+	d.owner.Traced(e)
+	for _, home := range d.awaited.Get(e.Id).GetHomes() {
+		d.traceIn(home, e.Id, before)
+	}
+}

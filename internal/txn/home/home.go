@@ -177,6 +177,8 @@ func (m *Machine) take(item *wire.Item) {
 		m.doubt(item.Loss)
 	case wire.Item_RESEND:
 		m.outbox.Resend(item.Resolve.Service)
+	case wire.Item_TRACE:
+		m.outbox.Trace(item.Effect.Id, item.Before)
 	case wire.Item_SETTINGS:
 		wire.RequireLevel(item.Settings.Level)
 		m.state.Settings = item.Settings
@@ -194,10 +196,16 @@ func (m *Machine) passTime() {
 	}
 	m.state.SweptUs = m.state.ClockUs
 	m.outbox.PassTime()
+	m.outbox.ContinueTraces(m.returnTraced)
 	m.outbox.Dispatch()
 	if m.state.Number != 0 {
 		m.orderer.Send(&wire.Item{Kind: wire.Item_LOAD, Services: m.outbox.Status()})
 	}
+}
+
+func (m *Machine) returnTraced(e *wire.Effect, before uint64) {
+	brief := &wire.Effect{Id: e.Id, Links: &wire.Links{Resources: e.Links.Resources, ExactResources: e.Links.ExactResources}}
+	m.orderer.Send(&wire.Item{Kind: wire.Item_TRACED, Effect: brief, Before: before})
 }
 
 // Query answers from the present state. The reply is valid until the machine is next used.

@@ -46,6 +46,7 @@ type Outbox struct {
 	queues    *table.Table[string, wire.Pointer, *wire.Pointer]
 	parked    list
 	overdue   list // the calls that are listed as parked, and still resent
+	tracing   list // the effects that a trace has reached, and has yet to pass
 	services  *table.Table[string, service, *service]
 	jobs      *table.Table[uint64, wire.JobRow, *wire.JobRow]
 	relays    *table.Table[uint64, wire.RelayRow, *wire.RelayRow]
@@ -73,6 +74,7 @@ func Load(set *table.Set, owner Owner) *Outbox {
 		queues:    table.Spilling[string, wire.Pointer](set, 'Q', LeastKept),
 		parked:    loadList(set, 'P'),
 		overdue:   loadList(set, 'O'),
+		tracing:   loadList(set, 'T'),
 		services:  table.Resident[string, service](set, 'S'),
 		jobs:      table.Resident[uint64, wire.JobRow](set, 'J'),
 		relays:    table.Resident[uint64, wire.RelayRow](set, 'C'),

@@ -40,13 +40,13 @@ func (o *Outbox) Release(finished *wire.Effect, result wire.Result_Kind) {
 func (o *Outbox) ParkProxy(parked *wire.Effect, home uint32) *wire.Effect {
 	e := o.proxy(parked.Id)
 	o.unpark(e)
-	followers := e.Links.Followers
+	followers, traced := e.Links.Followers, e.Links.TracedBefore
 	encoded, _ := parked.MarshalVT()
 	*e = wire.Effect{}
 	if err := e.UnmarshalVT(encoded); err != nil {
 		panic(err)
 	}
-	e.Links.Proxy, e.Links.Home = true, home
+	e.Links.Proxy, e.Links.Home, e.Links.TracedBefore = true, home, traced
 	e.Links.FollowersInHome, e.Links.Followers = e.Links.Followers, followers
 	o.parked.add(e.Id)
 	return e

@@ -17,8 +17,8 @@ func (t *Table) OweOpaque(e *wire.Effect, names []string) {
 	}
 }
 
-// Narrow moves a parked effect from the rows of first segments that have come to be watched, to those of its own resources.
-// A parked effect does not drain, so otherwise:
+// Narrow moves an effect from the rows of first segments that have come to be watched, to those of its own resources.
+// It is for a parked effect and those behind it, which do not drain. Otherwise:
 //
 //	a note on ticket/1 is counted on ticket, and is parked     somebody reads ticket/2, the first read of any ticket
 //	                                                           that read and all later ones wait for an operator
@@ -39,13 +39,16 @@ func (t *Table) Narrow(e *wire.Effect) {
 	}
 }
 
-// NarrowParked goes on to Narrow the effects that were parked before their first segment was watched.
+// NarrowParked goes on to visit the effects that were parked before their first segment was watched.
 // sweep visits some from an id on, and returns where to go on, or 0.
-func (t *Table) NarrowParked(sweep func(from uint64, visit func(*wire.Effect)) uint64) {
+func (t *Table) NarrowParked(sweep func(from uint64, visit func(*wire.Effect)) uint64, visit func(*wire.Effect)) {
 	if from := t.all.Row.NarrowFrom; from != 0 {
-		t.all.Edit().NarrowFrom = sweep(from, t.Narrow)
+		t.all.Edit().NarrowFrom = sweep(from, visit)
 	}
 }
+
+// NarrowBefore returns the id from which on Narrow would change nothing.
+func (t *Table) NarrowBefore() uint64 { return t.all.Row.NarrowBefore }
 
 // OwedOn returns the resources on which an effect is counted.
 func (t *Table) OwedOn(e *wire.Effect) []string {

@@ -54,7 +54,7 @@ func (t *Table) Watch(name string) {
 	all.Watched = append(all.Watched, strings.Clone(Root(name)))
 	t.watched[all.Watched[len(all.Watched)-1]] = true
 	if t.log.Level() >= 3 {
-		all.NarrowFrom = 1
+		all.NarrowFrom, all.NarrowBefore = 1, max(all.NarrowBefore, t.log.Position)+1 // a new bound, for a new trace
 	}
 	for r := range t.rows.All() {
 		t.link(r) // Earlier changes need not be summed up, since no opaque read is older than this.
