@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"sluice/api"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/table"
 )
@@ -339,16 +338,62 @@ func TestHoldsAreUndoneAgainOnceAnUnansweredPurchaseIsOnlyTurnedAway(t *testing.
 	})
 }
 
-// The second hold's renewal is due at 80 s, and drops the undo of the first.
+// The second hold's renewal is due at 80 s, while the undo of the first still fails.
 func TestAnOldHoldIsUndoneThoughItsUndoFailsUntilTheNextRenewal(t *testing.T) {
-	if knownbug.Open(t, "spare-holds-run-out") {
-		return
-	}
-	v := sellSeat(newWorld(t), false, false)
-	v.holds["result-of-e1"] += venueLifetimeMs // the venue keeps it for longer than it has promised
-	v.pass(85*time.Second, only(func(e *wire.Effect) bool { return isMail(e) || e.Undo }, turnedAway))
-	v.pass(10*time.Second, allAnswered)
-	v.wantOneBooking()
+	inEachHome(t, func(w *world, withHome bool) {
+		v := sellSeat(w, false, withHome)
+		v.holds["result-of-e1"] += venueLifetimeMs // the venue keeps it for longer than it has promised
+		v.pass(85*time.Second, only(func(e *wire.Effect) bool { return isMail(e) || e.Undo }, turnedAway))
+		var last *wire.Effect
+		v.pass(10*time.Second, func(e *wire.Effect) fate {
+			if e.Undo {
+				last = wire.Copy(e)
+			}
+			return answered
+		})
+		if last.Generation != 1 || len(last.SparedHolds) != 1 || !v.sentWith[string(last.SparedHolds[0])] {
+			w.t.Errorf("the first hold's undo has a new key, or does not spare the purchase's hold: %v", last)
+		}
+		v.wantOneBooking()
+	})
+}
+
+// The first hold may have been used. The relay that has the second one sends nothing until that has expired.
+func TestAHoldThatItsRelayFindsExpiredIsUndone(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		v := sellSeat(w, false, withHome)
+		v.pass(3*time.Second, only(isPurchase, requestLost))
+		v.pass(45*time.Second, only(isPurchase, turnedAway))
+		purchase := w.named("e3")
+		for purchase.job == nil {
+			w.step("tick 500ms")
+		}
+		v.holds[holdOf(purchase.job.Effects[0])] += venueLifetimeMs
+		for range 60 {
+			w.step("tick 1s")
+		}
+		w.report(purchase, &wire.Result{Kind: wire.Result_IN_DOUBT, HoldExpired: true, HoldUnused: true})
+		v.pass(5*time.Second, allAnswered)
+		v.wantOneBooking()
+	})
+}
+
+func TestTheNewestHoldIsUndoneIfAnEarlierRelayReportsThePurchase(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		v := sellSeat(w, false, withHome)
+		w.step("deliver e2")
+		purchase := w.named("e3")
+		late, gateway := wire.Copy(purchase.job), purchase.gateway
+		v.pass(time.Second, only(isPurchase, answerLost))
+		v.pass(47*time.Second, only(isPurchase, turnedAway))
+		if purchase.job != nil || len(v.live()) != 1 {
+			w.t.Fatalf("the venue has the holds %v after\n%s", v.live(), &w.out)
+		}
+		purchase.job, purchase.gateway = late, gateway
+		w.report(purchase, &wire.Result{})
+		v.pass(5*time.Second, allAnswered)
+		v.wantOneBooking()
+	})
 }
 
 func TestAPurchaseIsNotParkedBecauseOfItsOwnHoldWhoseUndoWasRefused(t *testing.T) {

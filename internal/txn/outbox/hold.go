@@ -165,9 +165,10 @@ func (o *Outbox) mayRenew(e *wire.Effect) bool {
 }
 
 // renewExpired takes such a purchase back from its relay.
-func (o *Outbox) renewExpired(e *wire.Effect, kind wire.Result_Kind) {
+func (o *Outbox) renewExpired(e *wire.Effect, result *wire.Result) {
 	o.recall(e.Id)
-	if kind == wire.Result_REFUSED && e.Grants == 1 {
+	e.Links.HoldUnsent = result.HoldUnused && e.Links.HoldWasUnsent
+	if result.Kind == wire.Result_REFUSED && e.Grants == 1 {
 		e.Grants = 0 // none of its requests took effect
 	}
 	if !o.mayRenew(e) { // it has been waived
@@ -193,13 +194,15 @@ func waiveHold(e *wire.Effect) {
 func (o *Outbox) renew(e *wire.Effect) {
 	o.cancelRenewal(e)
 	e.Links.Blockers++
+	var undos []*wire.Effect
 	if loose := o.edit(renewalID(e)); loose != nil && !loose.Undo {
 		loose.RenewedHold, loose.Links.Loose = nil, false
 		return
 	} else if loose != nil { // an undo that keeps failing must not cost the purchase its seat
-		o.finishJob(loose, &wire.Result{Kind: wire.Result_IN_DOUBT})
+		undos = o.putOff(loose)
 	}
 	o.addRenewal(e, o.holdLeftUs(e) <= expiryMarginUs && mayUndoHold(e))
+	o.passUndos(undos)
 }
 
 func (o *Outbox) addRenewal(e *wire.Effect, undo bool) {
@@ -211,8 +214,13 @@ func (o *Outbox) addRenewal(e *wire.Effect, undo bool) {
 }
 
 func (o *Outbox) newRenewal(e *wire.Effect, undo bool) *wire.Effect {
+	r := o.New(renewalID(e), e.Links.Hold.Service)
+	describeRenewal(r, e, undo)
+	return r
+}
+
+func describeRenewal(r, e *wire.Effect, undo bool) {
 	hold := e.Links.Hold
-	r := o.New(renewalID(e), hold.Service)
 	r.Workflow, r.Leadership, r.Detailed, r.Generation = e.Workflow, e.Leadership, e.Detailed, e.Links.HoldRound
 	r.Payload, r.ConfigurationVersion, r.Undo = hold.Payload, hold.ConfigurationVersion, undo
 	e.Links.HoldRound++
@@ -222,7 +230,6 @@ func (o *Outbox) newRenewal(e *wire.Effect, undo bool) *wire.Effect {
 	if undo {
 		r.References = []*wire.Reference{{Result: hold.Result.Value}}
 	}
-	return r
 }
 
 // expiryOfNew counts from a renewal's first request, which may be the one that made the hold.
@@ -237,10 +244,13 @@ func (o *Outbox) takeHold(e, r *wire.Effect, result []byte) {
 	e.HoldExpiresWallMs, e.RenewedHold = o.expiryOfNew(e, r), append([]byte{}, result...)
 	e.Links.HoldLingers = false
 	o.watchHold(e)
+	spareNewHold(r, e.RenewedHold)
 	if mayUndoHold(e) || e.Links.HoldUnsent && e.Links.Hold.Result != nil {
 		undo := o.newRenewal(e, true)
 		undo.RenewedHold, undo.Links.Loose = e.RenewedHold, true
 		o.Add(undo, 0)
+	} else if e.Links.Hold.Result != nil {
+		e.Links.HoldMaybeUsed = sparedHold(e)
 	}
 	e.Links.Hold.Result, e.Links.HoldUnsent = &wire.Result{Value: e.RenewedHold}, true
 }
@@ -255,7 +265,7 @@ func (o *Outbox) yieldToPurchase(r *wire.Effect) {
 	}
 	if e := o.edit(purchaseID(r)); e.Links.Blockers == 1 && o.holdLeftUs(e) > expiryMarginUs {
 		o.loosenRenewal(e)
-		if o.Has(renewalID(e)) {
+		if r := o.get(renewalID(e)); r != nil && !r.Undo {
 			o.renewAtExpiry(e)
 		} else { // it has ended, and the purchase may fail too
 			o.renewAt(e, o.owner.ClockUs()+o.holdLeftUs(e)/2)

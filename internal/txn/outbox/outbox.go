@@ -210,6 +210,7 @@ func (o *Outbox) finish(e *wire.Effect, result *wire.Result, inJob uint64) {
 	o.service(e.Service).Owed--
 	if isRenewal(e.Id) {
 		o.finishRenewal(e, result)
+		o.passUndos(takeUndosPutOff(e))
 		return
 	}
 	o.cancelRenewal(e)
