@@ -1,7 +1,7 @@
 // Writes a schema's defaults into a reversible function's input, which is logged, so that the call and its undo get the same ones.
 import { isDeepStrictEqual } from "node:util";
 import { decode, encode } from "./json.js";
-import { jsonSchemaOf, parse, type Schema } from "./schema.js";
+import { jsonSchemaOf, outlineOf, parse, type Schema } from "./schema.js";
 import { difference, isObject, parseNow } from "./values.js";
 
 /** Is the caller's way, which cannot wait for a schema. Its worker fills in what this leaves out. */
@@ -49,6 +49,12 @@ export function defaultedMember(given: unknown, parsed: unknown, schema: any, pa
     if (found) return found;
   }
   return undefined;
+}
+
+/** Reports whether any form of a schema that an object fits has a member of this name. A schema that will not say may have. */
+export function mayKnow(schema: Schema<any, unknown>, value: unknown, name: string): boolean {
+  const outline = outlineOf(schema);
+  return !outline || formsOf(value, outline, outline).some((form) => memberOf(form, name));
 }
 
 /** Leaves out the members that JSON cannot hold. */

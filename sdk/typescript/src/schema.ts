@@ -6,7 +6,7 @@ export interface Schema<Input = unknown, Output = Input> {
   readonly "~standard": {
     readonly types?: { readonly input: Input; readonly output: Output };
     validate(value: unknown): Validated<Output> | Promise<Validated<Output>>;
-    readonly jsonSchema: { input(options: { readonly target: string }): Record<string, unknown> };
+    readonly jsonSchema: { input(options: { readonly target: string; readonly libraryOptions?: Record<string, unknown> }): Record<string, unknown> };
   };
 }
 
@@ -25,6 +25,20 @@ export function jsonSchemaOf(schema: Schema<any, unknown>, what: string): Record
   } catch (cause) {
     throw new TypeError(`${what} cannot be sent as JSON: ${(cause as Error).message}`, { cause });
   }
+}
+
+const outlines = new WeakMap<Schema<any, unknown>, Record<string, unknown> | undefined>();
+
+/** Is jsonSchemaOf for learning which members a schema knows. It lets a Date through, and returns undefined if the schema will not say. */
+export function outlineOf(schema: Schema<any, unknown>): Record<string, unknown> | undefined {
+  if (outlines.has(schema)) return outlines.get(schema);
+  const libraryOptions = { unrepresentable: "any", fallback: ({ base }: { base: unknown }) => base }; // Zod's, and ArkType's
+  try {
+    outlines.set(schema, schema["~standard"].jsonSchema.input({ target: "draft-2020-12", libraryOptions }));
+  } catch {
+    outlines.set(schema, undefined);
+  }
+  return outlines.get(schema);
 }
 
 /** Returns what a schema makes of a value, or throws a TypeError that names the parts which do not fit. */

@@ -5,6 +5,7 @@ import { AsyncLocalStorage } from "node:async_hooks";
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { Callbacks } from "./callbacks.js";
 import { type Activation, activations, recordActivity, startedCalls } from "./current.js";
+import { mayKnow } from "./defaults.js";
 import { describe, howToWait, leftBehindError, SluiceError } from "./errors.js";
 import { copy, decode, encode, sameValue } from "./json.js";
 import { parse, type Schema } from "./schema.js";
@@ -287,9 +288,11 @@ async function documentOf(slot: Slot): Promise<unknown> {
   const [path, sent] = [resource(kind, key), decode(jsonOf(slot))];
   if (sent === null) return null;
   const back = await checked(kind, `the new value of ${path}`, decode(jsonOf(slot)));
-  // A member of the record that the schema leaves out is stored all the same, as an unknown one.
-  const changed = difference(value, isObject(value) && isObject(back) ? { ...value, ...back } : back, path);
-  if (changed) throw new TypeError(`${changed}: store what its schema makes of it, and use a schema that leaves its own result as it is`);
+  // A member that the schema does not know is stored all the same. One that it drops although another choice
+  // of a union has it is refused: in a union of { cents } and { cents, refundedBy }, a refund would read as a payment.
+  const unknown = isObject(value) && isObject(back) ? Object.entries(value).filter(([name]) => !Object.hasOwn(back, name) && !mayKnow(kind.schema, sent, name)) : [];
+  const changed = difference(value, unknown.length > 0 ? { ...Object.fromEntries(unknown), ...(back as object) } : back, path);
+  if (changed) throw new TypeError(`${changed}: store what its schema makes of it, use a schema that leaves its own result as it is, and tell the choices of a union apart by a literal member`);
   const loaded = decode(encode(back, path)); // with its defaults, and with 7 for "7", as every read will have it
   const document = isObject(sent) && isObject(loaded) ? { ...sent, ...loaded } : loaded;
   const known = original && (await parse(kind.schema, decode(encode(original, path))).then((read) => decode(encode(read, path)), () => undefined));

@@ -467,3 +467,25 @@ test("a changed copy counts only if it is set as its own record, which keeps its
     assert.deepEqual(value, refusal ? { to: { city: "Oslo" }, stops: [], shipped: false } : { to, stops: [{ city: "Son" }], shipped: true });
   }
 });
+
+test("a record that would read back as another choice of its union is refused", async (t) => {
+  const Paid = z.object({ cents: z.number(), at: z.coerce.date() });
+  const Refunded = Paid.extend({ by: z.string() });
+  const Tagged = z.discriminatedUnion("is", [Paid.extend({ is: z.literal("paid") }), Refunded.extend({ is: z.literal("refunded") })]);
+  const refund = { cents: 100, at: new Date(), by: "ada" };
+  const cases: [schema: z.ZodType, value: object, refused?: boolean][] = [
+    [z.union([Paid, Refunded]), refund, true],
+    [z.union([Paid, z.record(z.string(), z.any())]), refund, true],
+    [z.lazy(() => z.union([Paid.meta({ id: "Paid" }), Refunded.meta({ id: "Refunded" })])).transform((payment) => payment), refund, true],
+    [z.union([Refunded, Paid]), { ...refund, note: "unknown to both" }],
+    [Tagged, { ...refund, is: "paid" }],
+    [Paid, refund],
+  ];
+  const own = new App();
+  t.after(() => own.stop());
+  const collections = cases.map(([schema], i) => own.records(`payments${i}`, schema));
+  for (const [i, [, value, refused]] of cases.entries()) {
+    const setting = own.run(() => collections[i]!.set("1", value));
+    await (refused ? assert.rejects(setting, /1\.by would come back from JSON as undefined/) : setting);
+  }
+});
