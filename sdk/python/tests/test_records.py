@@ -275,3 +275,18 @@ def test_a_record_keeps_its_object_after_a_nested_functions_error(app):
         app.run(lambda: order(True))
     app.run(lambda: order(False))
     assert app.run(app.transactional(lambda: lists["bob"])).value == ["sold", "asked"]
+
+
+def test_each_run_and_each_call_has_its_own_copy_of_a_default():
+    app, missing = sluice.App(os.environ["SLUICE_GATEWAY"], connect_timeout=MAX_WAIT_SECONDS), object()
+
+    def pack(parcel: dict[str, list[str]] = {"items": []}, note=missing) -> int:  # noqa: B006
+        assert note is missing
+        parcel["items"].append("gift")
+        return len(parcel["items"])
+
+    workflow = app.workflow(name="w" + uuid.uuid4().hex)(pack)
+    function = app.read(name="f" + uuid.uuid4().hex)(pack)
+    with app:
+        assert [workflow.start().result() for _ in range(2)] == [1, 1]
+        assert [app.run(function).value for _ in range(2)] == [1, 1]

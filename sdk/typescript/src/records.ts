@@ -1,5 +1,6 @@
 // Collections of records, and the functions that use them as maps. docs/records.md is their guide.
 import type { App } from "./app.js";
+import { withOwnDefaults } from "./constants.js";
 import { currentTx } from "./current.js";
 import { BadKey, SluiceError } from "./errors.js";
 import type { HostedFunction } from "./functions.js";
@@ -146,11 +147,12 @@ export function addTransactional(app: App, name: string, schema: Schema<any, any
 async function take(name: string, schema: Schema<any, unknown>, input: unknown): Promise<() => unknown> {
   const [unit, validated] = [currentUnit(), schema["~standard"].validate(input)];
   const share = (parsed: unknown) => (unit && unit.run === currentTx() ? withOwnRecords(unit, name, input, parsed) : parsed);
-  const watched = validated instanceof Promise ? input : valueOf(validated);
+  const watched = validated instanceof Promise ? input : withOwnDefaults(schema, valueOf(validated));
   const [before, early] = [contentsOf(watched), validated instanceof Promise ? undefined : share(watched)];
   await undefined;
   const reusedAtOnce = contentsOf(watched) !== before;
-  const parsed = valueOf(await validated);
+  const result = valueOf(await validated);
+  const parsed = validated instanceof Promise ? withOwnDefaults(schema, result) : watched;
   const [shared, after] = validated instanceof Promise ? [sharesAPart(parsed, input), contentsOf(parsed)] : [true, before];
   const given = validated instanceof Promise ? share(parsed) : early;
   return () => {

@@ -1,3 +1,5 @@
+import { withOwnDefaults } from "./constants.js";
+
 /**
  * A type that can check a value and describe itself as JSON Schema. It is the part of Standard Schema
  * (standardschema.dev) that Sluice uses, and Zod from 4.2 on and ArkType have it.
@@ -43,7 +45,7 @@ export function outlineOf(schema: Schema<any, unknown>): Record<string, unknown>
 
 /** Returns what a schema makes of a value, or throws a TypeError that names the parts which do not fit. */
 export async function parse<T>(schema: Schema<any, T>, value: unknown): Promise<T> {
-  return valueOf(await schema["~standard"].validate(value));
+  return withOwnDefaults(schema, valueOf(await schema["~standard"].validate(value)));
 }
 
 /** Returns the names that lead to the part which an issue is about. */

@@ -112,7 +112,7 @@ function isSameList(a: unknown[], b: unknown[]): boolean {
 }
 
 /** Calls no getter, since z.any() lets anything through. */
-function partsOf(value: object): [unknown, unknown][] {
+export function partsOf(value: object): [unknown, unknown][] {
   if (value instanceof Map || value instanceof Set) return [...value.entries()];
   return ArrayBuffer.isView(value) ? [] : Object.keys(value).map((key) => [key, Object.getOwnPropertyDescriptor(value, key)?.value]);
 }

@@ -489,3 +489,29 @@ test("a record that would read back as another choice of its union is refused", 
     await (refused ? assert.rejects(setting, /1\.by would come back from JSON as undefined/) : setting);
   }
 });
+
+test("each record and each input has its own copy of a default", async (t) => {
+  const own = new App();
+  t.after(() => own.stop());
+  const Wallet = z.object({ vouchers: z.array(z.string()) });
+  const wallet = () => Wallet.default({ vouchers: [] });
+  const plan = { vouchers: [] };
+  const schemas: z.ZodType<{ wallet: z.infer<typeof Wallet> }, any>[] = [
+    z.object({ wallet: wallet() }),
+    z.object({ wallet: wallet().readonly() }).readonly(),
+    z.object({ wallet: z.any().optional().pipe(Wallet.catch({ vouchers: [] })) }),
+    z.lazy(() => z.union([z.object({ purse: wallet() })])).transform(async ({ purse }) => ({ wallet: purse })),
+  ];
+  const grant = ({ wallet }: { wallet: z.infer<typeof Wallet> }) => wallet.vouchers.push("500 EUR");
+  const functions = schemas.flatMap((schema, i) => [own.transactional("grant", schema, grant), own.read(`grant${i}`, schema, grant)]);
+  const workflow = own.workflow("grant", schemas[0]!, grant);
+  const customers = own.records("customers", schemas[0]!);
+  const isPlan = own.transactional("isPlan", z.object({ wallet: wallet() }).transform(() => ({ plan })), (input) => input.plan === plan);
+  await (await own.client()).run({ id: randomUUID() }, (tx) => tx.call("customers.put", { key: "ada", value: {} }));
+  for (let i = 0; i < 2; i++) {
+    for (const call of functions) assert.equal((await own.run(() => call({}))).value, 1);
+    assert.equal(await (await workflow.start({})).result(), 1);
+    await assert.rejects(own.run(own.transactional("abort", z.void(), async () => Promise.reject(new Error(`${grant((await customers.get("ada"))!)} voucher`)))), /1 voucher/);
+  }
+  assert.ok((await own.run(() => isPlan({}))).value);
+});

@@ -15,7 +15,7 @@ import pydantic
 
 from ._errors import Code, SluiceError
 from ._parts import Path, has_fields, members
-from ._signature import Signature, plain
+from ._signature import Signature, plain, with_own_defaults
 
 # A date with any time of day, or the milliseconds since 1970.
 _TIME = re.compile(r"\d{4}-\d\d-\d\d(?:[T ][\d:.]+)?|(?<!\d)1\d{12}(?!\d)")
@@ -37,7 +37,7 @@ def load_steady(name: str, signature: Signature, text: str) -> inspect.BoundArgu
 
     second = load_again()
     if first == second or second == load_again():
-        return bound
+        return with_own_defaults(bound)
     place = ".".join(map(str, next(path for path in first | second if first.get(path) != second.get(path))))
     message = f"the input of {name} would be another value in each run, since its type makes {place} anew"
     raise SluiceError(f"{message}: pass that field, or make the value in a step", Code.INVALID)

@@ -273,6 +273,26 @@ class Signature:
         return loaded
 
 
+def with_own_defaults(bound: inspect.BoundArguments) -> inspect.BoundArguments:
+    """Copies each parameter's default that can change, such as a list, which all runs would otherwise share.
+
+    As for `dataclasses`, that is a default with no hash. The others include sentinels, which are known by identity.
+    """
+    for name, parameter in bound.signature.parameters.items():
+        if bound.arguments[name] is parameter.default and not _has_hash(parameter.default):
+            with contextlib.suppress(TypeError):  # what holds a lock or a socket is no data, and is meant to be shared
+                bound.arguments[name] = copy.deepcopy(parameter.default)
+    return bound
+
+
+def _has_hash(value: Any) -> bool:
+    try:
+        hash(value)
+    except TypeError:
+        return False
+    return True
+
+
 def _whole(values: dict[str, Any]) -> dict[str, Any]:
     """Returns the JSON of those values that have any, with no field omitted."""
     whole = {}
