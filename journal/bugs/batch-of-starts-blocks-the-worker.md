@@ -10,7 +10,7 @@ Each start blocked its thread for a millisecond, with no turn of the event loop 
 
 ## Fix
 
-Outside a workflow the check waits with a timer. Inside one it still blocks, since a timer would change the order of the workflow's submissions, which are few.
+Outside a workflow the check waits with a timer. Inside one it still blocked, until [fan-out-blocks-the-worker](fan-out-blocks-the-worker.md) was fixed.
 
 ## Tests
 

@@ -34,7 +34,7 @@ These are not caught, and can still differ between runs:
 ## Cost
 
 A workflow that leaves such a field out is refused, even if it would never have used the value. One that is queued or paused when its workers are upgraded fails. A private attribute cannot be passed, so its value must move to a step.
-Each submission and each run parses its input twice, in TypeScript only if parsing changes it. If parsing adds a date, each also waits for a millisecond or more, and blocks its thread unless it is a TypeScript `start`.
+Each submission and each run parses its input twice, in TypeScript only if parsing changes it. If parsing adds a date, each also waits for a millisecond or more, and in Python blocks its thread.
 
 ## Attempts that failed
 

@@ -10,6 +10,7 @@ import type { Schema } from "./schema.js";
 import type { Offer } from "./server.js";
 import type { StepOptions } from "./steps.js";
 import type { Status, SubmitOptions } from "./submissions.js";
+import type { Run } from "./tx.js";
 import { checkInput, encodeResult } from "./values.js";
 import type { Options } from "./workflow.js";
 
@@ -54,7 +55,9 @@ export function defineWorkflow<In, Out, R>(app: App, name: string, schema: Schem
   const send = async (alone: boolean, given: In, { id, ...schedule }: SubmitOptions = {}): Promise<Handle<Returned<R>>> => {
     const [tx, outer, input] = [currentTx(), currentInvocation.getStore()?.name, snapshot(given)];
     // So that a mistake is the caller's error, and not the workflow's failure.
-    await parseSteady(schema, input === undefined ? input : decode(encode(input, path)), path);
+    // In a workflow a timer would change the order of its submissions, from which their ids are made, so only the commit waits for one.
+    let check: Promise<unknown> | undefined;
+    await parseSteady(schema, input === undefined ? input : decode(encode(input, path)), path, tx && ((rest) => void (check = rest).catch(() => {})));
     await checkInput(schema, input, path);
     if (!tx) {
       if (outer !== undefined && !id) throw new SluiceError("INVALID", `${outer} would submit ${name} each time that it is run: give an id, such as its key`);
@@ -64,6 +67,7 @@ export function defineWorkflow<In, Out, R>(app: App, name: string, schema: Schem
     if (id) throw new SluiceError("INVALID", "the id of a workflow that another submits cannot be chosen");
     if (alone) throw new SluiceError("INVALID", `${name} would start even if this workflow aborts: use submit inside a workflow`);
     const child = handle(tx.submit(name, input, schedule));
+    if (check) (tx as Run).checks.push(check);
     const tooSoon = () => Promise.reject(new SluiceError("INVALID", `${name} starts only after this workflow has committed, which cannot wait for it`));
     return { ...child, result: (signal) => (currentTx() === tx ? tooSoon() : child.result(signal)) };
   };

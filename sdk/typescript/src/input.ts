@@ -2,7 +2,6 @@
 // Each run parses the input, so a repair would store an order under one id and reuse the mail that quotes another.
 import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
-import { currentTx } from "./current.js";
 import { SluiceError } from "./errors.js";
 import { encode, snapshot } from "./json.js";
 import { parse, type Schema } from "./schema.js";
@@ -13,26 +12,27 @@ const time = /\d{4}-\d\d-\d\d(?:[T ][\d:.]+)?|(?<!\d)1\d{12}(?!\d)/g; // a date 
 /**
  * Returns what a schema makes of some JSON, unless three parses in a row each make something else. Two would not do,
  * since a clock that counts seconds would then be refused now and then, when it ticks between them.
+ *
+ * If the schema adds a time, the later parses wait for the clock. A caller that must not wait gives defer, which is handed the rest of the check.
  */
-export async function parseSteady<T>(schema: Schema<any, T>, given: unknown, path: string): Promise<T> {
+export async function parseSteady<T>(schema: Schema<any, T>, given: unknown, path: string, defer?: (check: Promise<void>) => void): Promise<T> {
   const first = await parse(schema, snapshot(given));
   if (isDeepStrictEqual(first, given)) return first;
   const givenTimes = new Set(timesIn(given));
   const addsATime = timesIn(first).some((spelled) => !givenTimes.has(spelled));
   const parseAgain = async () => {
-    if (addsATime && currentTx()) blockForAMillisecond();
-    else if (addsATime) await sleep(3); // a timer may fire a little early
+    if (addsATime) await sleep(3); // a timer may fire a little early
     return parse(schema, snapshot(given));
   };
-  const second = await parseAgain();
-  const place = placeOfChange(first, second);
-  if (place === undefined || placeOfChange(second, await parseAgain()) === undefined) return first;
-  throw new SluiceError("INVALID", `${path} would be another value in each run, since its schema makes ${place.slice(1) || "it"} anew: pass that field, or make the value in a step`);
-}
-
-/** In a workflow a timer would change the order of its submissions, from which their ids are made. */
-function blockForAMillisecond(): void {
-  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1.1);
+  const check = async () => {
+    const second = await parseAgain();
+    const place = placeOfChange(first, second);
+    if (place === undefined || placeOfChange(second, await parseAgain()) === undefined) return;
+    throw new SluiceError("INVALID", `${path} would be another value in each run, since its schema makes ${place.slice(1) || "it"} anew: pass that field, or make the value in a step`);
+  };
+  if (addsATime && defer) defer(check());
+  else await check();
+  return first;
 }
 
 function timesIn(value: unknown): string[] {

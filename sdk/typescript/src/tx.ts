@@ -138,6 +138,7 @@ export class Run implements Tx {
   readonly submissions: pb.SubmitRequest[] = []; // which its commit makes
   readonly notedSteps: NotedStep[] = []; // for the history
   readonly objections: (() => string | undefined)[] = []; // each may say why it must not commit
+  readonly checks: Promise<unknown>[] = []; // it commits only once all have been fulfilled
   readonly streams = new Map<Function, (event: any) => void>(); // see provisional.ts for these three
   readonly onWithdrawal: (() => void)[] = [];
   readonly afterCommit: (() => unknown)[] = [];
@@ -364,6 +365,7 @@ export class Run implements Tx {
     this.#sealed = true;
     const [unfinished] = this.#work;
     this.#hearObjections();
+    if (this.checks.length > 0) await Promise.race([Promise.all(this.checks), this.#owner.life.done]).catch((error) => this.#owner.life.cancel(error));
     // Code that was not awaited may have just been answered, and be about to make its next call.
     await nextTurn();
     this.#hearObjections(); // an agent that was started last may only now have begun

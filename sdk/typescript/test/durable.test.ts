@@ -427,3 +427,18 @@ test("a start does not block its thread to let the clock tick", async (t) => {
   await assert.rejects(workflow.start({}), /makes at anew/);
   assert.equal(wait.mock.callCount(), 0);
 });
+
+test("a submission in a workflow neither blocks its thread nor waits for a timer, and a default of the time still stops the commit", async (t) => {
+  const app = makeApp();
+  t.after(() => app.stop());
+  const wait = t.mock.method(Atomics, "wait");
+  const remind = app.workflow(unique(), z.object({ due: z.iso.date().pipe(z.coerce.date()) }), ({ due }) => due.getUTCFullYear());
+  const stamp = app.workflow(unique(), z.object({ at: z.date().default(() => new Date()) }), () => {});
+  const { value: child } = await app.run(async () => {
+    const turn = new Promise((resolve) => setImmediate(resolve));
+    return (await Promise.race([remind.submit({ due: "2027-02-01" }).then(({ id }) => id), turn])) as string;
+  });
+  assert.equal(await remind.handle(child).result(), 2027);
+  await assert.rejects(app.run(async () => void (await stamp.submit({}))), /makes at anew/);
+  assert.equal(wait.mock.callCount(), 0);
+});
