@@ -11,7 +11,7 @@ A tester of the adapters found it, with `ChatLiteLLM`, not streamed. It is [lite
 ## Fix
 
 Within a workflow, the adapter reads the native reason where a model's `_create_chat_result` converts the response. If it is one of Gemini's for a limit, a filter or an error, it becomes the `finish_reason`, and the attempt aborts.
-Other frameworks' clients [still drop it](proxy-hides-a-token-limit.md).
+Other frameworks' clients [dropped it too](proxy-hides-a-token-limit.md).
 
 ## Tests
 

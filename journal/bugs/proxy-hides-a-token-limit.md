@@ -1,18 +1,24 @@
-# proxy-hides-a-token-limit: behind LiteLLM's proxy, Pydantic AI can commit a call that Gemini cut short
+# proxy-hides-a-token-limit: behind LiteLLM's proxy, an agent committed a call that Gemini had cut short
 
 ## How it showed
 
-It is still open. The tester of the adapters who found [chatlitellm-hides-a-token-limit](chatlitellm-hides-a-token-limit.md) suspected it. With a scripted server that answers in LiteLLM's form, a Pydantic AI agent commits a call whose native reason says that it was cut short.
-The real proxy has not been tried, nor have the TypeScript adapters, which probably do the same.
+The tester of the adapters who found [chatlitellm-hides-a-token-limit](chatlitellm-hides-a-token-limit.md) suspected it. With a scripted server that answers in LiteLLM's form, a Pydantic AI agent committed a call whose native reason said that it was cut short.
+So did an agent of the Vercel AI SDK. The real proxy has not been tried.
 
 ## Cause
 
-LiteLLM says `tool_calls` of each whole response of Gemini's that has calls. Pydantic AI's client for OpenAI drops `native_finish_reason` before the adapter sees the response.
+LiteLLM says `tool_calls` of each whole response of Gemini's that has calls. Both frameworks' clients for OpenAI drop `native_finish_reason` when they convert the response.
 
 ## Fix
 
-None has been tried yet. The adapter would have to read the response within that client, as those of LangChain and the OpenAI Agents SDK do. Until then, use the framework's own client for Gemini.
+Both adapters now read that reason, and the attempt aborts if it is one of Gemini's for a limit, a filter or an error. The reason is recorded with the response, so a later run aborts too.
+Pydantic AI's adapter reads it where `OpenAIChatModel` converts a completion, which also covers such a model beneath a fallback or a wrapper. The TypeScript adapter reads the body that the provider passes on.
 
 ## Tests
 
-`TestProxyHidesATokenLimit` in internal/lab/repro is expected to fail.
+`TestProxyHidesATokenLimit` in internal/lab/repro, `test_a_call_is_not_made_if_only_its_native_reason_says_that_it_was_cut` and the two tests after it in sdk/python/tests/test_agent_cut_short.py,
+and "a call is not made if only the native reason of LiteLLM's proxy says that it was cut short" in sdk/typescript/test/ai.test.ts.
+
+## Cost
+
+Pydantic AI's adapter wraps one private method of `OpenAIChatModel`, which behaves as before outside a recorded agent. The list of Gemini's reasons is now kept in two languages.

@@ -233,9 +233,6 @@ func TestDrainedQueueLosesARace(t *testing.T) {
 }
 
 func TestProxyHidesATokenLimit(t *testing.T) {
-	if knownbug.Open(t, "proxy-hides-a-token-limit") {
-		return
-	}
 	play(t, "$SCRIPTS/run.sh $SLUICE py_proxy.py proxy_hides_a_token_limit")
 }
 

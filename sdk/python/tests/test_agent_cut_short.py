@@ -19,6 +19,7 @@ from langchain_openai import ChatOpenAI
 from langgraph.graph import START, MessagesState, StateGraph
 from openai import AsyncOpenAI
 from pydantic_ai import Agent
+from pydantic_ai.models.fallback import FallbackModel
 from pydantic_ai.models.openai import OpenAIChatModel, OpenAIResponsesModel
 from pydantic_ai.providers.openai import OpenAIProvider
 from test_agent_providers import new_id
@@ -219,7 +220,7 @@ def test_each_of_two_reasons_must_fit(client, order, serve, first, second):
     assert order.settled()[1] == []
 
 
-@pytest.mark.parametrize("run", [with_agents, with_langchain])
+@each_framework
 @pytest.mark.parametrize("native", ["MAX_TOKENS", "SAFETY"])
 def test_a_call_is_not_made_if_only_its_native_reason_says_that_it_was_cut(client, order, serve, native, run):
     address = serve(booking(order, ending="tool_calls", native_ending=native), Said("Done."))
@@ -228,7 +229,16 @@ def test_a_call_is_not_made_if_only_its_native_reason_says_that_it_was_cut(clien
     assert order.settled()[1] == []
 
 
-@pytest.mark.parametrize("run", [with_agents, with_langchain])
+def test_a_native_reason_is_read_beneath_a_fallback_model(client, order, serve):
+    address = serve(booking(order, ending="tool_calls", native_ending="MAX_TOKENS"), Said("Done."))
+    model = FallbackModel(OpenAIChatModel("clerk", provider=OpenAIProvider(**address)))
+    agent = Agent(model, tools=catalog_tools(client), capabilities=[Recorded()])
+    with pytest.raises(sluice.AbortedError, match="MAX_TOKENS"):
+        client.run(lambda _: agent.run_sync("Go.").output, id=order.id)
+    assert order.settled()[1] == []
+
+
+@each_framework
 def test_a_native_reason_may_be_any_other_word(client, order, serve, run):
     run(client, order.id, serve(booking(order, native_ending="finished"), Said("Done.")), streamed=False)
     assert order.settled()[1] == ["book(12500)"]

@@ -9,6 +9,13 @@ export const abortTool = "abort_workflow";
 /** Ends the message of each refusal. A result that keeps it tells the model enough, even if the reason has been redacted. */
 export const nothingChanged = "The call changed nothing.";
 
+// Gemini's reasons for a limit, a filter or an error. Other providers' native reasons may be any word at all.
+const geminiCuts = new Set([
+  ...["MAX_TOKENS", "SAFETY", "RECITATION", "LANGUAGE", "OTHER", "BLOCKLIST", "PROHIBITED_CONTENT", "SPII", "MODEL_ARMOR"],
+  ...["IMAGE_SAFETY", "IMAGE_PROHIBITED_CONTENT", "IMAGE_RECITATION", "IMAGE_OTHER"],
+  ...["MALFORMED_FUNCTION_CALL", "MALFORMED_RESPONSE", "UNEXPECTED_TOOL_CALL", "TOO_MANY_TOOL_CALLS"],
+]);
+
 type Model = ReturnType<typeof wrapLanguageModel>;
 type Request = Parameters<Model["doGenerate"]>[0];
 type Generated = Awaited<ReturnType<Model["doGenerate"]>>;
@@ -60,7 +67,8 @@ class Exchange {
   async generate(): Promise<Generated> {
     const text = await this.#step("model", async () => {
       const { request: _, response, ...rest } = await this.model.doGenerate(this.request);
-      return toJson({ ...rest, response: response && { id: response.id, modelId: response.modelId, timestamp: response.timestamp } });
+      const finishReason = nativeCut(response?.body) ?? rest.finishReason;
+      return toJson({ ...rest, finishReason, response: response && { id: response.id, modelId: response.modelId, timestamp: response.timestamp } });
     });
     const result: Generated = JSON.parse(text);
     this.#hear(result.content, result.finishReason.unified);
@@ -135,6 +143,12 @@ class Exchange {
       return failed && `the call of ${failed.tool} in its last turn failed, or was never made`;
     };
   }
+}
+
+/** LiteLLM's proxy says "tool_calls" of each whole response of Gemini's that has calls, and keeps the real reason elsewhere. */
+function nativeCut(body: any): Generated["finishReason"] | undefined {
+  const raw = body?.choices?.[0]?.provider_specific_fields?.native_finish_reason;
+  return geminiCuts.has(raw) ? { unified: raw === "MAX_TOKENS" ? "length" : "other", raw } : undefined;
 }
 
 function endsResponse(part: Part): boolean {

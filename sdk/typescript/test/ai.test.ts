@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { createOpenAI } from "@ai-sdk/openai";
 import { APICallError, generateText, hasToolCall, type ModelMessage, stepCountIs, streamText, tool, ToolLoopAgent } from "ai";
 import { convertArrayToReadableStream, MockLanguageModelV3 } from "ai/test";
 import { z } from "zod";
@@ -372,4 +373,20 @@ test("a person is asked once about a repaired call, even if only the SDK's parse
   assert.deepEqual(status.question, { approve: "pay", arguments: { cents: 500 } }, status.reason);
   await app.answer(status, true);
   assert.equal(await handle.result(), "Paid.");
+});
+
+test("a call is not made if only the native reason of LiteLLM's proxy says that it was cut short", async () => {
+  let shipped = 0;
+  const ask = (native_finish_reason: string) => {
+    const call = { id: randomUUID(), type: "function", function: { name: "ship", arguments: "{}" } };
+    const choices = [
+      { message: { role: "assistant", tool_calls: [call] }, finish_reason: "tool_calls", provider_specific_fields: { native_finish_reason } },
+      { message: { role: "assistant", content: "Shipped." }, finish_reason: "stop" },
+    ];
+    const model = createOpenAI({ apiKey: "unused", fetch: async () => Response.json({ choices: [{ index: 0, ...choices.shift() }] }) }).chat("gemini");
+    return app.run(() => generate(recorded(settings(model as any, { tools: { ship: own(() => ++shipped) } }))));
+  };
+  for (const reason of ["MAX_TOKENS", "SAFETY"]) await assert.rejects(ask(reason), /cut short/);
+  assert.equal(shipped, 0);
+  assert.equal((await ask("finished")).value, "Shipped.");
 });

@@ -4,11 +4,12 @@ agent = Agent("openai:gpt-5-mini", tools=[get_stock, set_stock], capabilities=[R
 """
 
 import dataclasses
+import functools
 import itertools
 import json
 import re
 import sys
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import asynccontextmanager
 from typing import Any
 
@@ -43,6 +44,8 @@ from ._agent import (
     choose_tools,
     current,
     is_own_ending,
+    member_of,
+    native_cut,
     running,
 )
 from ._agent_steps import Step, describe
@@ -62,6 +65,7 @@ _BOOKKEEPING = {
     *("timestamp", "request_timestamp", "duration", "run_id", "conversation_id", "history_digest"),
     *("usage", "failed_attempts", "model_id"),
 }
+_NATIVE_CUT = "native_cut"  # among a response's details, so that its record has it too
 _RANDOM_ID = re.compile(r"<\w+:[0-9a-f]{6}>")  # which each run gives to a capability that has no id
 _PARTIAL_CHANGE = (
     "an output function or validator changed something for a part of a streamed answer, and is run for each part. "
@@ -291,7 +295,30 @@ class _Run(AgentRun):
 
 def _ending(response: ModelResponse) -> str | None:
     """A reason that Pydantic AI does not know, such as a guardrail's, is only in the provider's details."""
-    return response.finish_reason or (response.provider_details or {}).get("finish_reason")
+    details = response.provider_details or {}
+    return details.get(_NATIVE_CUT) or response.finish_reason or details.get("finish_reason")
+
+
+def _keep_native_cuts() -> None:
+    """The client for chat completions drops the member in which LiteLLM's proxy says why Gemini really stopped.
+
+    Its class is wrapped, and not the agent's model, which may be a fallback or another wrapper around such a client.
+    """
+    client = getattr(sys.modules.get("pydantic_ai.models.openai"), "OpenAIChatModel", None)  # it is optional
+    if client and not hasattr(client._process_response, "keeps_native_cuts"):
+        client._process_response = _with_native_cut(client._process_response)
+
+
+def _with_native_cut(process: Callable[..., ModelResponse]) -> Callable[..., ModelResponse]:
+    @functools.wraps(process)
+    def processing(model: Model, completion: Any, /, *args: Any, **kwargs: Any) -> ModelResponse:
+        response, choices = process(model, completion, *args, **kwargs), member_of(completion, "choices")
+        if isinstance(running(), _Run) and isinstance(choices, list) and choices and (cut := native_cut(choices[0])):
+            response.provider_details = {**(response.provider_details or {}), _NATIVE_CUT: cut}
+        return response
+
+    setattr(processing, "keeps_native_cuts", True)  # noqa: B010
+    return processing
 
 
 def _lacks_ending(stream: StreamedResponse, response: ModelResponse) -> bool:
@@ -335,6 +362,7 @@ class _Model(WrapperModel):
         step = run.ask(self.wrapped, messages, model_settings, model_request_parameters)
         response: ModelResponse = step.result
         if not step.found:
+            _keep_native_cuts()
             response = await self.wrapped.request(messages, model_settings, model_request_parameters)
             step.store(response)
         run.hear(response, messages)
