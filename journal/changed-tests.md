@@ -97,3 +97,8 @@ They now stop the worker between the call and the commit, so each still commits 
 At first they did so as a plain caller. The second reader, a tester of recent fixes, found that this lost the coverage of an SDK's caller, so both use the Go SDK again.
 They pad the arguments, so that the SDK sends the call at once. A call that an SDK answers by itself is checked at its commit, which then waits for a worker: `TestAHeldCallIsCheckedWhileItsFunctionHasNoWorker` covers that.
 `a-caller-without-the-code` had also lost its check that a client which connects after the last worker has gone still sees the functions. It makes that check again, after the commit.
+
+## A private id in a submitted input
+
+`TestPrivateIDInAnInputIsRefused` was expected to fail, and asked for one remedy, that `start` refuse the input. [The fix](bugs/workflow-input-default-made-anew.md) accepts the input and runs its steps again.
+The test is now `TestNoStepIsReusedWithAnotherRunsPrivateID`. It submits the same two inputs, and requires that each commits with one id in both its step's result and its own. It fails without the fix.

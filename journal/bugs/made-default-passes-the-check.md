@@ -13,7 +13,7 @@ The parses were a millisecond apart only if the count of times grew, so one that
 
 The parses are a millisecond apart if the parsed input has a time whose spelling the given one lacks.
 
-The ids that Python does not walk to are still not caught, and are a part of the open [workflow-input-default-made-anew](workflow-input-default-made-anew.md).
+The ids that Python does not walk to are still not refused, but [no step is reused with another one](workflow-input-default-made-anew.md).
 
 ## Tests
 

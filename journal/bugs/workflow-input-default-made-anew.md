@@ -2,8 +2,6 @@
 
 ## How it showed
 
-**Open** for a default that changes slowly or that Python keeps out of sight, and otherwise fixed for a random id or the exact time.
-
 A tester of the clients and connectors found it, in TypeScript and Python. A submitted workflow's input had a random id as a default. A step drafted a mail with it, and a repair reused the draft
 but stored the order under a new id. A question that quoted the input was asked until the workflow was parked.
 
@@ -19,22 +17,25 @@ The input is never rewritten. It is refused with `INVALID` if three parses in a 
 The answer must not depend on when the clock ticks. If parsing adds a date or a count of milliseconds, the parses are a millisecond apart, so the exact time is always refused.
 A clock that counts seconds cannot tick twice among them, so it is not refused.
 
-These are not caught, and can still differ between runs:
+That refusal misses a default that changes slowly or that a release changes, and an id that Python keeps in a private container or outside a field. So it is only an early error, and the promise rests on another rule:
+**the key of each step that is not pure covers a fingerprint of the input as that run has parsed it.** A run whose input differs reuses none of those steps.
 
-- A default that changes slowly, as today's date or the time in seconds does, or that a later release changes.
-- A count of milliseconds in another spelling, such as base 36, or a random choice among a few values. These are refused only if they happen to change twice.
-- What is inside an object that has no JSON.
-- In Python, what is inside a private attribute that is a model or a container, and an attribute that `__post_init__` sets without a field. [A tester found those](made-default-passes-the-check.md). No fix has been tried, and a walk through them would also reach caches that other threads change.
+The fingerprint covers all that parsing has made: in Python what pickling would keep, and in TypeScript each object's own members and its JSON. If parsing makes an object whose contents cannot be read, such as a generator or a TypeScript closure, the fingerprint is random, and a warning says so.
+An object that two parses share was not made by parsing, and only its class and its data count. What a shared client or pool hides is global state, which [a step must have in its input](unseen-step-input.md).
 
 ## Tests
 
 "an input is refused if its schema makes a part of it anew, and is otherwise left as it is" in sdk/typescript/test/durable.test.ts, and `test_an_input_is_refused_if_its_type_makes_a_part_of_it_anew` in sdk/python/tests/test_durable.py.
-`TestEachRunHasTheSameDayInItsInput` and `TestPrivateIDInAnInputIsRefused` in internal/lab/repro show what is open, and are expected to fail.
+The fingerprint has "a step is reused only if the input has been parsed as the same value" and `test_a_step_is_reused_only_if_the_input_has_been_loaded_as_the_same_value` in those files, `test_every_process_gives_an_input_the_same_fingerprint`,
+and `TestEachRunHasTheSameDayInItsInput` and `TestNoStepIsReusedWithAnotherRunsPrivateID` in internal/lab/repro.
 
 ## Cost
 
 A workflow that leaves such a field out is refused, even if it would never have used the value. One that is queued or paused when its workers are upgraded fails. A private attribute cannot be passed, so its value must move to a step.
 Each submission and each run parses its input twice, in TypeScript only if parsing changes it. If parsing adds a date, each also waits for a millisecond or more, and in Python blocks its thread.
+
+Each run walks its input once more, which in Python doubled the time to load a list of 10,000 models. Steps are paid for again whenever the parsed input differs, even in a field that they do not use, as after a release that adds a default.
+With a default of the time in seconds, or an object that cannot be read, that is after every pause. If a question quotes such a step's result and that result varies, the person is asked until the workflow is parked.
 
 ## Attempts that failed
 
@@ -43,8 +44,6 @@ It [took another choice's default](input-gets-another-choices-default.md), [turn
 and [still missed some ids](input-default-still-made-anew.md). Those wrong commits needed no repair, so they were worse than this bug, and the change was undone.
 
 Filling the submission itself would make a retried `start` fail with `ID_REUSED`, and a caller over HTTP has no schema.
-
-One fix is left to try: put the parsed input in the key of each step that is not pure, so that a step is run again when a default has changed. With a default of the time in seconds, every step would then be paid for again after each pause.
 
 ## The attempt to break it
 

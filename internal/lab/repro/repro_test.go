@@ -271,9 +271,6 @@ func TestUndoGetsAnotherDefault(t *testing.T) {
 }
 
 func TestEachRunHasTheSameDayInItsInput(t *testing.T) {
-	if knownbug.Open(t, "workflow-input-default-made-anew") {
-		return
-	}
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs input_gets_the_next_days_default")
 }
 
@@ -281,10 +278,7 @@ func TestLeftBehindCodeDoesNotEndTheProcess(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs left_behind_code_ends_the_process")
 }
 
-func TestPrivateIDInAnInputIsRefused(t *testing.T) {
-	if knownbug.Open(t, "workflow-input-default-made-anew") {
-		return
-	}
+func TestNoStepIsReusedWithAnotherRunsPrivateID(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py private_id_is_made_anew")
 }
 

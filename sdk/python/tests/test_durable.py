@@ -7,6 +7,8 @@ import datetime
 import enum
 import logging
 import os
+import subprocess
+import sys
 import threading
 import time
 import uuid
@@ -18,6 +20,7 @@ from conftest import MAX_WAIT_SECONDS, connect, until
 
 import sluice
 from sluice import sluice_pb2 as pb
+from sluice._current import current_tx
 from sluice._stream import Stream
 
 
@@ -346,6 +349,75 @@ def test_an_input_is_refused_if_its_type_makes_a_part_of_it_anew(name, made):
                 place.start({})
         status = place.handle(app.client.submit(name, {"order": {}})).status(wait=MAX_WAIT_SECONDS)
     assert f"makes order.{member} anew" in status.reason
+
+
+class Calendar:
+    def __init__(self, day):
+        self.day, self.lock, self.itself = day, threading.Lock(), self
+
+
+@pytest.mark.parametrize("later", ["Monday", "Tuesday"])
+@pytest.mark.parametrize(
+    "make, read, comparable",
+    [
+        (str, str, True),
+        (lambda day: {"days": {day}}, lambda made: min(made["days"]), True),
+        (Calendar, lambda made: made.day, True),
+        (lambda day: lambda: day, lambda made: made(), True),
+        (lambda day: (each for each in [day]), next, False),
+    ],
+)
+def test_a_step_is_reused_only_if_the_input_has_been_loaded_as_the_same_value(name, later, make, read, comparable):
+    app, today, drafts, pool = make_app(), "Monday", [], Calendar(0)
+
+    class Order(pydantic.BaseModel):
+        _day: object = pydantic.PrivateAttr(default_factory=lambda: make(today))
+
+    @app.workflow(name=name)
+    def book(order: Order, shared=pool) -> list[str]:
+        day = read(order._day)
+        drafted = current_tx().step("draft", None, lambda: drafts.append(day) or day)
+        shared.day += 1
+        sluice.pause("go on?")
+        return [drafted, day]
+
+    with app:
+        handle = book.start({})
+        status = handle.status(wait=MAX_WAIT_SECONDS)
+        today = later
+        app.answer(status, True)
+        assert handle.result(MAX_WAIT_SECONDS) == [later, later]
+    assert len(drafts) == (1 if comparable and later == "Monday" else 2)
+
+
+def test_every_process_gives_an_input_the_same_fingerprint():
+    program = """
+import collections, dataclasses, datetime, decimal, enum, ipaddress, pathlib, re, typing, uuid, zoneinfo, pydantic
+from sluice._fingerprint import fingerprint
+from sluice._signature import Signature
+
+class Mode(enum.Enum):
+    DRY = "dry"
+
+@dataclasses.dataclass(slots=True, frozen=True)
+class Stop:
+    at: datetime.datetime
+
+class Order(pydantic.BaseModel, extra="allow", validate_default=True):
+    tags: set[str] = ["a", "b", "c", "d"]
+    stops: frozenset[Stop] = [{"at": "2027-01-01T10:00:00+02:00"}, {"at": "2027-01-02T10:00:00Z"}]
+    money: tuple[decimal.Decimal, uuid.UUID, Mode, datetime.timedelta] = ["1.50", "1" * 32, "dry", 5]
+    places: tuple[pydantic.HttpUrl, pathlib.Path, ipaddress.IPv4Network] = ["https://example.com", "/a", "10.0.0.0/8"]
+    others: tuple[pydantic.SecretStr, re.Pattern, zoneinfo.ZoneInfo, collections.deque[int]] = ["s", "a+", "UTC", [1]]
+    counts: tuple[collections.Counter[str], collections.defaultdict[str, int]] = [{"a": 1}, {"b": 2}]
+
+def place(order: Order, mode=Mode.DRY, day=datetime.date(2027, 1, 1), missing=object()): ...
+
+loads = [Signature(place).load('{"order": {"x": 1, "y": 2, "z": 3}}').arguments for _ in range(2)]
+print(fingerprint("place", *loads))
+"""
+    environments = [{**os.environ, "PYTHONHASHSEED": seed} for seed in "123"]
+    assert len({subprocess.check_output([sys.executable, "-c", program], env=each) for each in environments}) == 1
 
 
 def test_the_other_defaults_of_an_input_are_left_as_they_are(name):

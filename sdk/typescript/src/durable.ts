@@ -2,6 +2,7 @@
 import type { App } from "./app.js";
 import { currentTx } from "./current.js";
 import { SluiceError } from "./errors.js";
+import { fingerprint } from "./fingerprint.js";
 import type { Returned } from "./functions.js";
 import { currentInvocation } from "./host.js";
 import { parseSteady } from "./input.js";
@@ -75,12 +76,14 @@ export function defineWorkflow<In, Out, R>(app: App, name: string, schema: Schem
   const start = (input: In, options?: SubmitOptions) => send(true, input, options);
   const submit = (input: In, options?: SubmitOptions) => send(!!options?.id, input, options);
 
-  const run = async (input: unknown) => {
-    const result = await fn(await parseSteady(schema, input, path));
+  const run = async (tx: Run, input: unknown) => {
+    const parses = await parseSteady(schema, input, path);
+    if (parses.length > 1) tx.noteInput(fingerprint(name, parses[0], parses[1]));
+    const result = await fn(parses[0]);
     encodeResult(result, `the result of ${name}`); // which throws unless a Handle would get it back as it is
     return result;
   };
-  const offer: Offer = { ...options, name, fn: (_, input) => run(input) };
+  const offer: Offer = { ...options, name, fn: (tx, input) => run(tx as Run, input) };
   return { offer, workflow: { name, start, submit, handle } satisfies SubmittableWorkflow<In, Returned<R>> };
 }
 

@@ -1,5 +1,5 @@
 // Refuses the input of a submitted workflow if its schema makes a part of it anew each time, such as a default id.
-// Each run parses the input, so a repair would store an order under one id and reuse the mail that quotes another.
+// Each run parses the input, so no step would be reused, and a question that quotes the id would be asked for ever.
 import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
 import { SluiceError } from "./errors.js";
@@ -10,29 +10,32 @@ import { isObject } from "./values.js";
 const time = /\d{4}-\d\d-\d\d(?:[T ][\d:.]+)?|(?<!\d)1\d{12}(?!\d)/g; // a date with any time of day, or the milliseconds since 1970
 
 /**
- * Returns what a schema makes of some JSON, unless three parses in a row each make something else. Two would not do,
+ * Returns what a schema makes of some JSON, and a second parse unless the first has changed nothing or the check is deferred.
+ * It throws if three parses in a row each make something else. Two would not do,
  * since a clock that counts seconds would then be refused now and then, when it ticks between them.
  *
  * If the schema adds a time, the later parses wait for the clock. A caller that must not wait gives defer, which is handed the rest of the check.
  */
-export async function parseSteady<T>(schema: Schema<any, T>, given: unknown, path: string, defer?: (check: Promise<void>) => void): Promise<T> {
+export async function parseSteady<T>(schema: Schema<any, T>, given: unknown, path: string, defer?: (check: Promise<void>) => void): Promise<[parsed: T, twin?: T]> {
   const first = await parse(schema, snapshot(given));
-  if (isDeepStrictEqual(first, given)) return first;
+  if (isDeepStrictEqual(first, given)) return [first];
   const givenTimes = new Set(timesIn(given));
   const addsATime = timesIn(first).some((spelled) => !givenTimes.has(spelled));
   const parseAgain = async () => {
     if (addsATime) await sleep(3); // a timer may fire a little early
     return parse(schema, snapshot(given));
   };
+  const parses: [T, T?] = [first];
   const check = async () => {
     const second = await parseAgain();
+    parses.push(second);
     const place = placeOfChange(first, second);
     if (place === undefined || placeOfChange(second, await parseAgain()) === undefined) return;
     throw new SluiceError("INVALID", `${path} would be another value in each run, since its schema makes ${place.slice(1) || "it"} anew: pass that field, or make the value in a step`);
   };
   if (addsATime && defer) defer(check());
   else await check();
-  return first;
+  return parses;
 }
 
 function timesIn(value: unknown): string[] {

@@ -273,6 +273,11 @@ export class Run implements Tx {
   }
 
   /** Reports whether a call, a step or a function that a transactional function has started is unfinished. */
+  /** Has its steps' keys cover what a schema has made of the input. */
+  noteInput(fingerprint: string): void {
+    this.#steps.give("input", [fingerprint]);
+  }
+
   hasWorkOf(activation: Activation): boolean {
     return [...this.#work].some((work) => work.startedBy?.includes(activation));
   }

@@ -396,6 +396,50 @@ test("an input is refused if its schema makes a part of it anew, and is otherwis
   assert.equal(await (await pay.start({ id: "given", payment: { kind: "wire" } })).result(), 5);
 });
 
+test("a step is reused only if the input has been parsed as the same value", async (t) => {
+  const app = makeApp();
+  t.after(() => app.stop());
+  let today = "";
+  class Open {
+    constructor(readonly day: string) {}
+  }
+  class Closed {
+    #day = today;
+    get day() {
+      return this.#day;
+    }
+  }
+  const pool = new (class {
+    uses = 0;
+  })();
+  const shapes: [make: () => unknown, read: (made: any) => string, comparable: boolean][] = [
+    [() => ({ day: today, pool, at: new Date(0), link: new URL("https://example.com") }), (made) => made.day, true],
+    [() => new Open(today), (made) => made.day, true],
+    [() => new Map([["days", new Set([today])]]), (made) => [...made.get("days")][0], true],
+    [() => new Closed(), (made) => made.day, false],
+    [() => ((day) => () => day)(today), (made) => made(), false],
+  ];
+  let drafts = 0;
+  const books = shapes.map(([make, read, comparable]) => {
+    const book = app.workflow(unique(), z.object({}).transform(make), async (made) => {
+      const drafted = await step("draft", null, () => (drafts++, pool.uses++, read(made)));
+      pause("go on?");
+      return [drafted, read(made)];
+    });
+    return { book, comparable };
+  });
+  for (const { book, comparable } of books) {
+    for (const later of ["Monday", "Tuesday"]) {
+      [today, drafts] = ["Monday", 0];
+      const handle = await book.start({});
+      const status = await paused(handle);
+      today = later;
+      await app.answer(status, true);
+      assert.deepEqual([await handle.result(), drafts], [[later, later], comparable && later === "Monday" ? 1 : 2]);
+    }
+  }
+});
+
 test("a date that a schema drops does not hide the time that it adds", async (t) => {
   const app = makeApp();
   t.after(() => app.stop());

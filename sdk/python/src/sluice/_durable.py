@@ -12,12 +12,13 @@ from ._base_app import BaseApp
 from ._client import Client
 from ._current import current_tx
 from ._errors import Code, CommittedError, SluiceError
+from ._fingerprint import fingerprint
 from ._host import Host, current_invocation
 from ._input import load_steady
 from ._joining import must_be_awaited, outside_a_workflow
 from ._json import decode, encode
 from ._server import Offer, Server
-from ._signature import DoesNotFit, Signature, plain
+from ._signature import DoesNotFit, Signature, plain, with_own_defaults
 from ._style import Awaiting, Blocking, Style, finish
 from ._submissions import Delay, Moment, Status, Submissions
 from ._tasks import note_change
@@ -228,16 +229,20 @@ class Workflow(Generic[P, T]):
         return self._signature.result.shortened(value)
 
     def _offer(self, options: Options) -> Offer:
-        def call(input_json: str) -> Any:
-            bound = load_steady(self.name, self._signature, input_json or "{}")
+        def call(tx: BaseTx, input_json: str) -> Any:
+            bound, twin = load_steady(self.name, self._signature, input_json or "{}")
+            loaded = fingerprint(self.name, bound.arguments, twin.arguments)
+            with tx._state.link.lock:
+                tx._run.given.add("input", loaded)
+            bound = with_own_defaults(bound)
             return self.function(*bound.args, **bound.kwargs)
 
-        async def call_async(_: BaseTx, input_json: str) -> Any:
-            return self._dump_result(await call(input_json))
+        async def call_async(tx: BaseTx, input_json: str) -> Any:
+            return self._dump_result(await call(tx, input_json))
 
         if inspect.iscoroutinefunction(self.function):
             return Offer(call_async, True, options)
-        return Offer(lambda _, input_json: self._dump_result(call(input_json)), False, options)
+        return Offer(lambda tx, input_json: self._dump_result(call(tx, input_json)), False, options)
 
 
 @dataclass(frozen=True)

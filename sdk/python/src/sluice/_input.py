@@ -1,6 +1,6 @@
 """Refuses the input of a submitted workflow if its types make a part of it anew each time, such as a default id.
 
-Each run loads the input, so a repair would store an order under one id and reuse the mail that quotes another.
+Each run loads the input, so no step would be reused, and a question that quotes the id would be asked for ever.
 """
 
 import contextlib
@@ -15,14 +15,14 @@ import pydantic
 
 from ._errors import Code, SluiceError
 from ._parts import Path, has_fields, members
-from ._signature import Signature, plain, with_own_defaults
+from ._signature import Signature, plain
 
 # A date with any time of day, or the milliseconds since 1970.
 _TIME = re.compile(r"\d{4}-\d\d-\d\d(?:[T ][\d:.]+)?|(?<!\d)1\d{12}(?!\d)")
 
 
-def load_steady(name: str, signature: Signature, text: str) -> inspect.BoundArguments:
-    """Loads some JSON, unless three loads in a row each make something else.
+def load_steady(name: str, signature: Signature, text: str) -> tuple[inspect.BoundArguments, inspect.BoundArguments]:
+    """Returns two loads of some JSON, unless three loads in a row each make something else.
 
     Two would not do, since a clock that counts seconds would then be refused now and then, when it ticks between them.
     """
@@ -30,14 +30,15 @@ def load_steady(name: str, signature: Signature, text: str) -> inspect.BoundArgu
     first = _leaves(bound)
     adds_a_time = not set(_TIME.findall(" ".join(first.values()))).issubset(_TIME.findall(text))
 
-    def load_again() -> dict[Path, str]:
+    def load_again() -> inspect.BoundArguments:
         if adds_a_time:
             time.sleep(0.0011)
-        return _leaves(signature.load(text))
+        return signature.load(text)
 
-    second = load_again()
-    if first == second or second == load_again():
-        return with_own_defaults(bound)
+    twin = load_again()
+    second = _leaves(twin)
+    if first == second or second == _leaves(load_again()):
+        return bound, twin
     place = ".".join(map(str, next(path for path in first | second if first.get(path) != second.get(path))))
     message = f"the input of {name} would be another value in each run, since its type makes {place} anew"
     raise SluiceError(f"{message}: pass that field, or make the value in a step", Code.INVALID)
