@@ -104,6 +104,33 @@ def test_a_change_is_awaited_through_sluices_to_thread(app, add):
     assert asyncio.run(app.run_async(lambda: sluice.to_thread(add, 2))).value == 2
 
 
+@pytest.mark.parametrize("times_out", [None, "before its change", "after its change"])
+def test_a_thread_that_a_plain_workflows_loop_gives_up_on_does_not_commit_in_any_pool(app, add, times_out):
+    waiting, go_on = threading.Event(), threading.Event()
+
+    def charge():
+        if times_out != "before its change":
+            add(1)
+        waiting.set()
+        go_on.wait(MAX_WAIT_SECONDS)
+        if times_out == "before its change":
+            add(1)
+
+    async def workflow():
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor())  # as uvloop makes it
+        first = asyncio.ensure_future(asyncio.to_thread(charge))
+        await asyncio.to_thread(waiting.wait, MAX_WAIT_SECONDS)
+        if times_out:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(first, 0)
+        go_on.set()
+        if not times_out:
+            await first
+
+    with pytest.raises(sluice.AbortedError, match="had been cancelled") if times_out else contextlib.nullcontext():
+        app.run(lambda: asyncio.run(workflow()))
+
+
 async def run_async_agent(framework, tool):
     model = MODELS[framework](ADDING)
     if framework == "pydantic_ai":

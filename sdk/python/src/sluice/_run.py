@@ -86,6 +86,7 @@ class Run:
         self.tasks: set[asyncio.Task[Any]] = set()  # those that have made a call or a step
         self.changing_tasks: set[asyncio.Task[Any]] = set()  # those that have changed something through an app
         self.losers: dict[asyncio.Task[Any], Callable[[], bool]] = {}  # and whether each has changed anything
+        self.pool_jobs: dict[object, tuple[str, Callable[[], bool]]] = {}  # each one's change: see _pool_jobs.py
         self.starting_thread = 0  # which called its function, as did this task, if any:
         self.starting_task: asyncio.Task[Any] | None = None
         self.documents: dict[str, Any] = {}  # by resource, the JSON of each record that its functions have seen
@@ -140,7 +141,11 @@ class Run:
         return self.agents.unfinished() if self.agents else None
 
     def lost_race(self) -> SluiceError | None:
-        """Finds a task that has changed something, and that nothing has wanted since a wait gave up on it."""
+        """Finds a task or a job that has changed something, and that nothing has wanted since a wait gave up on it."""
+        for name, was_given_up in list(self.pool_jobs.values()):
+            if was_given_up():
+                message = f"{name} was called from a thread that went on after the wait for it had been cancelled"
+                return SluiceError(f"{message}: await it to its end, or let the time-out be raised", Code.INVALID)
         for task, has_changed in list(self.losers.items()):
             if has_changed():
                 message = (

@@ -14,6 +14,7 @@ from ._agent import async_tool, running
 from ._current import current_tx
 from ._errors import Code, SluiceError
 from ._joining import must_be_awaited
+from ._pool_jobs import current_job, was_given_up
 from ._races import copy_for_this_task
 from ._tx import AsyncTx, BaseTx
 
@@ -102,6 +103,8 @@ def note_change(tx: BaseTx, name: str) -> None:
     if may_be_awaited and thread.ident not in (tool.thread if tool else tx._run.starting_thread, _awaited_thread.get()):
         message = f"{name} changes something from a thread, which a time-out of its caller would not stop"
         tx.abort(SluiceError(f"{message}: use sluice.to_thread in place of asyncio.to_thread", Code.INVALID))
+    if not may_be_awaited and thread.ident != tx._run.starting_thread and (job := current_job()):
+        tx._run.pool_jobs[job] = name, functools.partial(was_given_up, job)
     _note_changing_task(tx)
 
 
