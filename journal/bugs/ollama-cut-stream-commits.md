@@ -17,7 +17,7 @@ A model that passes on another model's `stream` needs no reason of its own there
 
 A scripted model is now known by its class: it is one of LangChain's fake models, or a subclass.
 
-A model class that reads a stream without making LangChain's chunks, or in a thread without the request's context, must notice a cut by itself. Its response looks just like one that arrived whole from a server that gives no reasons.
+A model class that reads a stream without making LangChain's chunks, or in a thread without the request's context, must notice a cut by itself. Its response looks just like one that arrived whole from a server that gives no reasons. That is the open [unreported-stream-is-cut](unreported-stream-is-cut.md).
 
 ## Tests
 

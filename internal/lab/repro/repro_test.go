@@ -236,6 +236,13 @@ func TestProxyHidesATokenLimit(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_proxy.py proxy_hides_a_token_limit")
 }
 
+func TestUnreportedStreamIsCut(t *testing.T) {
+	if knownbug.Open(t, "unreported-stream-is-cut") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_streams.py unreported_stream_is_cut")
+}
+
 func TestFixedDefaultArrivesSet(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py fixed_default_arrives_set")
 }
