@@ -27,6 +27,17 @@ The gateway checks the schema without that member, logs it, and gives it only to
 A record is one document, which programs in any language read and write back. A list inside it would be a member that they all see, and would go stale when one of them sets a field that it names. A list beside it needs a second value in each row and each store.
 A result need not be an object, and its readers include models, placeholders and plain HTTP, none of which says what it can read. Its list needs a field of its own in the answer, the outcome and the log. Neither has been built. Refusing such values would refuse nearly every model that has a default.
 
+## Attempts that failed
+
+Two rules that need no second value were tried for records and results.
+
+- **Leave every unset field out of the JSON,** unless the value would then load as another. Both cases of `TestDefaultOfAResultOrARecordArrivesSet` passed. But a stored record then lacks the field, so `test_a_search_is_spelled_as_the_record_is_or_is_refused` failed.
+  A model or a program in another language would not see the value either, and a release with another default would change every such record, as in [default-changes-in-flight](default-changes-in-flight.md). Those are wrong values in ordinary programs, and not only in those that ask which fields were set.
+- **Refuse a value whose unset fields would not come back.** Three tests of correct programs failed, among them `test_a_record_is_stored_as_it_reads`. A function's result is refused only after the function has acted.
+
+No rule within the one document can be right. `Contact(phone="2")` and `Contact(phone="2", active=True)` must both give `{"phone": "2", "active": true}` to a reader that has no defaults, and must load as different values in Python.
+The reader cannot refuse either, since Pydantic reads a model's set of fields without calling any code of the SDK's. What is left is the second value that the last section describes, in the log, in each row and in each store.
+
 ## Tests
 
 `TestMadeDefaultArrivesSet` and `TestFixedDefaultArrivesSet` in internal/lab/repro, `test_an_unset_field_arrives_unset_and_with_the_senders_value` and the four tests after it in sdk/python/tests/test_value_meaning.py, and `TestOnlyAWorkerThatReadsUnsetFieldsIsGivenTheirList` in internal/gateway.

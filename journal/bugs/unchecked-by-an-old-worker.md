@@ -7,13 +7,24 @@ If the function's own type refuses the arguments, the workflow commits and the c
 
 ## Cause
 
-Such a worker has one way to look at arguments, which is to run the function.
+The last release's protocol has no request to look at arguments without acting on them.
 
 ## Why it is not fixed
 
 In one execution the old worker's validators accept the arguments, and in another they refuse them. The declaration and all that the worker sends are the same in both until the function runs.
 So the only safe answer is to refuse every call of the function, good or bad. That would stop the workflows of a cluster whose workers are upgraded after it, which is [the promised order](../../docs/operations.md#upgrading).
 The bug ends when the workers have been upgraded, and the exception can be deleted at the next protocol level.
+
+## Attempts that failed
+
+All three SDKs of the last release load an undo's arguments first, and then refuse an undo that has no result. So a gateway was changed to send the check as such an undo, and to tell the two refusals apart by their words.
+Against the last release's Python SDK that worked: a good date committed and was mailed once, and a bad one failed its call before the commit.
+
+But the stream is a public API, and a worker does not say which SDK it has, if any. A worker of somebody's own that offers only irreversible functions has never been sent an undo, and need not look at that flag.
+With a handler that did not, a committed call took effect twice, and the call of an aborted workflow took effect too. That is worse than a parked call, so the change was dropped.
+Any request that such a worker could take for a call has the same risk. The undo also says nothing of a resource's spelling, and cannot leave out an argument that holds a placeholder.
+
+Sending each check to an upgraded worker, where there is one, was not built. It leaves the bug until the first upgrade, and that one worker would then get the checks of all the others.
 
 ## Tests
 
