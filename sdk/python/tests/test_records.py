@@ -7,6 +7,7 @@ import dataclasses
 import os
 import threading
 import uuid
+from datetime import datetime
 
 import pytest
 from conftest import MAX_WAIT_SECONDS
@@ -290,3 +291,30 @@ def test_each_run_and_each_call_has_its_own_copy_of_a_default():
     with app:
         assert [workflow.start().result() for _ in range(2)] == [1, 1]
         assert [app.run(function).value for _ in range(2)] == [1, 1]
+
+
+def test_a_time_that_a_function_has_not_changed_keeps_its_stored_text(app):
+    @dataclasses.dataclass
+    class Trip:
+        placed: datetime
+        moved: datetime
+        log: list[tuple[datetime, str]]
+
+    trips = app.records(f"trips-{uuid.uuid4().hex}", Trip)
+    times = [f"2027-01-06T00:30:00.{digits}Z" for digits in (123456001, 123456002, 123456003, 654321004)]
+    value = {"placed": times[0], "moved": times[0], "log": [[time, str(i)] for i, time in enumerate(times)]}
+
+    def call(tool, **arguments):
+        return app.client.run(lambda tx: tx.call(f"{trips.name}.{tool}", arguments), id=uuid.uuid4().hex).value
+
+    @app.transactional
+    def change():
+        trip = trips["1"]
+        trip.moved = trip.moved.replace(microsecond=0)
+        trip.log = [(trip.log[3][0], "changed"), trip.log[2], trip.log[1]]
+
+    app.run(lambda: trips.discard("1"))  # which declares the collection
+    call("put", key="1", value=value)
+    app.run(change)
+    log = [[times[3], "changed"], [times[2], "2"], [times[1], "1"]]
+    assert call("get", key="1") == {"placed": times[0], "moved": "2027-01-06T00:30:00Z", "log": log}

@@ -10,6 +10,7 @@ import { describe, howToWait, leftBehindError, SluiceError } from "./errors.js";
 import { copy, decode, encode, sameValue } from "./json.js";
 import { parse, type Schema } from "./schema.js";
 import { Copies } from "./sharing.js";
+import { keepTimes } from "./times.js";
 import type { Call, Run } from "./tx.js";
 import { excusedIfLeftBehind } from "./unhandled.js";
 import { difference, isObject, keepUnknown } from "./values.js";
@@ -298,14 +299,18 @@ async function documentOf(slot: Slot): Promise<unknown> {
   const known = original && (await parse(kind.schema, decode(encode(original, path))).then((read) => decode(encode(read, path)), () => undefined));
   const merged = keepUnknown(original, known, document, path);
   const readsBack = (candidate: unknown) => parse(kind.schema, decode(encode(candidate, path))).then((read) => sameValue(encode(read, path), encode(loaded, path)), () => false);
-  if (sameValue(encode(merged, path), encode(loaded, path)) || sameValue(encode(merged, path), encode(sent, path)) || (await readsBack(merged))) return merged;
+  const withItsTimes = async (candidate: unknown) => {
+    const kept = keepTimes(original, known, candidate);
+    return encode(kept, path) !== encode(candidate, path) && (await readsBack(kept)) ? kept : candidate;
+  };
+  if (sameValue(encode(merged, path), encode(loaded, path)) || sameValue(encode(merged, path), encode(sent, path)) || (await readsBack(merged))) return withItsTimes(merged);
   // The schema takes a member that it does not give back, such as a field's old name, which would undo this write.
   if (isObject(merged) && isObject(loaded)) {
     let kept = Object.fromEntries(Object.keys(loaded).map((name) => [name, merged[name]]));
     for (const [name, member] of Object.entries(merged)) {
       if (!Object.hasOwn(kept, name) && (await readsBack({ ...kept, [name]: member }))) kept = { ...kept, [name]: member };
     }
-    if (await readsBack(kept)) return kept;
+    if (await readsBack(kept)) return withItsTimes(kept);
   }
   throw new TypeError(`${path} has members that would make it read as another value: delete the record before you set it`);
 }

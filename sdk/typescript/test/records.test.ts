@@ -515,3 +515,25 @@ test("each record and each input has its own copy of a default", async (t) => {
   }
   assert.ok((await own.run(() => isPlan({}))).value);
 });
+
+test("a time that a function has not changed keeps its stored text", async (t) => {
+  const own = new App();
+  t.after(() => own.stop());
+  const at = z.coerce.date();
+  const trips = own.records("trips", z.object({ placed: at, due: at, moved: at, log: z.array(z.object({ at, what: z.string() })) }));
+  const time = (digits: number) => `2027-01-06T00:30:00.${digits}+02:00`;
+  const log = [123001, 123002, 123003, 456004].map((digits, i) => ({ at: time(digits), what: `${i}` }));
+  const value = { placed: time(123456), due: "2027-02-01", moved: time(123456), log };
+  const client = await own.client();
+  await client.run({ id: randomUUID() }, (tx) => tx.call("trips.put", { key: "1", value }));
+  await own.run(
+    own.transactional("change", z.void(), async () => {
+      const trip = (await trips.get("1"))!;
+      trip.moved = trip.due;
+      trip.log = trip.log.slice(1).reverse();
+      trip.log[0]!.what = "changed";
+    }),
+  );
+  const stored = await client.run({ id: randomUUID() }, (tx) => tx.call("trips.get", { key: "1" }));
+  assert.deepEqual(stored.value, { ...value, moved: "2027-02-01T00:00:00.000Z", log: [{ ...log[3], what: "changed" }, log[2], log[1]] });
+});

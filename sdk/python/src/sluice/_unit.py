@@ -22,6 +22,7 @@ from ._signature import HOW_TO_KEEP, Codec, DoesNotFit, plain
 from ._step_record import record_activity, records_in_use
 from ._style import Awaiting, Style
 from ._tasks import note_change, note_task
+from ._times import keep_times
 from ._tx import BaseCall, BaseTx, started_calls
 from ._values import as_loaded, difference, keep_unknown
 
@@ -89,9 +90,10 @@ class Slot:
             raise TypeError(f"{changed}: {HOW_TO_KEEP}")
         # A model may give "7" for an int, and no search for 7 would find that. Each read would make a default anew.
         loaded = decode(settled)
-        document = keep_unknown(self.original, self._known(), as_loaded(decode(text), loaded), resource)
+        known = self._known()
+        document = keep_unknown(self.original, known, as_loaded(decode(text), loaded), resource)
         if document == loaded or self._reads_as(document, back):
-            return document
+            return self._with_its_times(document, known, back)
         # The type takes a member that it does not write, such as a field's old name, which would undo this write.
         kept = loaded
         if isinstance(document, dict) and isinstance(loaded, dict):
@@ -101,7 +103,11 @@ class Slot:
                     kept[name] = member
         if kept is loaded or not self._reads_as(kept, back):
             raise TypeError(f"{resource} has members that would make it read as another value: delete it, then set it")
-        return kept
+        return self._with_its_times(kept, known, back)
+
+    def _with_its_times(self, document: Any, known: Any, value: Any) -> Any:
+        kept = keep_times(self.original, known, document)
+        return kept if kept != document and self._reads_as(kept, value) else document
 
     def _reads_as(self, document: Any, value: Any) -> bool:
         try:

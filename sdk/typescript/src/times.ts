@@ -1,0 +1,43 @@
+// A Date has no offset and no microseconds. So a time that another worker has stored, and that this one has not changed, keeps its stored text.
+import { encode } from "./json.js";
+import { isObject } from "./values.js";
+
+const time = /^(\d{4}-\d\d-\d\d([T ]|$)|\d\d:\d\d)/;
+
+/** Returns a record's new JSON, with each unchanged time as it was stored. known is the JSON of what the schema has made of stored. */
+export function keepTimes(stored: unknown, known: unknown, next: unknown): unknown {
+  if (isObject(stored) && isObject(known) && isObject(next)) {
+    return Object.fromEntries(Object.entries(next).map(([name, member]) => [name, keepTimes(stored[name], known[name], member)]));
+  }
+  if (Array.isArray(stored) && Array.isArray(known) && Array.isArray(next)) return keepInList(stored, known, next);
+  return next === known && isTime(stored, known) ? stored : next;
+}
+
+/** Items may have moved. An unchanged item is found by its value, and each time of a changed one among those of the items that are left. */
+function keepInList(stored: unknown[], known: unknown[], next: unknown[]): unknown[] {
+  if (encode(next.slice(0, stored.length), "") === encode(stored, "")) return next; // as keepUnknown leaves it
+  const [places, spellings] = [new Map<string, number[]>(), new Map<string, unknown[]>()];
+  known.forEach((item, i) => enqueue(places, encode(item, ""), i));
+  const found = next.map((item) => places.get(encode(item, ""))?.shift());
+
+  const note = (was: unknown, read: unknown, path: string): void => {
+    if (Array.isArray(was) && Array.isArray(read)) read.forEach((item, i) => note(was[i], item, path));
+    else if (isObject(was) && isObject(read)) for (const name of Object.keys(read)) note(was[name], read[name], `${path}.${name}`);
+    else if (isTime(was, read)) enqueue(spellings, `${path} ${read}`, was);
+  };
+  const respell = (value: unknown, path: string): unknown => {
+    if (Array.isArray(value)) return value.map((item) => respell(item, path));
+    if (isObject(value)) return Object.fromEntries(Object.entries(value).map(([name, member]) => [name, respell(member, `${path}.${name}`)]));
+    return (typeof value === "string" ? spellings.get(`${path} ${value}`)?.shift() : undefined) ?? value;
+  };
+  for (const i of [...places.values()].flat().sort((a, b) => a - b)) note(stored[i], known[i], "");
+  return next.map((item, i) => (found[i] === undefined ? respell(item, "") : keepTimes(stored[found[i]], known[found[i]], item)));
+}
+
+function isTime(stored: unknown, known: unknown): boolean {
+  return (typeof stored === "string" || typeof stored === "number") && typeof known === "string" && time.test(known);
+}
+
+function enqueue<T>(queues: Map<string, T[]>, key: string, item: T): void {
+  if (!queues.get(key)?.push(item)) queues.set(key, [item]);
+}
