@@ -314,6 +314,7 @@ func (m *Machine) raiseLevel(level uint32) *wire.Reply {
 			m.countEarlierUndos()
 			m.noteUnknownOutcomeMemory()
 			m.resources.Relink()
+			m.dispatch.NoteEarlierLoss()
 		}
 		m.dispatch.ShareSettings()
 	}

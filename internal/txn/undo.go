@@ -89,7 +89,11 @@ func undoOrderingKeys(t *attempts.Attempt, p *attempts.Call) []string {
 	return keys
 }
 
-// releaseHold undoes the hold of an effect that an operator has given up.
+// releaseHold undoes the hold of an effect that an operator has given up. The undo has a new key, so it is parked
+// if a lost history has had that effect too. Otherwise:
+//
+//	an operator gives up a purchase, and a backup is taken     the orderer hears that from the home, and undoes the hold
+//	the backup is restored                                     the orderer hears it again, and the hold is undone twice
 func (m *Machine) releaseHold(givenUp *wire.Effect) {
 	p := givenUp.Links.Hold
 	e := m.newEffect(dispatch.BuiltIn, givenUp.Workflow, p.Service)
@@ -97,6 +101,11 @@ func (m *Machine) releaseHold(givenUp *wire.Effect) {
 	e.References, e.Detailed = []*wire.Reference{{Result: p.Result.GetValue()}}, givenUp.Detailed
 	for _, name := range p.Resources {
 		m.resources.Owe(e, m.resources.Use(name))
+	}
+	if m.dispatch.PredatesLoss(givenUp.Id) {
+		m.outbox.Park(e, &wire.Result{Kind: wire.Result_IN_DOUBT, Reason: "its purchase, effect " + strconv.FormatUint(givenUp.Id, 10) +
+			", is from before a restore or a recovery, and the history that was lost may have undone this hold: retry it only if the service still has the hold"})
+		return
 	}
 	m.outbox.Add(e, 0)
 }

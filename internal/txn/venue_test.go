@@ -233,6 +233,11 @@ func TestTheUndoOfAnOldHoldOutlastsAFailure(t *testing.T) {
 
 // restore goes back to a backup while the time of day goes on, and lets all that it owes go.
 func (v *venue) restore(backup table.Memory) {
+	v.restoreAndWithhold(backup)
+	v.w.playSeam("resend seat", "resend mail")
+}
+
+func (v *venue) restoreAndWithhold(backup table.Memory) {
 	w := v.w
 	for _, e := range w.effects {
 		e.job = nil
@@ -243,7 +248,7 @@ func (v *venue) restore(backup table.Memory) {
 	checkpoint(restored, state)
 	w.machine, w.twin, w.twinStore = Load(maps.Clone(state)), Load(state), state
 	w.aheadMs, w.homeIsLost = now-restored.log.ClockUs/1000, true
-	w.playSeam("start-gateway 1", "resend seat", "resend mail")
+	w.playSeam("start-gateway 1")
 }
 
 // The first restore's history makes a hold and is lost. Under the same key, the second would be answered with that hold.

@@ -475,10 +475,11 @@ type DispatchRow struct {
 	LastTally     uint32                 `protobuf:"varint,4,opt,name=last_tally,json=lastTally,proto3" json:"last_tally,omitempty"`
 	PausedBy      uint64                 `protobuf:"fixed64,5,opt,name=paused_by,json=pausedBy,proto3" json:"paused_by,omitempty"` // the last backup that has paused the returns, and
 	PausedUntilUs int64                  `protobuf:"varint,6,opt,name=paused_until_us,json=pausedUntilUs,proto3" json:"paused_until_us,omitempty"`
-	Withheld      []string               `protobuf:"bytes,7,rep,name=withheld,proto3" json:"withheld,omitempty"`                            // the services whose effects a home may be withholding since a RESTORED
-	LostWallMs    int64                  `protobuf:"varint,870,opt,name=lost_wall_ms,json=lostWallMs,proto3" json:"lost_wall_ms,omitempty"` // from level 3, when it heard of the loss that a RESEND speaks for
-	Superseded    bool                   `protobuf:"varint,871,opt,name=superseded,proto3" json:"superseded,omitempty"`                     // as in HomeRow, for the built-in home
-	UnlistFrom    uint64                 `protobuf:"varint,872,opt,name=unlist_from,json=unlistFrom,proto3" json:"unlist_from,omitempty"`   // unless 0, the proxies from this id on may be of effects that their homes are resending
+	Withheld      []string               `protobuf:"bytes,7,rep,name=withheld,proto3" json:"withheld,omitempty"`                                 // the services whose effects a home may be withholding since a RESTORED
+	LostWallMs    int64                  `protobuf:"varint,870,opt,name=lost_wall_ms,json=lostWallMs,proto3" json:"lost_wall_ms,omitempty"`      // from level 3, when it heard of the loss that a RESEND speaks for
+	LostPosition  uint64                 `protobuf:"varint,5230,opt,name=lost_position,json=lostPosition,proto3" json:"lost_position,omitempty"` // from level 3, its position when it last heard of a loss in any group
+	Superseded    bool                   `protobuf:"varint,871,opt,name=superseded,proto3" json:"superseded,omitempty"`                          // as in HomeRow, for the built-in home
+	UnlistFrom    uint64                 `protobuf:"varint,872,opt,name=unlist_from,json=unlistFrom,proto3" json:"unlist_from,omitempty"`        // unless 0, the proxies from this id on may be of effects that their homes are resending
 	Sweeps        uint64                 `protobuf:"varint,15,opt,name=sweeps,proto3" json:"sweeps,omitempty"`
 	ListedWallMs  int64                  `protobuf:"varint,860,opt,name=listed_wall_ms,json=listedWallMs,proto3" json:"listed_wall_ms,omitempty"` // the time of the latest decision, from level 3, and
 	Era           uint32                 `protobuf:"varint,861,opt,name=era,proto3" json:"era,omitempty"`                                         // its era, as in Listed
@@ -575,6 +576,13 @@ func (x *DispatchRow) GetWithheld() []string {
 func (x *DispatchRow) GetLostWallMs() int64 {
 	if x != nil {
 		return x.LostWallMs
+	}
+	return 0
+}
+
+func (x *DispatchRow) GetLostPosition() uint64 {
+	if x != nil {
+		return x.LostPosition
 	}
 	return 0
 }
@@ -1184,7 +1192,7 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\rsent_position\x18\x04 \x01(\x04R\fsentPosition\x12+\n" +
 	"\x11received_position\x18\x05 \x01(\x04R\x10receivedPosition\x12\x18\n" +
 	"\apartial\x18\x06 \x01(\fR\apartial\x12\x18\n" +
-	"\atrouble\x18\a \x01(\tR\atrouble\"\xe3\x03\n" +
+	"\atrouble\x18\a \x01(\tR\atrouble\"\x89\x04\n" +
 	"\vDispatchRow\x12*\n" +
 	"\x05homes\x18\x01 \x03(\v2\x14.sluice.wire.HomeRowR\x05homes\x12\x19\n" +
 	"\arewound\x18\xc8\x06 \x01(\bR\arewound\x12'\n" +
@@ -1196,7 +1204,8 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\x0fpaused_until_us\x18\x06 \x01(\x03R\rpausedUntilUs\x12\x1a\n" +
 	"\bwithheld\x18\a \x03(\tR\bwithheld\x12!\n" +
 	"\flost_wall_ms\x18\xe6\x06 \x01(\x03R\n" +
-	"lostWallMs\x12\x1f\n" +
+	"lostWallMs\x12$\n" +
+	"\rlost_position\x18\xee( \x01(\x04R\flostPosition\x12\x1f\n" +
 	"\n" +
 	"superseded\x18\xe7\x06 \x01(\bR\n" +
 	"superseded\x12 \n" +

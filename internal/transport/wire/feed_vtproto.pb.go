@@ -447,6 +447,15 @@ func (m *DispatchRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostPosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostPosition))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.UnlistFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnlistFrom))
 		i--
@@ -1278,6 +1287,9 @@ func (m *DispatchRow) SizeVT() (n int) {
 	}
 	if m.UnlistFrom != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnlistFrom))
+	}
+	if m.LostPosition != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.LostPosition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2931,6 +2943,25 @@ func (m *DispatchRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnlistFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostPosition", wireType)
+			}
+			m.LostPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostPosition |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

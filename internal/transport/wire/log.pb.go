@@ -7162,6 +7162,7 @@ type Links struct {
 	HoldWasUnsent     bool                   `protobuf:"varint,932,opt,name=hold_was_unsent,json=holdWasUnsent,proto3" json:"hold_was_unsent,omitempty"`        // so it was when the effect was last given to a relay
 	HoldMaybeUsed     []byte                 `protobuf:"bytes,933,opt,name=hold_maybe_used,json=holdMaybeUsed,proto3,oneof" json:"hold_maybe_used,omitempty"`   // the last hold that it has given up without an undo
 	UndosPutOff       []*Effect              `protobuf:"bytes,934,rep,name=undos_put_off,json=undosPutOff,proto3" json:"undos_put_off,omitempty"`               // of a renewal: the undos of old holds that go after it, under the same id
+	HoldInherited     bool                   `protobuf:"varint,5230,opt,name=hold_inherited,json=holdInherited,proto3" json:"hold_inherited,omitempty"`         // its hold is from before a restore or a recovery, so a lost history may have undone it
 	Loose             bool                   `protobuf:"varint,845,opt,name=loose,proto3" json:"loose,omitempty"`                                               // it is a renewal that its purchase does not wait for
 	StandIn           bool                   `protobuf:"varint,3400,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`                           // it is never sent, and only keeps a hold for a purchase that has yet to commit
 	Renewal           uint64                 `protobuf:"varint,3401,opt,name=renewal,proto3" json:"renewal,omitempty"`                                          // unless 0, the id of its renewals, which it has from its stand-in
@@ -7295,6 +7296,13 @@ func (x *Links) GetUndosPutOff() []*Effect {
 		return x.UndosPutOff
 	}
 	return nil
+}
+
+func (x *Links) GetHoldInherited() bool {
+	if x != nil {
+		return x.HoldInherited
+	}
+	return false
 }
 
 func (x *Links) GetLoose() bool {
@@ -9248,7 +9256,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\xfd\r\n" +
+	"\x12_version_at_commit\"\xa5\x0e\n" +
 	"\x05Links\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12,\n" +
 	"\x11inherited_earlier\x18\xe6\x06 \x01(\bR\x10inheritedEarlier\x12 \n" +
@@ -9259,7 +9267,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"holdUnsent\x12'\n" +
 	"\x0fhold_was_unsent\x18\xa4\a \x01(\bR\rholdWasUnsent\x12,\n" +
 	"\x0fhold_maybe_used\x18\xa5\a \x01(\fH\x00R\rholdMaybeUsed\x88\x01\x01\x128\n" +
-	"\rundos_put_off\x18\xa6\a \x03(\v2\x13.sluice.wire.EffectR\vundosPutOff\x12\x15\n" +
+	"\rundos_put_off\x18\xa6\a \x03(\v2\x13.sluice.wire.EffectR\vundosPutOff\x12&\n" +
+	"\x0ehold_inherited\x18\xee( \x01(\bR\rholdInherited\x12\x15\n" +
 	"\x05loose\x18\xcd\x06 \x01(\bR\x05loose\x12\x1a\n" +
 	"\bstand_in\x18\xc8\x1a \x01(\bR\astandIn\x12\x19\n" +
 	"\arenewal\x18\xc9\x1a \x01(\x04R\arenewal\x12\x1b\n" +

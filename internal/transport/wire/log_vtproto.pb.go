@@ -7741,6 +7741,20 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HoldInherited {
+		i--
+		if m.HoldInherited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Purchase != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Purchase))
 		i--
@@ -12543,6 +12557,9 @@ func (m *Links) SizeVT() (n int) {
 	}
 	if m.Purchase != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.Purchase))
+	}
+	if m.HoldInherited {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -32109,6 +32126,26 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldInherited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldInherited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

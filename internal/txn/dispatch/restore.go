@@ -45,6 +45,7 @@ func unavailable(reason string) *wire.Reply {
 func (d *Dispatcher) Restored(loss *wire.Loss) {
 	d.row.PausedUntilUs, d.row.Rewound = 0, false
 	d.ShareSettings()
+	d.noteLoss()
 	d.supersede(loss)
 	d.row.Superseded = false
 	for i := range d.feeds {
@@ -64,12 +65,32 @@ func (d *Dispatcher) Restored(loss *wire.Loss) {
 //	all groups are restored, and a mail is withheld     a home is lost 10 s later, and its recovery is dated a minute back
 //	an operator vouches for that recovery alone         the mail is sent, though the first lost history had retried it
 func (d *Dispatcher) takeRecovery(home uint32, loss *wire.Loss, lastFed uint64) {
+	d.noteLoss()
 	if lastFed > d.row.Homes[home-1].FedBeforeLoss || loss.SinceWallMs > d.row.LostWallMs {
 		d.supersede(loss)
 	}
 	d.feedLoss(home, loss)
 	d.row.Homes[home-1].AskedForRestored = d.owner.Level() >= 3
 }
+
+func (d *Dispatcher) noteLoss() {
+	if d.owner.Level() >= 3 {
+		d.row.LostPosition = d.owner.Position()
+	}
+}
+
+// leastRestoredPosition is the year 2001 in microseconds. Only a restore, which moves the position to the time of day, gets so far.
+const leastRestoredPosition = 1e15
+
+// NoteEarlierLoss follows the switch to level 3. Level 2 has not kept the position of a restore, so that counts as the present one.
+func (d *Dispatcher) NoteEarlierLoss() {
+	if d.owner.Position() >= leastRestoredPosition {
+		d.noteLoss()
+	}
+}
+
+// PredatesLoss reports whether an effect was made before the latest restore or recovery of any group.
+func (d *Dispatcher) PredatesLoss(effect uint64) bool { return effect <= d.row.LostPosition }
 
 // supersede has a RESEND speak for a new loss, and no longer for what any home withholds now: see outbox/inherited.go.
 func (d *Dispatcher) supersede(loss *wire.Loss) {

@@ -253,10 +253,14 @@ func (o *Outbox) takeHold(e, r *wire.Effect, result []byte) {
 		e.Links.HoldMaybeUsed = sparedHold(e)
 	}
 	e.Links.Hold.Result, e.Links.HoldUnsent = &wire.Result{Value: e.RenewedHold}, true
+	e.Links.HoldInherited = false
 }
 
 // mayUndoHold is false once the purchase may have been made, which the undo of its hold could cancel.
-func mayUndoHold(e *wire.Effect) bool { return e.Links.Hold.Result != nil && e.Grants == 0 }
+// An inherited hold is left to expire even after an operator's retry, since a lost history may have undone it under another key.
+func mayUndoHold(e *wire.Effect) bool {
+	return e.Links.Hold.Result != nil && e.Grants == 0 && !e.Links.HoldInherited
+}
 
 // yieldToPurchase takes a renewal that has just been handed back. It stops holding up a purchase whose hold is still good.
 func (o *Outbox) yieldToPurchase(r *wire.Effect) {
