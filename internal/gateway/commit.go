@@ -412,7 +412,7 @@ func (t *Attempt) putWritesFirst(all []*wire.Held) {
 			continue
 		}
 		place := i
-		for j := i - 1; j >= 0 && !t.calls[held.Index].mustFollow(t.calls[all[j].Index]); j-- {
+		for j := i - 1; j >= 0 && !t.mustFollow(t.calls[held.Index], t.calls[all[j].Index]); j-- {
 			if all[j].Irreversible {
 				place = j
 			}
@@ -423,14 +423,14 @@ func (t *Attempt) putWritesFirst(all []*wire.Held) {
 }
 
 // mustFollow reports whether a held call must reach its service after an earlier one has reached its own.
-func (c *Call) mustFollow(earlier *Call) bool {
-	return c.ordersWith(earlier) || slices.ContainsFunc(c.References, func(p placeholder.Placeholder) bool { return int(p.Call) == earlier.index })
+func (t *Attempt) mustFollow(c, earlier *Call) bool {
+	return t.ordersWith(c, earlier) || slices.ContainsFunc(c.References, func(p placeholder.Placeholder) bool { return int(p.Call) == earlier.index })
 }
 
 // entangled reports whether another held call of the run overlaps c, or has its ordering key. No ordering key orders an
 // effect on a prefix with one on a name below it, and only chained effects enter the outbox in the order of their calls.
 func (t *Attempt) entangled(c *Call) bool {
 	return slices.ContainsFunc(t.calls, func(other *Call) bool {
-		return other != c && other.stands() && other.Tool.Held() && c.ordersWith(other)
+		return other != c && other.stands() && other.Tool.Held() && t.ordersWith(c, other)
 	})
 }

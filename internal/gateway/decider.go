@@ -56,8 +56,20 @@ func (g *Gateway) decided(resource string) bool {
 func (c *Call) counts() bool { return c.invalid == nil && c.told.kind() != failedTag }
 
 // ordersWith reports whether two held calls must reach their services in the order in which they were made.
-func (c *Call) ordersWith(other *Call) bool {
-	return overlap(c.Resources, other.Resources) || c.OrderingKey != "" && c.OrderingKey == other.OrderingKey
+func (t *Attempt) ordersWith(c, other *Call) bool {
+	return overlap(c.Resources, other.Resources) || c.OrderingKey != "" && c.OrderingKey == other.OrderingKey ||
+		t.mayRenewOn(c, other) || t.mayRenewOn(other, c)
+}
+
+// mayRenewOn reports whether a purchase's hold may be made again, after the commit, on a resource of a held call.
+// The resources that the purchase names too are left to the rules for its own.
+func (t *Attempt) mayRenewOn(purchase, c *Call) bool {
+	if hold := purchase.Tool.Hold; hold == nil || hold.Lifetime <= 0 || purchase.Tool.Decider() != "" || !t.gateway.atLevel(3) {
+		return false
+	}
+	return slices.ContainsFunc(purchase.reversible.Resources, func(name string) bool {
+		return !slices.Contains(purchase.Resources, name) && overlap([]string{name}, c.Resources)
+	})
 }
 
 // checkDecider fails a call that would give its run a second decider, or a deciding call that cannot go first.
@@ -72,6 +84,12 @@ func (t *Attempt) checkDecider(c *Call) *api.Error {
 	if earlier := t.overtaken(c); earlier != nil {
 		return api.Errorf(api.Error_INVALID, "%s is applied at the commit, so it would overtake call %d, %s, which has the same order "+
 			"and is sent afterwards: call it first, or give the two tools the same tier", c.Tool.Name, earlier.index, earlier.Tool.Name)
+	}
+	for _, earlier := range t.calls[:c.index] {
+		if c.Tool.Held() && earlier.stands() && t.mayRenewOn(earlier, c) {
+			return api.Errorf(api.Error_INVALID, "%s is applied at the commit, so it would overtake call %d, %s, whose hold may be made again on its resource: "+
+				"use another workflow, or a tool that is sent after the commit", c.Tool.Name, earlier.index, earlier.Tool.Name)
+		}
 	}
 	if earlier := t.sameNotification(c); earlier != nil {
 		return api.Errorf(api.Error_INVALID, "%s would repeat the notification of call %d, and PostgreSQL sends only one of those: "+
@@ -88,7 +106,7 @@ func (t *Attempt) checkDecider(c *Call) *api.Error {
 			return api.Errorf(api.Error_INVALID, "%s needs %s to decide the commit, but since call %d that is up to %s, and a "+
 				"workflow can have only one decider; use another workflow, or make one of the two reversible or give it a hold",
 				c.Tool.Name, decider, earlier.index, first)
-		case c.Tool.Decides && earlier.Tool.Held() && earlier.stands() && c.ordersWith(earlier):
+		case c.Tool.Decides && earlier.Tool.Held() && earlier.stands() && t.ordersWith(c, earlier):
 			return api.Errorf(api.Error_INVALID, "%s decides the commit, so it would be sent before call %d, %s, which it must follow: call it first",
 				c.Tool.Name, earlier.index, earlier.Tool.Name)
 		}

@@ -161,11 +161,11 @@ func (m *Machine) unsettled(t *attempts.Attempt, seal *wire.Seal) *claims.Blocke
 }
 
 // obstructed keeps a held effect off resources that a reversible effect holds, or
-// whose compensation is on its way: an undo that landed second would wipe it out.
+// whose compensation is on its way: an undo that landed second would wipe it out. The same goes for a hold that may be made again.
 // An ordered one also waits for effects on a wider or narrower resource, which no ordering key orders.
 func (m *Machine) obstructed(t *attempts.Attempt, held *wire.Held) *claims.Blocker {
 	for _, resource := range held.Resources {
-		o := cmp.Or(m.holder(t, resource, nil), waitFor(m.resources.Undoing(resource)))
+		o := cmp.Or(m.holder(t, resource, nil), waitFor(m.resources.Undoing(resource)), waitFor(m.renewableOn(resource)))
 		if o == nil && held.Ordered {
 			m.resources.Watch(resource)
 			o = waitFor(m.resources.UndeliveredAround(resource))

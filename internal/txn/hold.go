@@ -58,17 +58,33 @@ func (m *Machine) describeHold(e *wire.Effect, t *attempts.Attempt, held *wire.H
 //
 //	A's hold names a hall, and its purchase a seat     the purchase waits, and its expired hold is undone
 //	B holds the hall's last seat                       A's hold is refused, and its purchase is parked
-func resourcesOwed(e *wire.Effect, held *wire.Held) []string {
+func (m *Machine) resourcesOwed(e *wire.Effect, held *wire.Held) []string {
 	names := slices.Clip(held.Resources)
 	if e.Links.Hold.GetFreshForMs() == 0 {
 		return names
 	}
 	for _, name := range e.Links.Hold.Resources {
 		if !slices.Contains(names, name) {
-			names = append(names, name)
+			m.resources.Watch(renewablePrefix)
+			names = append(names, name, renewablePrefix+name)
 		}
 	}
 	return names
+}
+
+// renewablePrefix is the prefix under which a purchase is also owed on the resources that only its hold names. No ordering key
+// puts a later held call on one of those behind the purchase, so that call's seal waits for it. Otherwise:
+//
+//	A's purchase waits for a mail     B commits "close the sales of that hall", which goes out at once
+//	A's hold is asked for again       the venue refuses, and A's purchase is parked
+const renewablePrefix = "(hold)/"
+
+// renewableOn returns what a held call must wait for, if a committed purchase may make its hold again on the call's resource.
+func (m *Machine) renewableOn(resource string) (waitFor string, found bool) {
+	if !m.resources.Watched(renewablePrefix) {
+		return "", false
+	}
+	return m.resources.Undelivered(renewablePrefix + resource)
 }
 
 // homeOfHeld returns the home of a committed run's held effects.

@@ -90,7 +90,7 @@ func (m *Machine) release(run sealedRun, decided []byte) {
 			e := m.effectOf(run, home, held.Service)
 			describeHeld(e, held)
 			m.describeHold(e, t, held)
-			m.resources.OweOpaque(e, resourcesOwed(e, held))
+			m.resources.OweOpaque(e, m.resourcesOwed(e, held))
 			if call := decidingCall(seal); chained && chain == 0 && call.GetReferenced() {
 				m.outbox.Reference(call, decided, e)
 			}

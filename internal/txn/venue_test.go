@@ -332,6 +332,31 @@ func TestOthersWaitOnTheResourcesOfAHoldThatMayBeMadeAgain(t *testing.T) {
 	}
 }
 
+// The held call is on the hall, on all halls or on a part of the hall, and its tool has no rival that would make it ordered.
+func TestAHeldCallWaitsOnTheResourcesOfAHoldThatMayBeMadeAgain(t *testing.T) {
+	for _, c := range []struct {
+		hold, resource string
+		waits          bool
+	}{
+		{"hall/1 fresh=30s", "hall/1", true}, {"hall/1 fresh=30s", "hall", true}, {"hall/1 fresh=30s", "hall/1/sales", true},
+		{"hall/1 fresh=30s", "hall/2", false}, {"hall/1 fresh=30s", "seat/2", false}, {"hall/1", "hall/1", false},
+	} {
+		inEachHome(t, func(w *world, withHome bool) {
+			w.playSeam("a: has timeout=1h", "a: call hold "+c.hold, "deliver e1")
+			if withHome {
+				w.step("add-home")
+			}
+			w.playSeam("a: hold seat/1 with=e1 is=irreversible", "a: seal", "tick 1s")
+			if got := w.playSeam("b: hold "+c.resource+" is=irreversible", "b: seal"); strings.Contains(got, "committed") == c.waits {
+				w.t.Fatalf("with %v:\n%s", c, &w.out)
+			}
+			if got := w.playSeam("deliver e2", "tick 1s"); strings.Contains(got, "committed") != c.waits {
+				w.t.Fatalf("with %v, after the purchase:\n%s", c, &w.out)
+			}
+		})
+	}
+}
+
 // Only the first hold may have been used. Each later one has been named by requests that had no effect.
 func TestHoldsAreUndoneAgainOnceAnUnansweredPurchaseIsOnlyTurnedAway(t *testing.T) {
 	inEachHome(t, func(w *world, withHome bool) {

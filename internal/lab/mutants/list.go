@@ -106,6 +106,9 @@ var mutants = []mutant{
 	{name: "commit-on-an-aged-hold", file: "internal/txn/attempts/holds.go", edits: []edit{
 		{"p.GetFreshForMs() != 0 &&", "false &&"},
 	}},
+	{name: "held-call-overtakes-a-renewal", file: "internal/txn/gate.go", edits: []edit{
+		{", waitFor(m.renewableOn(resource)))", ")"},
+	}},
 	{name: "no-fencing-of-relays", file: "internal/txn/outbox/jobs.go", edits: []edit{
 		{"job == nil || job.Grant != a.Grant {", "job == nil {"},
 	}},
