@@ -83,7 +83,9 @@ A second reader found those as strict, with two remarks. In `TestADeclineWithAFr
 And `TestADeclineEndsThoughALaterCallIsRefusedOnceAnEarlierIDIsGone` no longer has a change at a later pass, which `TestADeclineDoesNotRestOnWordsThatALaterPassFindsChanged` has.
 
 Two tests of the guard were new with that change, and a second reader found them weaker after the next. `TestARunThatMakesTheUndoneCallAgainMayCommit` lost its fresh request id, since [such a run now fails](bugs/decline-guard-counts-another-call.md).
-`TestNoRunCommitsOnARefusalThatItsDeclinesCheckHasCaused` declines with another reason, since a run that gives the first reason again is now believed.
+`TestNoRunCommitsOnARefusalThatItsDeclinesCheckHasCaused` declines with another reason, since a run that gave the first reason again was then believed.
+
+That excuse [has gone](bugs/decline-guard-same-prefix.md). So the second run of `TestADeclineDoesNotRestOnAnOpaqueReadThatAnotherProgramHasChanged` now opens the order that its first run opened, and still must end with its own error.
 
 ## The list of unset fields
 

@@ -148,7 +148,7 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 		if t.repair != nil {
 			return t.countRepair()
 		}
-		if err := t.checkUndisturbed(r.Decline); err != nil {
+		if err := t.checkUndisturbed(t.declining); err != nil {
 			return err
 		}
 		seal, opaqueReads := t.footprint()

@@ -54,11 +54,12 @@ func (t *Attempt) signedAnswer(c *Call) []byte {
 	return binary.BigEndian.AppendUint64(name[:], uint64(c.told))
 }
 
-// checkUndisturbed returns an error if a run may have acted on what the check of an earlier decline has left. Its reason is empty
-// unless it declines again. That changes nothing, so it is enough to have the first reason, or as many calls of the tool.
-func (t *Attempt) checkUndisturbed(reason string) *api.Error {
+// checkUndisturbed returns an error if a run may have acted on what the check of an earlier decline has left. A run that declines
+// again changes nothing, so it is enough for it to have as many calls of the tool. To give the first reason again proves nothing,
+// since the gateway sees only the start of an error's text, and its caller gets the whole error.
+func (t *Attempt) checkUndisturbed(declines bool) *api.Error {
 	s := t.rechecks.standing
-	if s == nil || reason != "" && shortReason(reason) == s.Reason {
+	if s == nil {
 		return nil
 	}
 	for _, gone := range s.Calls {
@@ -70,7 +71,7 @@ func (t *Attempt) checkUndisturbed(reason string) *api.Error {
 		}
 		sameTool := func(tool string, _ []byte) bool { return tool == gone.Tool }
 		sameCall := func(_ string, digest []byte) bool { return bytes.Equal(digest, gone.Digest) }
-		if !t.standAgain(gone.Pass, sameCall) && (reason == "" || !t.standAgain(gone.Pass, sameTool)) {
+		if !t.standAgain(gone.Pass, sameCall) && (!declines || !t.standAgain(gone.Pass, sameTool)) {
 			return t.disturbed("its call of " + gone.Tool + " was undone when that was validated, and does not stand in its next run")
 		}
 	}
@@ -113,7 +114,7 @@ func (t *Attempt) checkPause() *api.Error {
 	if t.placed() < len(t.calls) {
 		return nil // a call has no name without those before it, and the commit is still checked
 	}
-	return t.checkUndisturbed("")
+	return t.checkUndisturbed(false)
 }
 
 // unvalidated is the end of a decline whose answers keep changing. It is final if a call has stood, since a new attempt could take its trace for a fact.

@@ -114,7 +114,8 @@ func (a *agent) declineOtherwise() string {
 // The first run finds no fee, adds one and declines. The next finds the trace of that fee.
 func TestNoRunEndsOnTheTraceOfItsDeclinesCheck(t *testing.T) {
 	for name, finish := range map[string]func(*agent) string{
-		"another reason": (*agent).declineOtherwise,
+		"another reason":                        (*agent).declineOtherwise,
+		"a reason that begins as the first did": (*agent).decline,
 		"another call of the tool": func(a *agent) string {
 			a.call("add_fee", "ann", 2)
 			return a.commit()

@@ -25,6 +25,9 @@ func TestADeclineDoesNotRestOnAnOpaqueReadThatAnotherProgramHasChanged(t *testin
 			r.want("the balance", a.call("balance", "ann", 0), 100)
 			r.want("the decline", a.decline(), "REPAIR")
 			r.want("the profile", a.call("profile", "ann", 0)[:2], "[1")
+			if buried {
+				a.call("open_order", "ann", 0)
+			}
 			a.call("balance", "ann", 0)
 			r.want("the next decline", a.decline(), "ABORTED REQUESTED")
 		})
