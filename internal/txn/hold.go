@@ -39,6 +39,16 @@ func (m *Machine) addStandIns(t *attempts.Attempt) {
 	}
 }
 
+// dismissStandIn ends the stand-in of a call that is being undone. Others wait on the call's resources until its spare holds are gone too.
+func (m *Machine) dismissStandIn(c *attempts.Call) {
+	e := m.outbox.Edit(c.StandIn)
+	for i := range c.Resources {
+		m.resources.Owe(e, c.Row(i))
+	}
+	e.Detach()
+	m.outbox.Dismiss(c.StandIn)
+}
+
 // describeHold gives an effect the hold of a held call, if that has one.
 func (m *Machine) describeHold(e *wire.Effect, t *attempts.Attempt, held *wire.Held) {
 	if c := t.PendingCall(held.Hold); c != nil && c.StandIn != 0 {

@@ -67,7 +67,7 @@ func (m *Machine) compensate(t *attempts.Attempt, c *attempts.Call, after uint64
 		m.dispatch.Add(e, c.Effect) // outbox.Add keeps the undo from every relay until the call has finished
 	} else if c.StandIn != 0 {
 		m.dispatch.Add(e, c.StandIn) // whose result is the hold that has taken the place of the call's own
-		m.outbox.Dismiss(c.StandIn)
+		m.dismissStandIn(c)
 	} else {
 		result := wire.Copy(c.Result)
 		e.References, e.Links.BalanceAfterEntry = []*wire.Reference{{Result: result.Value}}, result.Balance

@@ -357,6 +357,56 @@ func TestAHeldCallWaitsOnTheResourcesOfAHoldThatMayBeMadeAgain(t *testing.T) {
 	}
 }
 
+// The purchase is made at 43 s, or its intent is refused then. Its first hold lasts until 60 s, and its second until 100 s.
+func TestOthersWaitUntilAPurchasesSpareHoldsAreGone(t *testing.T) {
+	isUndo := func(e *wire.Effect) bool { return e.Undo }
+	isOldUndo := func(e *wire.Effect) bool { return e.Undo && string(e.References[0].Result) == "result-of-e1" }
+	isHold := func(e *wire.Effect) bool { return !isMail(e) && !isPurchase(e) && !e.Undo }
+	mailIsDown := func(others func(*wire.Effect) fate) func(*wire.Effect) fate {
+		return func(e *wire.Effect) fate {
+			if isMail(e) {
+				return requestLost
+			}
+			return others(e)
+		}
+	}
+	refusedMail := func(e *wire.Effect) fate {
+		if isMail(e) {
+			return denied
+		}
+		return only(isOldUndo, denied)(e)
+	}
+	for name, c := range map[string]struct {
+		start         func(w *world, oneHold, withHome bool) *venue
+		before, after func(*wire.Effect) fate
+		freeWithin    time.Duration
+	}{
+		"a slow undo":                     {sellSeat, mailIsDown(only(isUndo, turnedAway)), only(isUndo, turnedAway), 3 * time.Second},
+		"a hold that is left":             {sellSeat, mailIsDown(only(isUndo, denied)), allAnswered, 13 * time.Second},
+		"an unanswered renewal":           {sellSeat, mailIsDown(only(isHold, answerLost)), only(isHold, answerLost), 3 * time.Second},
+		"an unanswered purchase":          {sellSeat, only(isPurchase, requestLost), allAnswered, 55 * time.Second},
+		"a hold that an intent left":      {intendToBuy, mailIsDown(only(isUndo, denied)), allAnswered, 43 * time.Second},
+		"an intent that has been refused": {intendToBuy, mailIsDown(only(isOldUndo, denied)), refusedMail, 43 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inEachHome(t, func(w *world, withHome bool) {
+				v := c.start(w, false, withHome)
+				v.pass(43*time.Second, c.before)
+				v.pass(6*time.Second, c.after)
+				got := w.playSeam("b: has timeout=1h", "b: call hold seat/1")
+				if strings.Contains(got, "to send") {
+					w.t.Fatalf("the other hold goes out, though the venue may have a spare one:\n%s", &w.out)
+				}
+				asked := w.out.Len()
+				v.pass(c.freeWithin, allAnswered)
+				if !strings.Contains(w.out.String()[asked:], "to send") {
+					w.t.Fatalf("the other hold still waits:\n%s", &w.out)
+				}
+			})
+		})
+	}
+}
+
 // Only the first hold may have been used. Each later one has been named by requests that had no effect.
 func TestHoldsAreUndoneAgainOnceAnUnansweredPurchaseIsOnlyTurnedAway(t *testing.T) {
 	inEachHome(t, func(w *world, withHome bool) {

@@ -109,6 +109,9 @@ var mutants = []mutant{
 	{name: "held-call-overtakes-a-renewal", file: "internal/txn/gate.go", edits: []edit{
 		{", waitFor(m.renewableOn(resource)))", ")"},
 	}},
+	{name: "spare-hold-stops-nobody", file: "internal/txn/outbox/linger.go", edits: []edit{
+		{"if !o.mayHaveSpares(e) {", "if true {"},
+	}},
 	{name: "no-fencing-of-relays", file: "internal/txn/outbox/jobs.go", edits: []edit{
 		{"job == nil || job.Grant != a.Grant {", "job == nil {"},
 	}},

@@ -7787,6 +7787,20 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.SparesOverByUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SparesOverByUs))
+		i--
+		dAtA[i] = 0x3a
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.HoldOverByUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldOverByUs))
+		i--
+		dAtA[i] = 0x3a
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.UndosPutOff) > 0 {
 		for iNdEx := len(m.UndosPutOff) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.UndosPutOff[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -12548,6 +12562,12 @@ func (m *Links) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HoldOverByUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldOverByUs))
+	}
+	if m.SparesOverByUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SparesOverByUs))
 	}
 	if m.StandIn {
 		n += 4
@@ -32068,6 +32088,44 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 941:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldOverByUs", wireType)
+			}
+			m.HoldOverByUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldOverByUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 942:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SparesOverByUs", wireType)
+			}
+			m.SparesOverByUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SparesOverByUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 3400:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StandIn", wireType)

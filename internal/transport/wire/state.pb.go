@@ -3567,6 +3567,59 @@ func (x *PostponedRow) GetDueUs() int64 {
 	return 0
 }
 
+// LingeringRow is a purchase that has ended, and whose spare holds may still reserve something: see outbox/linger.go.
+type LingeringRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Purchase      *Effect                `protobuf:"bytes,1,opt,name=purchase,proto3" json:"purchase,omitempty"`
+	Result        Result_Kind            `protobuf:"varint,2,opt,name=result,proto3,enum=sluice.wire.Result_Kind" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LingeringRow) Reset() {
+	*x = LingeringRow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LingeringRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LingeringRow) ProtoMessage() {}
+
+func (x *LingeringRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LingeringRow.ProtoReflect.Descriptor instead.
+func (*LingeringRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *LingeringRow) GetPurchase() *Effect {
+	if x != nil {
+		return x.Purchase
+	}
+	return nil
+}
+
+func (x *LingeringRow) GetResult() Result_Kind {
+	if x != nil {
+		return x.Result
+	}
+	return Result_DONE
+}
+
 // SpanRow counts the owed effects whose ids are close together.
 type SpanRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3579,7 +3632,7 @@ type SpanRow struct {
 
 func (x *SpanRow) Reset() {
 	*x = SpanRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3591,7 +3644,7 @@ func (x *SpanRow) String() string {
 func (*SpanRow) ProtoMessage() {}
 
 func (x *SpanRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3604,7 +3657,7 @@ func (x *SpanRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRow.ProtoReflect.Descriptor instead.
 func (*SpanRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SpanRow) GetSpan() uint64 {
@@ -3641,7 +3694,7 @@ type RelayRow struct {
 
 func (x *RelayRow) Reset() {
 	*x = RelayRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3653,7 +3706,7 @@ func (x *RelayRow) String() string {
 func (*RelayRow) ProtoMessage() {}
 
 func (x *RelayRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3666,7 +3719,7 @@ func (x *RelayRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRow.ProtoReflect.Descriptor instead.
 func (*RelayRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RelayRow) GetGateway() uint64 {
@@ -3715,7 +3768,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3727,7 +3780,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3740,7 +3793,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Detour) GetService() string {
@@ -4126,7 +4179,10 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\fPostponedRow\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x15\n" +
-	"\x06due_us\x18\x03 \x01(\x03R\x05dueUs\"G\n" +
+	"\x06due_us\x18\x03 \x01(\x03R\x05dueUs\"q\n" +
+	"\fLingeringRow\x12/\n" +
+	"\bpurchase\x18\x01 \x01(\v2\x13.sluice.wire.EffectR\bpurchase\x120\n" +
+	"\x06result\x18\x02 \x01(\x0e2\x18.sluice.wire.Result.KindR\x06result\"G\n" +
 	"\aSpanRow\x12\x12\n" +
 	"\x04span\x18\x01 \x01(\x04R\x04span\x12\x12\n" +
 	"\x04owed\x18\x02 \x01(\x03R\x04owed\x12\x14\n" +
@@ -4154,7 +4210,7 @@ func file_internal_transport_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_transport_wire_state_proto_rawDescData
 }
 
-var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*ClusterRow)(nil),           // 0: sluice.wire.ClusterRow
 	(*WaitingListsRow)(nil),      // 1: sluice.wire.WaitingListsRow
@@ -4194,68 +4250,73 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*ServiceRow)(nil),           // 35: sluice.wire.ServiceRow
 	(*JobRow)(nil),               // 36: sluice.wire.JobRow
 	(*PostponedRow)(nil),         // 37: sluice.wire.PostponedRow
-	(*SpanRow)(nil),              // 38: sluice.wire.SpanRow
-	(*RelayRow)(nil),             // 39: sluice.wire.RelayRow
-	(*Detour)(nil),               // 40: sluice.wire.Detour
-	(*Identity)(nil),             // 41: sluice.wire.Identity
-	(*Settings)(nil),             // 42: sluice.wire.Settings
-	(*Mark)(nil),                 // 43: sluice.wire.Mark
-	(*api.Resolution)(nil),       // 44: sluice.v1.Resolution
-	(*Digest)(nil),               // 45: sluice.wire.Digest
-	(*Attempt)(nil),              // 46: sluice.wire.Attempt
-	(*Standing)(nil),             // 47: sluice.wire.Standing
-	(api.Submission_State)(0),    // 48: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 49: sluice.v1.Question
-	(*BuriedRead)(nil),           // 50: sluice.wire.BuriedRead
-	(*api.ApprovalDecision)(nil), // 51: sluice.v1.ApprovalDecision
-	(*Base)(nil),                 // 52: sluice.wire.Base
-	(*api.Error)(nil),            // 53: sluice.v1.Error
-	(*Ask)(nil),                  // 54: sluice.wire.Ask
-	(*Op)(nil),                   // 55: sluice.wire.Op
-	(*Command)(nil),              // 56: sluice.wire.Command
-	(*api.Outcome)(nil),          // 57: sluice.v1.Outcome
-	(*Offers)(nil),               // 58: sluice.wire.Offers
+	(*LingeringRow)(nil),         // 38: sluice.wire.LingeringRow
+	(*SpanRow)(nil),              // 39: sluice.wire.SpanRow
+	(*RelayRow)(nil),             // 40: sluice.wire.RelayRow
+	(*Detour)(nil),               // 41: sluice.wire.Detour
+	(*Identity)(nil),             // 42: sluice.wire.Identity
+	(*Settings)(nil),             // 43: sluice.wire.Settings
+	(*Mark)(nil),                 // 44: sluice.wire.Mark
+	(*api.Resolution)(nil),       // 45: sluice.v1.Resolution
+	(*Digest)(nil),               // 46: sluice.wire.Digest
+	(*Attempt)(nil),              // 47: sluice.wire.Attempt
+	(*Standing)(nil),             // 48: sluice.wire.Standing
+	(api.Submission_State)(0),    // 49: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 50: sluice.v1.Question
+	(*BuriedRead)(nil),           // 51: sluice.wire.BuriedRead
+	(*api.ApprovalDecision)(nil), // 52: sluice.v1.ApprovalDecision
+	(*Base)(nil),                 // 53: sluice.wire.Base
+	(*api.Error)(nil),            // 54: sluice.v1.Error
+	(*Ask)(nil),                  // 55: sluice.wire.Ask
+	(*Op)(nil),                   // 56: sluice.wire.Op
+	(*Command)(nil),              // 57: sluice.wire.Command
+	(*api.Outcome)(nil),          // 58: sluice.v1.Outcome
+	(*Effect)(nil),               // 59: sluice.wire.Effect
+	(Result_Kind)(0),             // 60: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 61: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
-	41, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	42, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	43, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
-	44, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	45, // 4: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	42, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	43, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	44, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
+	45, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	46, // 4: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
 	2,  // 5: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
 	3,  // 6: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	46, // 7: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	47, // 7: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
 	23, // 8: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	47, // 9: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	48, // 10: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
-	49, // 11: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	48, // 9: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	49, // 10: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	50, // 11: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
 	7,  // 12: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
 	7,  // 13: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	50, // 14: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	51, // 14: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
 	22, // 15: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
 	22, // 16: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
 	31, // 17: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
 	21, // 18: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	51, // 19: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	52, // 19: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
 	31, // 20: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	51, // 21: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	52, // 21: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
 	32, // 22: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	52, // 23: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	53, // 24: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	53, // 23: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	54, // 24: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
 	23, // 25: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	54, // 26: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	55, // 27: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	56, // 28: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	55, // 26: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	56, // 27: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	57, // 28: sluice.wire.Wait.command:type_name -> sluice.wire.Command
 	30, // 29: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	57, // 30: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	58, // 30: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
 	20, // 31: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	58, // 32: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	40, // 33: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	59, // 32: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	60, // 33: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	61, // 34: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	41, // 35: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }
@@ -4272,7 +4333,7 @@ func file_internal_transport_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_state_proto_rawDesc), len(file_internal_transport_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

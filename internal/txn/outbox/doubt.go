@@ -48,6 +48,7 @@ func (o *Outbox) Doubt(grants uint64, loss *wire.Loss) {
 		o.service(name).Withholding = true
 		o.service(name).ResendFrom = 0
 	}
+	o.doubtLingering()
 	slices.Sort(ids)
 	for _, id := range ids {
 		if e := o.edit(id); e != nil && e.Parked == nil && e.Links.Blockers == 0 {

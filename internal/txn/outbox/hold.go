@@ -89,6 +89,7 @@ func (o *Outbox) watchHold(e *wire.Effect) {
 	if lifetime := lifetimeMs(e); lifetime != 0 {
 		left := min(e.HoldExpiresWallMs-o.owner.WallMs(), lifetime)
 		e.Links.HoldEndsUs = o.owner.ClockUs() + left*1000
+		e.Links.HoldOverByUs = o.newHoldOverByUs(e)
 		o.renewAt(e, firstDueUs(e))
 	}
 }
@@ -229,6 +230,7 @@ func describeRenewal(r, e *wire.Effect, undo bool) {
 	}
 	if undo {
 		r.References = []*wire.Reference{{Result: hold.Result.Value}}
+		r.Links.HoldOverByUs = e.Links.HoldOverByUs
 	}
 }
 
@@ -243,7 +245,6 @@ func (o *Outbox) expiryOfNew(e, r *wire.Effect) int64 {
 func (o *Outbox) takeHold(e, r *wire.Effect, result []byte) {
 	e.HoldExpiresWallMs, e.RenewedHold = o.expiryOfNew(e, r), append([]byte{}, result...)
 	e.Links.HoldLingers = false
-	o.watchHold(e)
 	spareNewHold(r, e.RenewedHold)
 	if mayUndoHold(e) || e.Links.HoldUnsent && e.Links.Hold.Result != nil {
 		undo := o.newRenewal(e, true)
@@ -251,7 +252,9 @@ func (o *Outbox) takeHold(e, r *wire.Effect, result []byte) {
 		o.Add(undo, 0)
 	} else if e.Links.Hold.Result != nil {
 		e.Links.HoldMaybeUsed = sparedHold(e)
+		leaveSpare(e, e.Links.HoldOverByUs)
 	}
+	o.watchHold(e)
 	e.Links.Hold.Result, e.Links.HoldUnsent = &wire.Result{Value: e.RenewedHold}, true
 	e.Links.HoldInherited = false
 }

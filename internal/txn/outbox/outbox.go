@@ -52,10 +52,12 @@ type Outbox struct {
 	relays    *table.Table[uint64, wire.RelayRow, *wire.RelayRow]
 	postponed *table.Table[uint64, wire.PostponedRow, *wire.PostponedRow]
 	holds     *table.Table[uint64, wire.PostponedRow, *wire.PostponedRow] // when each purchase's hold is to be made again
+	lingering *table.Table[uint64, wire.LingeringRow, *wire.LingeringRow] // by the id of their renewals
 	spans     *table.Table[uint64, wire.SpanRow, *wire.SpanRow]
 
 	due     map[string]*btree.BTreeG[dueEffect] // the postponed effects, by service
 	aging   *btree.BTreeG[dueEffect]            // the rows of holds
+	leaving *btree.BTreeG[dueEffect]            // the rows of lingering that have no renewal left
 	load    map[uint64]int                      // jobs by gateway
 	direct  map[string][]uint64                 // the effects of direct jobs, by workflow
 	dirty   map[string]bool                     // services that may have work and room for it
@@ -81,6 +83,8 @@ func Load(set *table.Set, owner Owner) *Outbox {
 		postponed: table.Resident[uint64, wire.PostponedRow](set, 'W'),
 		spans:     table.Resident[uint64, wire.SpanRow](set, 'N'),
 		holds:     table.Resident[uint64, wire.PostponedRow](set, 'H'),
+		lingering: table.Resident[uint64, wire.LingeringRow](set, 'Y'),
+		leaving:   btree.NewG(16, dueEffect.before),
 		aging:     btree.NewG(16, dueEffect.before),
 		due:       map[string]*btree.BTreeG[dueEffect]{},
 		load:      map[uint64]int{},
@@ -95,6 +99,9 @@ func Load(set *table.Set, owner Owner) *Outbox {
 	}
 	for row := range o.holds.All() {
 		o.aging.ReplaceOrInsert(dueEffect{row.DueUs, row.Effect})
+	}
+	for row := range o.lingering.All() {
+		o.indexLingering(row.Purchase)
 	}
 	o.listStaying()
 	return o
@@ -209,8 +216,10 @@ func (o *Outbox) finish(e *wire.Effect, result *wire.Result, inJob uint64) {
 	o.effects.Delete(e.Id)
 	o.service(e.Service).Owed--
 	if isRenewal(e.Id) {
+		o.noteSpareHold(e, result)
 		o.finishRenewal(e, result)
 		o.passUndos(takeUndosPutOff(e))
+		o.endLingering(e.Id)
 		return
 	}
 	o.cancelRenewal(e)
@@ -218,7 +227,9 @@ func (o *Outbox) finish(e *wire.Effect, result *wire.Result, inJob uint64) {
 		o.loosenRenewal(e)
 	}
 	o.flow.Count()
-	o.owner.Finished(e, result)
+	if !o.linger(e, result) {
+		o.owner.Finished(e, result)
+	}
 	if e.Links.Successor != 0 {
 		o.passResult(e, result, o.edit(e.Links.Successor))
 	}
@@ -286,6 +297,7 @@ func (o *Outbox) Status() (services []*api.ServiceStatus) {
 func (o *Outbox) PassTime() {
 	o.Expire(o.owner.ClockUs())
 	o.renewHolds()
+	o.sweepLingering()
 	o.continueResends()
 	o.MarkAllDirty()
 	o.Fit()

@@ -16,9 +16,9 @@ func (o *Outbox) StandIn(e *wire.Effect) {
 	o.Add(e, 0)
 }
 
-// IsRenewing reports whether a stand-in, if there is one with that id, waits for a renewal. Its purchase must then be in this outbox.
+// IsRenewing reports whether a stand-in, if there is one with that id, has a renewal or a spare hold. Its purchase must then be in this outbox.
 func (o *Outbox) IsRenewing(standIn uint64) bool {
-	return standIn != 0 && o.awaitsRenewal(o.get(standIn))
+	return standIn != 0 && o.mayHaveSpares(o.get(standIn))
 }
 
 // Succeed ends a stand-in, and gives its hold to a purchase that is about to be added, in any home.
@@ -30,13 +30,11 @@ func (o *Outbox) Succeed(standIn uint64, e *wire.Effect) {
 	e.HoldExpiresWallMs, e.RenewedHold = old.HoldExpiresWallMs, old.RenewedHold
 	e.Links.Hold, e.Links.HoldRound = old.Links.Hold, old.Links.HoldRound
 	e.Links.HoldLingers, e.Links.HoldUnsent = old.Links.HoldLingers, old.Links.HoldUnsent
-	r := o.edit(renewalID(old))
 	if e.Links.Home != 0 {
-		e.Links.HoldLingers = e.Links.HoldLingers || r != nil
 		return
 	}
-	e.Links.HoldLastsUs = old.Links.HoldLastsUs
-	if r != nil {
+	e.Links.HoldLastsUs, e.Links.SparesOverByUs = old.Links.HoldLastsUs, old.Links.SparesOverByUs
+	if r := o.edit(renewalID(old)); r != nil {
 		e.Links.Renewal, r.Links.Purchase = r.Id, e.Id
 		e.Links.Blockers += old.Links.Blockers - 1
 	}

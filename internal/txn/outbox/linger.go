@@ -1,0 +1,108 @@
+package outbox
+
+import (
+	"cmp"
+
+	"sluice/internal/transport/wire"
+)
+
+// A purchase whose hold has been made again can end before its spare holds are gone. Other workflows must wait for those too. Otherwise:
+//
+//	a hall has two places, and A's purchase is made with its second hold     the undo of the first is slow
+//	B is let in, and is refused                                              B commits on "sold out", with one place sold
+//
+// So such a purchase lingers. It leaves the outbox and lets its followers go, but it still counts as owed, and the owner does not
+// hear that it has finished, until its renewals have ended and every hold that they have not undone must have run out.
+
+// newHoldOverByUs returns when a hold that exists now has run out at the latest.
+func (o *Outbox) newHoldOverByUs(e *wire.Effect) int64 {
+	return o.owner.ClockUs() + 2*e.Links.Hold.FreshForMs*1000
+}
+
+func leaveSpare(e *wire.Effect, overByUs int64) {
+	e.Links.SparesOverByUs = max(e.Links.SparesOverByUs, overByUs)
+}
+
+// noteSpareHold takes a renewal that has just ended. It has left a hold if it failed to undo one, or may have made one in vain.
+func (o *Outbox) noteSpareHold(r *wire.Effect, result *wire.Result) {
+	mayHaveHeld := result.Kind == wire.Result_IN_DOUBT || r.Links.Loose && r.Grants > 1 // a relay may drop a loose one unsent
+	if result.Kind == wire.Result_DONE || !r.Undo && !mayHaveHeld {
+		return
+	}
+	e := o.edit(purchaseID(r))
+	if e == nil {
+		e = o.lingering.Edit(r.Id).GetPurchase()
+	}
+	if e != nil {
+		leaveSpare(e, cmp.Or(r.Links.HoldOverByUs, o.newHoldOverByUs(e)))
+	}
+}
+
+func (o *Outbox) mayHaveSpares(e *wire.Effect) bool {
+	return e.Links.HoldOverByUs != 0 && (e.Links.SparesOverByUs > o.owner.ClockUs() || o.Has(renewalID(e)))
+}
+
+// linger takes an effect that has just left the outbox, and reports whether it lingers.
+func (o *Outbox) linger(e *wire.Effect, result *wire.Result) bool {
+	if e.Links.HoldMaybeUsed != nil && !e.Links.HoldUnsent && result.Kind == wire.Result_DONE && !e.Links.StandIn {
+		leaveSpare(e, e.Links.HoldOverByUs) // the answer does not say which of the two holds was used
+	}
+	if !o.mayHaveSpares(e) {
+		return false
+	}
+	o.service(e.Service).Owed++
+	row := o.lingering.Insert(renewalID(e))
+	row.Purchase, row.Result = wire.Copy(e), result.Kind
+	row.Purchase.Payload, row.Purchase.References = nil, nil
+	o.indexLingering(row.Purchase)
+	return true
+}
+
+func (o *Outbox) indexLingering(e *wire.Effect) {
+	if id := renewalID(e); !o.Has(id) {
+		o.leaving.ReplaceOrInsert(dueEffect{e.Links.SparesOverByUs, id})
+	}
+}
+
+// endLingering finishes the purchase that lingers under the id of its renewals, if there is one and its spare holds are gone.
+func (o *Outbox) endLingering(renewal uint64) {
+	row := o.lingering.Get(renewal)
+	if row == nil {
+		return
+	}
+	e, result := row.Purchase, &wire.Result{Kind: row.Result}
+	if o.mayHaveSpares(e) {
+		o.indexLingering(e)
+		return
+	}
+	o.leaving.Delete(dueEffect{e.Links.SparesOverByUs, renewal})
+	o.lingering.Delete(renewal)
+	o.service(e.Service).Owed--
+	o.owner.Finished(e, result)
+}
+
+func (o *Outbox) sweepLingering() {
+	for range maxRenewalsAtOnce {
+		first, found := o.leaving.Min()
+		if !found || first.us > o.owner.ClockUs() {
+			return
+		}
+		o.endLingering(first.effect)
+	}
+}
+
+// doubtLingering follows a restore. The lost history may have undone the hold of a purchase that was given up, so that hold is left
+// to run out. And the log's clock has moved on by more than has passed, so the wait starts again.
+func (o *Outbox) doubtLingering() {
+	var ids []uint64
+	for row := range o.lingering.All() {
+		ids = append(ids, renewalID(row.Purchase))
+	}
+	for _, id := range ids {
+		e := o.lingering.Edit(id).Purchase
+		o.leaving.Delete(dueEffect{e.Links.SparesOverByUs, id})
+		e.Links.Hold.Result = nil
+		leaveSpare(e, o.newHoldOverByUs(e))
+		o.indexLingering(e)
+	}
+}
