@@ -23,7 +23,7 @@ The stand-in of an intent that is refused lingers in the same way. Renewals exis
 
 To make the purchase wait for the undo was not enough. It must go without an answer to a renewal while its hold is good, and a venue's failing undos must not cost it its seat.
 
-The first form sent the undo of a given-up purchase's hold after a restore, with no operator's word, which `TestHoldsAreRenewedUnderRandomFailures` noticed. That hold is now left to run out.
+The first form sent the undo of a given-up purchase's hold after a restore, with no operator's word, which `TestHoldsAreRenewedUnderRandomFailures` noticed. Such an undo [is now parked](restored-give-up-undoes-hold-twice.md).
 A hold that only a lost history knew of keeps nobody waiting, since nothing is known of it.
 
 ## Tests

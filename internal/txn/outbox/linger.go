@@ -91,8 +91,7 @@ func (o *Outbox) sweepLingering() {
 	}
 }
 
-// doubtLingering follows a restore. The lost history may have undone the hold of a purchase that was given up, so that hold is left
-// to run out. And the log's clock has moved on by more than has passed, so the wait starts again.
+// doubtLingering follows a restore, which moves the log's clock on by more than has passed. So each wait starts again.
 func (o *Outbox) doubtLingering() {
 	var ids []uint64
 	for row := range o.lingering.All() {
@@ -101,7 +100,6 @@ func (o *Outbox) doubtLingering() {
 	for _, id := range ids {
 		e := o.lingering.Edit(id).Purchase
 		o.leaving.Delete(dueEffect{e.Links.SparesOverByUs, id})
-		e.Links.Hold.Result = nil
 		leaveSpare(e, o.newHoldOverByUs(e))
 		o.indexLingering(e)
 	}
