@@ -33,4 +33,4 @@ A hold that only a lost history knew of keeps nobody waiting, since nothing is k
 ## Cost
 
 After such a purchase, others wait on its resources for the undo, or for up to one `lifetime` if a hold is left to expire. So do the effects that follow it in other homes, and the undo of its hold if an operator has given it up.
-It counts as owed for that time. A purchase whose hold was never asked for again is not affected. There are two new fields and one new table, which is in memory.
+A request that keeps failing keeps them waiting for as long as it is resent, since it could still take or release a seat. The purchase counts as owed for that time. A purchase whose hold was never asked for again is not affected. There are two new fields and one new table, which is in memory.
