@@ -3149,6 +3149,7 @@ type Answer struct {
 	// For OK: a hosted function has taken effect, but this is why its result is not known. The workflow must not go on.
 	Lost          string          `protobuf:"bytes,261,opt,name=lost,proto3" json:"lost,omitempty"`
 	ToolKind      Answer_ToolKind `protobuf:"varint,262,opt,name=tool_kind,json=toolKind,proto3,enum=sluice.v1.Answer_ToolKind" json:"tool_kind,omitempty"` // for OK and HELD
+	Collection    string          `protobuf:"bytes,263,opt,name=collection,proto3" json:"collection,omitempty"`                                             // as in Tool, unless the tool came with its collection
 	Headroom      []*Headroom     `protobuf:"bytes,8,rep,name=headroom,proto3" json:"headroom,omitempty"`                                                   // on a stream, after a check of a record that was true
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3252,6 +3253,13 @@ func (x *Answer) GetToolKind() Answer_ToolKind {
 		return x.ToolKind
 	}
 	return Answer_TOOL_KIND_UNSPECIFIED
+}
+
+func (x *Answer) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
 }
 
 func (x *Answer) GetHeadroom() []*Headroom {
@@ -5086,6 +5094,9 @@ type Tool struct {
 	Blind         bool                   `protobuf:"varint,5,opt,name=blind,proto3" json:"blind,omitempty"`                                      // given valid arguments, its answer is known without asking
 	Held          bool                   `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`                                        // it answers HELD
 	NeedsApproval bool                   `protobuf:"varint,7,opt,name=needs_approval,json=needsApproval,proto3" json:"needs_approval,omitempty"` // a run that uses it commits only after a person's yes
+	// The collection of documents whose records a call reads or changes, in its order among the run's calls. It is "*" for a statement
+	// that commits with those records, and may touch any. A client that keeps records or delays their writes must allow for such a call.
+	Collection    string `protobuf:"bytes,8,opt,name=collection,proto3" json:"collection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5167,6 +5178,13 @@ func (x *Tool) GetNeedsApproval() bool {
 		return x.NeedsApproval
 	}
 	return false
+}
+
+func (x *Tool) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
 }
 
 type GetStatusRequest struct {
@@ -9028,7 +9046,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x03tag\x18\x04 \x01(\x06R\x03tag\"g\n" +
 	"\fCallResponse\x12)\n" +
 	"\x06answer\x18\x01 \x01(\v2\x11.sluice.v1.AnswerR\x06answer\x12,\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\"\xb3\x04\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\"\xd4\x04\n" +
 	"\x06Answer\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.sluice.v1.Answer.KindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -9040,7 +9058,10 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05waits\x18\a \x03(\v2\x16.sluice.v1.ServiceWaitR\x05waits\x12\x1c\n" +
 	"\x06status\x18\x84\x02 \x01(\rH\x00R\x06status\x88\x01\x01\x12\x13\n" +
 	"\x04lost\x18\x85\x02 \x01(\tR\x04lost\x128\n" +
-	"\ttool_kind\x18\x86\x02 \x01(\x0e2\x1a.sluice.v1.Answer.ToolKindR\btoolKind\x12/\n" +
+	"\ttool_kind\x18\x86\x02 \x01(\x0e2\x1a.sluice.v1.Answer.ToolKindR\btoolKind\x12\x1f\n" +
+	"\n" +
+	"collection\x18\x87\x02 \x01(\tR\n" +
+	"collection\x12/\n" +
 	"\bheadroom\x18\b \x03(\v2\x13.sluice.v1.HeadroomR\bheadroom\"G\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x06\n" +
@@ -9259,7 +9280,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\a_raised\"\x12\n" +
 	"\x10ListToolsRequest\":\n" +
 	"\x11ListToolsResponse\x12%\n" +
-	"\x05tools\x18\x01 \x03(\v2\x0f.sluice.v1.ToolR\x05tools\"\xc2\x01\n" +
+	"\x05tools\x18\x01 \x03(\v2\x0f.sluice.v1.ToolR\x05tools\"\xe2\x01\n" +
 	"\x04Tool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x12\n" +
@@ -9268,7 +9289,10 @@ const file_api_sluice_proto_rawDesc = "" +
 	"schemaJson\x12\x14\n" +
 	"\x05blind\x18\x05 \x01(\bR\x05blind\x12\x12\n" +
 	"\x04held\x18\x06 \x01(\bR\x04held\x12%\n" +
-	"\x0eneeds_approval\x18\a \x01(\bR\rneedsApproval\"M\n" +
+	"\x0eneeds_approval\x18\a \x01(\bR\rneedsApproval\x12\x1e\n" +
+	"\n" +
+	"collection\x18\b \x01(\tR\n" +
+	"collection\"M\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\bR\amembers\x12\x1f\n" +
 	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\x93\x06\n" +

@@ -48,11 +48,12 @@ func NewRecords[T any](app *App, c Collection) Records[T] {
 
 // Get returns a record's value, and whether there is such a record.
 func (r Records[T]) Get(ctx context.Context, tx *Tx, key string) (value T, found bool, err error) {
+	since := tx.callCount()
 	stored, err := Call[*document[T]](ctx, tx, r.name+".get", Args{"key": key})
 	if stored == nil || err != nil {
 		return value, false, err
 	}
-	tx.noteDocument(r.name+"/"+key, stored.text)
+	tx.noteDocument(r.name+"/"+key, stored.text, since)
 	return stored.value, true, nil
 }
 
@@ -67,20 +68,68 @@ func (d *document[T]) UnmarshalJSON(text []byte) error {
 	return decode(text, &d.value)
 }
 
-// noteDocument keeps the JSON of a record, or nil if it has been deleted.
-func (tx *Tx) noteDocument(resource string, text []byte) {
+// seenDocument is the JSON of a record, or nil if it has been deleted. It allows for the run's calls before the index since.
+type seenDocument struct {
+	text  []byte
+	since int
+}
+
+func (tx *Tx) callCount() int {
+	tx.attempt.mu.Lock()
+	defer tx.attempt.mu.Unlock()
+	return len(tx.calls)
+}
+
+func (tx *Tx) noteDocument(resource string, text []byte, since int) {
 	tx.attempt.mu.Lock()
 	defer tx.attempt.mu.Unlock()
 	if tx.documents == nil {
-		tx.documents = map[string][]byte{}
+		tx.documents = map[string]seenDocument{}
 	}
-	tx.documents[resource] = text
+	tx.documents[resource] = seenDocument{text, since}
 }
 
-func (tx *Tx) document(resource string) []byte {
+// document returns a record's JSON as the run last saw it, and whether a tool may have changed it since.
+func (tx *Tx) document(collection, key string) (text []byte, mayBeOutdated bool) {
 	tx.attempt.mu.Lock()
 	defer tx.attempt.mu.Unlock()
-	return tx.documents[resource]
+	seen := tx.documents[collection+"/"+key]
+	return seen.text, seen.text != nil && slices.ContainsFunc(tx.calls[seen.since:], func(c *call) bool {
+		changed := tx.collectionChangedBy(c)
+		return changed == collection || changed == "*"
+	})
+}
+
+// collectionChangedBy returns the collection whose records a configured tool may have changed, or "*" for a SQL statement.
+func (tx *Tx) collectionChangedBy(c *call) string {
+	listed := tx.attempt.client.tools[c.tool]
+	if !c.mayStand() || listed.GetTier() == "read" {
+		return ""
+	}
+	return cmp.Or(c.answer.GetCollection(), listed.GetCollection())
+}
+
+// callsThatASearchSees counts the calls before the run's first SQL statement.
+func (tx *Tx) callsThatASearchSees() int {
+	tx.attempt.mu.Lock()
+	defer tx.attempt.mu.Unlock()
+	if first := slices.IndexFunc(tx.calls, func(c *call) bool { return tx.collectionChangedBy(c) == "*" }); first >= 0 {
+		return first
+	}
+	return len(tx.calls)
+}
+
+// stored returns the JSON of a record that the run has read. An old copy's unknown members would undo a tool's add to one of them.
+func (r Records[T]) stored(ctx context.Context, tx *Tx, key string) ([]byte, error) {
+	text, mayBeOutdated := tx.document(r.name, key)
+	if !mayBeOutdated {
+		return text, nil
+	}
+	fresh, err := Call[*document[json.RawMessage]](ctx, tx, r.name+".get", Args{"key": key})
+	if fresh == nil || err != nil {
+		return nil, err
+	}
+	return fresh.text, nil
 }
 
 // Set adds or replaces a record. Its value must not be null in JSON, and must come back from JSON as it is.
@@ -89,8 +138,12 @@ func (tx *Tx) document(resource string) []byte {
 // that has such a member, or to write back the zero value that a null was read as.
 func (r Records[T]) Set(ctx context.Context, tx *Tx, key string, value T) error {
 	resource := r.name + "/" + key
+	stored, err := r.stored(ctx, tx, key)
+	if err != nil {
+		return err
+	}
+	since := tx.callCount()
 	text, err := encodeAs(value)
-	stored := tx.document(resource)
 	if err == nil && stored != nil {
 		text, err = withUnknownMembers[T](stored, text, resource)
 	}
@@ -99,7 +152,7 @@ func (r Records[T]) Set(ctx context.Context, tx *Tx, key string, value T) error 
 	}
 	_, err = Call[any](ctx, tx, r.name+".put", Args{"key": key, "value": json.RawMessage(text)})
 	if err == nil && stored != nil {
-		tx.noteDocument(resource, text)
+		tx.noteDocument(resource, text, since)
 	}
 	return err
 }
@@ -108,7 +161,7 @@ func (r Records[T]) Set(ctx context.Context, tx *Tx, key string, value T) error 
 func (r Records[T]) Delete(ctx context.Context, tx *Tx, key string) error {
 	_, err := Call[any](ctx, tx, r.name+".delete", Args{"key": key})
 	if err == nil {
-		tx.noteDocument(r.name+"/"+key, nil)
+		tx.noteDocument(r.name+"/"+key, nil, 0)
 	}
 	return err
 }
@@ -149,12 +202,13 @@ func (r Records[T]) Find(ctx context.Context, tx *Tx, s Search) (found []Record[
 		if s.Limit > 0 {
 			page.Limit = min(searchPage, s.Limit-len(found))
 		}
+		since := tx.callsThatASearchSees()
 		records, err := Call[[]Record[document[T]]](ctx, tx, r.name+".find", page)
 		if err != nil {
 			return nil, err
 		}
 		for _, record := range records {
-			tx.noteDocument(r.name+"/"+record.Key, record.Value.text)
+			tx.noteDocument(r.name+"/"+record.Key, record.Value.text, since)
 			found = append(found, Record[T]{record.Key, record.Value.value})
 		}
 		if len(records) < page.Limit || len(found) == s.Limit {

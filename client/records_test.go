@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"iter"
 	"reflect"
 	"strings"
@@ -153,5 +154,29 @@ func TestASearchFollowsItsFieldsTag(t *testing.T) {
 		if refused := err != nil && strings.Contains(err.Error(), c.refusal); refused != (c.refusal != "") || err == nil && len(found) != 1 {
 			t.Errorf("a search for %s = %#v found %v, %v", c.field, c.equals, found, err)
 		}
+	}
+}
+
+func TestSetKeepsAnAddToAnUnknownMember(t *testing.T) {
+	const config = `
+[records.places]
+[tools.visit]
+records = "places"
+op = "add"
+key = "{key}"
+field = "visits"
+amount = 1`
+	places := client.NewRecords[place](new(client.App), client.Collection{Name: "places"})
+	got, err := client.Run(t.Context(), clienttest.Start(t, config).Client, client.Workflow{ID: "1"}, func(ctx context.Context, tx *client.Tx) (json.RawMessage, error) {
+		_, putErr := client.Call[any](ctx, tx, "places.put", client.Args{"key": "k", "value": client.Args{"city": "Moss", "visits": 1}})
+		_, _, getErr := places.Get(ctx, tx, "k")
+		_, addErr := client.Call[any](ctx, tx, "visit", client.Args{"key": "k"})
+		if err := errors.Join(putErr, getErr, addErr, places.Set(ctx, tx, "k", place{"Oslo"})); err != nil {
+			return nil, err
+		}
+		return client.Call[json.RawMessage](ctx, tx, "places.get", client.Args{"key": "k"})
+	})
+	if err != nil || string(got.Value) != `{"city":"Oslo","visits":2}` {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }

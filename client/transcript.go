@@ -42,7 +42,9 @@ func (t *transcript) answer(c *call, tool *api.Tool) *api.Answer {
 		case !t.diverged:
 			return last
 		case last.OrderIndependent && last.Kind == api.Answer_HELD:
-			return held(t.prefix, c.index, last.Tag)
+			answer := held(t.prefix, c.index, last.Tag)
+			answer.Collection = last.Collection
+			return answer
 		case last.OrderIndependent:
 			return last
 		case last.Kind == api.Answer_FAILED:

@@ -32,7 +32,7 @@ type Tx struct {
 	runningSteps []*stepCall
 	stepGroup    *stepGroup // the latest
 	given        given
-	documents    map[string][]byte // by resource, the JSON of each record that the run has read
+	documents    map[string]seenDocument // by resource, each record that the run has read
 }
 
 type call struct {

@@ -103,6 +103,7 @@ type Service struct {
 	function             string   // of a hosted service: its name without its version
 	refusal              refusal  // of its buffered writes
 	declaresDedupe       bool
+	keepsDocuments       bool // runtime.records names it
 
 	optional optionalArguments // of a hosted function
 }
@@ -304,6 +305,7 @@ func (c *Catalog) List() []*api.Tool {
 			Blind:         tool.Blind(),
 			Held:          tool.Held(),
 			NeedsApproval: tool.Approval > 0,
+			Collection:    tool.Collection(),
 		})
 	}
 	return tools

@@ -58,6 +58,8 @@ func (c *Catalog) checkDocumentService(file *table) {
 	if name := c.Runtime.Records; name != "" && (c.Services[name] == nil || c.Services[name].Driver != DriverPostgres) {
 		file.failf("runtime.records", "must be a postgres:// URL, or the name of a service whose driver is %q", DriverPostgres)
 		c.Runtime.Records = ""
+	} else if name != "" {
+		c.Services[name].keepsDocuments = true
 	}
 }
 
@@ -122,6 +124,19 @@ func (c *Catalog) addDocumentTools(file *table) {
 			})
 		}
 	}
+}
+
+// Collection is that of api.Tool. A tool that came with its collection has none, since its name says it.
+func (t *Tool) Collection() string {
+	switch {
+	case t.Unlisted:
+		return ""
+	case t.Records != nil && t.Records.Documents:
+		return t.Records.Name
+	case t.Records == nil && t.Tier == Bufferable && t.Service.keepsDocuments:
+		return "*"
+	}
+	return ""
 }
 
 // SkipsQueue reports whether a get of a document must not wait in a read queue. A caller asks for that if it

@@ -22,6 +22,9 @@ func (t *Attempt) resolve(ctx context.Context, c *Call, mayLogCall bool) (*api.A
 		switch answer, need := t.evaluate(c); need {
 		case needNothing:
 			answer.ToolKind = toolKind(c, answer)
+			if c.invalid == nil {
+				answer.Collection = c.Tool.Collection()
+			}
 			return t.tagValue(answer), nil
 		case needBase:
 			err = t.load(ctx, c)

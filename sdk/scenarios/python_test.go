@@ -91,3 +91,7 @@ func secureProxy(t *testing.T, gateway, token string) *httptest.Server {
 }
 
 func TestPythonRecordsGuide(t *testing.T) { testRecordsGuide(t, "python", ".", python, "-") }
+
+func TestPythonRecordTools(t *testing.T) {
+	testRecordTools(t, python, "-m", "pytest", "-q", "-p", "no:cacheprovider", "../python/tests/record_tools.py")
+}

@@ -161,3 +161,7 @@ func testInEmptyCluster(t *testing.T, file string) {
 		t.Fatalf("%v\n%s", err, output)
 	}
 }
+
+func TestTypeScriptRecordTools(t *testing.T) {
+	testRecordTools(t, "node", compiled(t, "record_tools.test.js"))
+}

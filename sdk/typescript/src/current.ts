@@ -45,6 +45,9 @@ export function detached<T>(fn: () => T): T {
 /** If it is set, each call that this code starts is added to it. */
 export const startedCalls = new AsyncLocalStorage<Call[]>();
 
+/** Inside a transactional function, this is told of each call that its code is about to make. The call waits for what it returns. */
+export const beforeCall = new AsyncLocalStorage<(run: Tx, call: Call) => Promise<void> | undefined>();
+
 /**
  * One call of a transactional function. Promise.all([debit(), credit()]) throws at the debit's refusal, and the credit goes on.
  * The function's caller has been told that nothing has changed, so the credit must change nothing.

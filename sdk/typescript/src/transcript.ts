@@ -39,7 +39,7 @@ export class Transcript {
       const last: Answer | undefined = this.answers[i];
       if (!last || last.kind === Kind.KIND_UNSPECIFIED) return undefined;
       if (!this.#diverged) return last;
-      if (last.orderIndependent) return last.kind === Kind.HELD ? held(this.prefix, index, last.tag) : last;
+      if (last.orderIndependent) return last.kind === Kind.HELD ? { ...held(this.prefix, index, last.tag), collection: last.collection } : last;
       if (last.kind === Kind.FAILED) return undefined; // guessing that it succeeds would earn the same repair again
     }
     if (!tool?.blind || this.misguessed) return undefined;

@@ -1,7 +1,7 @@
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { digest } from "./assignment.js";
 import { Latch } from "./context.js";
-import { type Activation, activations, startedCalls } from "./current.js";
+import { type Activation, activations, beforeCall, startedCalls } from "./current.js";
 import { AbortedError, CallError, describe, fromWire, leftBehindError, RefusedError, SluiceError } from "./errors.js";
 import * as pb from "./gen/sluice_pb.js";
 import type { NotedStep } from "./history.js";
@@ -129,6 +129,13 @@ export interface Call extends Signature {
   answer?: pb.Answer;
   answered: Latch;
   stream?: Stream; // the last on which it was sent or reported
+  fromUnit?: boolean; // it is a read or a write that a transactional function's unit has made
+}
+
+/** A record's JSON, and the index of the call that read or wrote it. */
+export interface Seen {
+  document: unknown;
+  index: number;
 }
 
 const collectionTool = /\.(get|find|put|delete)$/; // no list has these, and a repeat of one doubles nothing
@@ -142,12 +149,13 @@ export class Run implements Tx {
   readonly streams = new Map<Function, (event: any) => void>(); // see provisional.ts for these three
   readonly onWithdrawal: (() => void)[] = [];
   readonly afterCommit: (() => unknown)[] = [];
-  readonly documents = new Map<string, unknown>(); // by resource, the JSON of each record that its functions have seen
+  readonly documents = new Map<string, Seen>(); // by resource, each record that its functions have seen
   readonly #questionCounts = new Map<string, number>();
   readonly #steps: Steps;
   readonly #owner: OpenAttempt;
   readonly #transcript?: Transcript;
   readonly #work = new Set<Work<unknown>>(); // the calls and steps that the function has not finished awaiting
+  readonly #delayed = new Set<Call>(); // which wait for a unit to send its writes
   readonly #unchecked: Call[] = []; // which may turn out to be repeats of a change
   readonly #unhandled = new Set<Promise<unknown>>(); // rejected with a call's error
   /** Once it is set, the run ends with this error, whatever its function does. */
@@ -185,25 +193,39 @@ export class Run implements Tx {
   }
 
   call<T>(tool: string, args?: object, options?: CallOptions): Promise<T> {
-    const index = this.calls.length;
-    const value = this.#tryCall(tool, args, options).then((answer) => {
+    return this.#call(newCall(tool), args, options);
+  }
+
+  /** Makes a read or a write for a unit, at once. */
+  callForUnit<T>(tool: string, args: object): { index: number; value: Promise<T> } {
+    return { index: this.calls.length, value: this.#call({ ...newCall(tool), fromUnit: true }, args, { repeat: true }) };
+  }
+
+  #call<T>(call: Call, args?: object, options?: CallOptions): Promise<T> {
+    const value = this.#tryCall(call, args, options).then((answer) => {
       if (answer.error) {
         trackUnhandled(answer.error, this.#unhandled);
         throw answer.error;
       }
       return answer.kind === "HELD" ? new Placeholder(decode(answer.json)) : decodeReturned(answer.json);
     });
-    return new Work(`a call of ${tool}`, value, this.#work, this.#mayChange(tool, index));
+    return new Work(`a call of ${call.tool}`, value, this.#work, () => this.#mayChange(call));
   }
 
   tryCall(tool: string, args?: object, options?: CallOptions): Promise<Answer> {
-    const index = this.calls.length;
-    return new Work(`a call of ${tool}`, this.#tryCall(tool, args, options), this.#work, this.#mayChange(tool, index));
+    const call = newCall(tool);
+    return new Work(`a call of ${tool}`, this.#tryCall(call, args, options), this.#work, () => this.#mayChange(call));
   }
 
-  #mayChange(tool: string, index: number): () => boolean {
-    const call = this.calls[index];
-    return () => call?.tool === tool && this.mayHaveChanged(call);
+  #mayChange(call: Call): boolean {
+    return (this.calls[call.index] === call || this.#delayed.has(call)) && this.mayHaveChanged(call);
+  }
+
+  /** Returns the collection that a call uses, "*" if it may use any, or "". Of a tool that is not listed, only the answer says which. */
+  collectionOf({ tool, answer }: Call): string | undefined {
+    const listed = this.#owner.job.tools.get(tool)?.collection;
+    if (collectionTool.test(tool)) return tool.replace(collectionTool, "");
+    return answer?.collection || (listed ?? (answer || tool.includes(".") ? "" : undefined));
   }
 
   step<T>(name: string, input: unknown, fn: (signal: AbortSignal) => T | Promise<T>, options?: StepOptions): Promise<T> {
@@ -316,9 +338,19 @@ export class Run implements Tx {
     return mayStand(call) && !(tier ? tier === "read" : /\.(get|find)$/.test(call.tool));
   }
 
-  async #tryCall(tool: string, args?: object, { signal, repeat }: CallOptions = {}): Promise<Answer> {
-    const argumentsJson = encode(args ?? {}, `the arguments of ${tool}`);
-    const call: Call = { tool, argumentsJson, index: this.calls.length, answered: new Latch() };
+  async #tryCall(call: Call, args?: object, { signal, repeat }: CallOptions = {}): Promise<Answer> {
+    const { tool } = call;
+    call.argumentsJson = encode(args ?? {}, `the arguments of ${tool}`);
+    const writesAhead = call.fromUnit ? undefined : beforeCall.getStore()?.(this, call);
+    if (writesAhead) {
+      this.#delayed.add(call);
+      try {
+        await writesAhead;
+      } finally {
+        this.#delayed.delete(call);
+      }
+    }
+    call.index = this.calls.length;
     const abandon = () => this.#owner.life.cancel(new Error(`a call of ${tool} was abandoned`, { cause: signal?.reason }));
     this.check();
     if (this.mayHaveChanged(call)) this.refuseIfLeftBehind();
@@ -425,6 +457,10 @@ export class Run implements Tx {
   checkAlive(): void {
     if (this.#owner.life.over) throw excusedIfLeftBehind(this, this.#owner.aborted());
   }
+}
+
+function newCall(tool: string): Call {
+  return { tool, argumentsJson: "", index: -1, answered: new Latch() };
 }
 
 function mayStand({ answer }: Call): boolean {

@@ -1,17 +1,22 @@
 // One call of a transactional function: the records that it has been given, and the writes that follow from them.
 // Nothing is written until the function returns, so that an exception can drop its writes. Its reads go to the
 // gateway at once, and stay in the run's footprint in either case.
+//
+// A tool may use the same records, as an add does. So a collection's writes are sent ahead of such a call, and a record
+// is read again after one. A write that was based on a value which the call has replaced is an error:
+//
+//   the function reads a stock of 10     it calls a tool that takes 6     it sets the buyer, and would write back 10
 import { AsyncLocalStorage } from "node:async_hooks";
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { Callbacks } from "./callbacks.js";
-import { type Activation, activations, recordActivity, startedCalls } from "./current.js";
+import { type Activation, activations, beforeCall, recordActivity, startedCalls } from "./current.js";
 import { mayKnow } from "./defaults.js";
 import { describe, howToWait, leftBehindError, SluiceError } from "./errors.js";
 import { copy, decode, encode, sameValue } from "./json.js";
 import { parse, type Schema } from "./schema.js";
 import { Copies } from "./sharing.js";
 import { keepTimes } from "./times.js";
-import type { Call, Run } from "./tx.js";
+import type { Call, Run, Seen } from "./tx.js";
 import { excusedIfLeftBehind } from "./unhandled.js";
 import { difference, isObject, keepUnknown } from "./values.js";
 
@@ -33,6 +38,7 @@ interface Slot {
   original?: unknown; // the record's JSON as the run last saw it, with any members that the schema does not know
   users?: readonly Activation[]; // the functions within which all its uses have been, once it has had one
   orphaned?: { by: Activation; state: string }; // while only a function that has thrown has had it
+  blind?: boolean; // the function has set it without having read it
 }
 
 export interface Search {
@@ -56,6 +62,9 @@ export class Unit {
   readonly #watched = new Map<Slot, { by: Activation; state: string }>(); // the records that must not change any more
   /** What the schemas of its nested functions have made of its records. */
   readonly copies = new Copies();
+  readonly #sent: Promise<PromiseSettledResult<unknown>[]>[] = []; // its writes, and the reads that guard them
+  #sending?: Promise<void>; // while writes are being sent ahead of a call
+  readonly #objections: (() => void)[] = []; // each throws if the writes must not be sent
 
   constructor(
     readonly run: Run,
@@ -163,6 +172,7 @@ export class Unit {
     for (const slot of this.#slots.values()) if (slot.orphaned && stateOf(slot) !== slot.orphaned.state) this.#reclaim(slot);
     if (this.failure) throw this.failure.error;
     for (const [slot, { by, state }] of this.#watched) if (stateOf(slot) !== state) throw by.failure!.error;
+    for (const objection of this.#objections) objection();
     this.copies.refuseChanges();
   }
 
@@ -186,7 +196,7 @@ export class Unit {
   /** Returns something that is equal to an earlier result only if the same would be written. */
   writes(): string {
     try {
-      return JSON.stringify(this.#changed().map((slot) => [resource(slot.kind, slot.key), stateOf(slot)]));
+      return JSON.stringify([this.#sent.length, this.#changed().map((slot) => [resource(slot.kind, slot.key), stateOf(slot)])]);
     } catch {
       return `a value is half changed, after ${++this.#uses} uses`;
     }
@@ -194,18 +204,44 @@ export class Unit {
 
   async get(kind: Kind, key: string): Promise<unknown> {
     this.#uses++;
-    if (!this.#slots.has(resource(kind, key))) {
-      const read = this.run.call(`${kind.name}.get`, { key }).then((document) => this.#adopt(kind, key, document));
-      await this.#read(`a read of ${kind.name}`, read);
-    }
+    if (this.#sending) await this.#read(`a read of ${kind.name}`, this.#sending);
+    if (!this.#slots.has(resource(kind, key)) || this.#mayBeOutdated(kind, key)) await this.#read(`a read of ${kind.name}`, this.#load(kind, key));
     return this.#handOut(kind, key);
   }
 
-  async #adopt(kind: Kind, key: string, document: unknown): Promise<void> {
-    const slot = await readSlot(kind, key, document);
-    if (this.#slots.has(resource(kind, key))) return; // it has been read or set meanwhile
-    this.#slots.set(resource(kind, key), slot);
-    this.run.documents.set(resource(kind, key), document);
+  /** Reports whether a tool may have changed a record since the run saw it. Any of the run's code may call one. */
+  #mayBeOutdated(kind: Kind, key: string): boolean {
+    const seen = this.run.documents.get(resource(kind, key));
+    const changesIt = (call: Call) => !call.fromUnit && covers(this.run.collectionOf(call) ?? "*", kind) && this.run.mayHaveChanged(call);
+    return !!seen && this.run.calls.slice(seen.index + 1).some(changesIt);
+  }
+
+  #load(kind: Kind, key: string): Promise<void> {
+    const { index, value } = this.run.callForUnit(`${kind.name}.get`, { key });
+    return value.then((document) => this.#adopt(kind, key, { document, index }));
+  }
+
+  async #adopt(kind: Kind, key: string, seen: Seen): Promise<void> {
+    const name = resource(kind, key);
+    const isNews = () => !this.#slots.has(name) || !isSame(this.run.documents.get(name)?.document, seen.document);
+    const fresh = isNews() ? await readSlot(kind, key, seen.document) : undefined;
+    const [slot, earlier] = [this.#slots.get(name), this.run.documents.get(name)];
+    if (slot && (!earlier || earlier.index > seen.index)) return; // it has been read or set meanwhile
+    if (fresh && !slot) this.#slots.set(name, fresh);
+    else if (fresh && slot && isNews()) this.#replace(slot, fresh);
+    this.run.documents.set(name, seen);
+  }
+
+  /** Follows a tool's change of a record. The object that the function has must not change any more. */
+  #replace(slot: Slot, fresh: Slot): void {
+    const name = resource(slot.kind, slot.key);
+    if (slot.blind) return void (slot.original &&= fresh.original);
+    const refuseIfChanged = () => {
+      if (stateOf(slot) !== slot.stored) throw overwrites(name);
+    };
+    refuseIfChanged();
+    this.#objections.push(refuseIfChanged);
+    this.#slots.set(name, fresh);
   }
 
   set(kind: Kind, key: string, given: unknown): void {
@@ -213,9 +249,9 @@ export class Unit {
     const earlier = this.#slots.get(resource(kind, key));
     if (earlier) this.#reclaim(earlier);
     const value = this.copies.toStore(given, earlier?.value, resource(kind, key));
-    const original = earlier ? earlier.original : this.run.documents.get(resource(kind, key)); // an earlier function may have read it
+    const original = earlier ? earlier.original : this.run.documents.get(resource(kind, key))?.document; // an earlier function may have read it
     // It is written even if it equals what was read, since it may add members that were read as defaults.
-    this.#slots.set(resource(kind, key), { kind, key, value, original: value === undefined ? undefined : original });
+    this.#slots.set(resource(kind, key), { kind, key, value, original: value === undefined ? undefined : original, blind: !earlier || earlier.blind });
   }
 
   /** Lays the function's own writes over what the gateway finds, which has those of the run's earlier functions. */
@@ -224,15 +260,19 @@ export class Unit {
   }
 
   async #find(kind: Kind, search: Search): Promise<Map<string, unknown>> {
+    if (this.#sending) await this.#sending;
     const own = new Map(this.#changed().filter((slot) => slot.kind.name === kind.name).map((slot) => [slot.key, slot]));
     const documents = await Promise.all([...own.values()].map((slot) => (search.field === undefined ? slot.value : documentOf(slot))));
     const keys = [...own.keys()].filter((key, i) => matches(search, key, documents[i]));
     let wanted = (search.limit ?? Infinity) + own.size; // each of its own writes may hide a record that is found
     for (let after = search.after; wanted > 0; wanted -= pageSize) {
       const limit = Math.min(wanted, pageSize);
-      const rows = await this.run.call<{ key: string; value: unknown }[]>(`${kind.name}.find`, { ...search, after, limit });
+      // A search sees none of the run's SQL statements, so what it finds is as old as the first of them.
+      const statement = this.run.calls.find((call) => (this.run.collectionOf(call) ?? "*") === "*" && this.run.mayHaveChanged(call));
+      const { index, value: page } = this.run.callForUnit<{ key: string; value: unknown }[]>(`${kind.name}.find`, { ...search, after, limit });
+      const rows = await page;
       for (const { key, value } of rows.filter((row) => !own.has(row.key))) {
-        if (!this.#slots.has(resource(kind, key))) await this.#adopt(kind, key, value);
+        if (!this.#slots.has(resource(kind, key)) || this.#mayBeOutdated(kind, key)) await this.#adopt(kind, key, { document: value, index: statement ? statement.index - 1 : index });
         keys.push(key);
       }
       if (rows.length < limit) break;
@@ -246,17 +286,93 @@ export class Unit {
     return [...this.#slots.values()].filter((slot) => stateOf(slot) !== slot.stored);
   }
 
+  /** Sends the writes that a call must see, since it may use the same records. Calls keep their order. */
+  beforeCall(call: Call): Promise<void> | undefined {
+    if (this.ending) return undefined;
+    const collection = this.run.collectionOf(call);
+    if (collection === undefined) this.#refuseIfItOvertakes(call);
+    const due = () => (collection ? [...this.#slots.values()].filter((slot) => covers(collection, slot.kind) && !isAsStored(slot)) : []);
+    if (!this.#sending && due().length === 0) return undefined;
+    const send = () => this.#send(due());
+    const sent = this.#sending?.then(send) ?? send();
+    const end = () => void (this.#sending === sending && (this.#sending = undefined));
+    const sending: Promise<void> = sent.then(end, end);
+    this.#sending = sending;
+    return sent;
+  }
+
+  #refuseIfItOvertakes(call: Call): void {
+    const unsent = [...this.#slots.values()].filter((slot) => !isAsStored(slot));
+    this.#objections.push(() => {
+      if (!unsent.some((slot) => covers(this.run.collectionOf(call) ?? "", slot.kind))) return;
+      const advice = "restart the worker, or call it outside that function";
+      throw new SluiceError("INVALID", `${call.tool} was configured after this worker had connected, and missed the writes of ${this.name}: ${advice}`);
+    });
+  }
+
+  async #send(changed: Slot[]): Promise<void> {
+    if (changed.length === 0) return;
+    const prepare = async (slot: Slot) => {
+      const [state, document] = [stateOf(slot), await documentOf(slot)];
+      return { slot, state, document, needsGuard: await dependsOnOriginal(slot, document) };
+    };
+    const writes = await Promise.all(changed.map(prepare));
+    this.run.refuseIfLeftBehind();
+    const calls: Promise<unknown>[] = [];
+    for (const { slot, state, document, needsGuard } of writes) {
+      const { kind, key } = slot;
+      if (needsGuard && this.#mayBeOutdated(kind, key)) calls.push(this.#guard(kind, key));
+      const { index, value } = document === null ? this.run.callForUnit(`${kind.name}.delete`, { key }) : this.run.callForUnit(`${kind.name}.put`, { key, value: document });
+      calls.push(value);
+      this.run.documents.set(resource(kind, key), { document, index });
+      Object.assign(slot, { stored: state, original: document, blind: false });
+    }
+    this.#sent.push(Promise.allSettled(calls));
+  }
+
+  /** Reads a record just before it is written, and fails unless it is as the run last saw it. */
+  async #guard(kind: Kind, key: string): Promise<void> {
+    const { document } = this.run.documents.get(resource(kind, key))!;
+    if (!isSame(await this.run.callForUnit(`${kind.name}.get`, { key, queue: false }).value, document)) throw overwrites(resource(kind, key));
+  }
+
   /** Sends the writes. If only some of them are taken, guardEffects keeps the run from committing. */
   async flush(): Promise<void> {
-    const documents = await Promise.all(this.#changed().map(async (slot) => [slot, await documentOf(slot)] as const));
-    const writes = documents.map(([{ kind, key }, value]): [tool: string, args: object] => {
-      this.run.documents.set(resource(kind, key), value);
-      return value === null ? [`${kind.name}.delete`, { key }] : [`${kind.name}.put`, { key, value }];
-    });
-    for (const sent of await Promise.allSettled(writes.map(([tool, args]) => this.run.call(tool, args, { repeat: true })))) {
+    if (this.#sending) await this.#sending;
+    for (const slot of this.#changed().filter(({ kind, key, blind }) => blind && this.#mayBeOutdated(kind, key))) {
+      if (await dependsOnOriginal(slot, await documentOf(slot))) await this.#load(slot.kind, slot.key); // for the members that its schema does not know
+    }
+    await this.#send(this.#changed());
+    for (const sent of (await Promise.all(this.#sent)).flat()) {
       if (sent.status === "rejected") throw sent.reason;
     }
   }
+}
+
+function covers(collection: string, kind: Kind): boolean {
+  return collection === "*" || collection === kind.name;
+}
+
+function isSame(a: unknown, b: unknown): boolean {
+  return sameValue(encode(a ?? null, "a record"), encode(b ?? null, "a record"));
+}
+
+function isAsStored(slot: Slot): boolean {
+  try {
+    return stateOf(slot) === slot.stored;
+  } catch {
+    return false; // it is half changed
+  }
+}
+
+/** Reports whether what is to be stored may have a part of the record as the run last saw it. */
+async function dependsOnOriginal(slot: Slot, document: unknown): Promise<boolean> {
+  return !slot.blind || (!!slot.original && !isSame(document, await documentOf({ ...slot, original: undefined })));
+}
+
+function overwrites(resource: string): SluiceError {
+  const advice = "read the record again after the call, and change what that returns";
+  return new SluiceError("INVALID", `a tool has changed ${resource} since it was read, and a write of the old value would undo that: ${advice}`);
 }
 
 function resource(kind: Kind, key: string): string {
@@ -381,7 +497,10 @@ export function runAsUnit<T>(run: Run, name: string, body: () => T | Promise<T>)
 async function runAlone<T>(unit: Unit, body: () => T | Promise<T>): Promise<T> {
   let value: T;
   try {
-    value = await recordActivity.run(() => unit.activity(), body);
+    value = await recordActivity.run(
+      () => unit.activity(),
+      () => beforeCall.run((run, call) => (run === unit.run ? unit.beforeCall(call) : undefined), body),
+    );
     unit.check();
     await unit.close();
   } catch (error) {

@@ -17,6 +17,8 @@ from ._shortcut import Shortcut
 from ._stream import Stream
 from ._unset import without_unset
 
+COLLECTION_TOOLS = (".get", ".find", ".put", ".delete")  # no list has them, and a repeat of one doubles nothing
+
 
 @dataclass(slots=True)
 class MadeCall:
@@ -34,6 +36,7 @@ class Entry:
     made: MadeCall
     answer: pb.Answer | None = None
     from_transcript: bool = False
+    from_unit: bool = False  # it is a read or a write that a transactional function's unit has made
     guessed: bool = False  # by rule 3 of Repair
     read: bool = False  # the function has been given the answer
     stream: Stream | None = None  # the last on which it was sent or reported
@@ -51,10 +54,34 @@ class Entry:
             return self.answer.tool_kind == pb.Answer.CHANGES
         return declared.tier != "read" if declared else not self.made.tool.endswith((".get", ".find"))
 
+    def touches(self, collection: str, declared: pb.Tool | None) -> bool:
+        """Reports whether the call may use a collection's records. Only its answer says so of an unlisted tool."""
+        if self.from_unit:
+            return False
+        if self.answer is None and declared is None and "." not in self.made.tool:
+            return True
+        touched = (self.answer and self.answer.collection) or collection_of(self.made.tool, declared)
+        return touched in (collection, "*")
+
     def settle(self, answer: pb.Answer | None) -> None:
         if answer is not None:
             self.answer = answer
         self.settled.set()
+
+
+@dataclass(frozen=True, slots=True)
+class Seen:
+    """A record's JSON, and the index of the call that read or wrote it."""
+
+    document: Any
+    index: int
+
+
+def collection_of(tool: str, declared: pb.Tool | None) -> str:
+    """Returns the collection that a tool is known to use, or "*" if it may use any."""
+    if declared:
+        return declared.collection
+    return tool.rpartition(".")[0] if tool.endswith(COLLECTION_TOOLS) else ""
 
 
 class Run:
@@ -89,7 +116,7 @@ class Run:
         self.pool_jobs: dict[object, tuple[str, Callable[[], bool]]] = {}  # each one's change: see _pool_jobs.py
         self.starting_thread = 0  # which called its function, as did this task, if any:
         self.starting_task: asyncio.Task[Any] | None = None
-        self.documents: dict[str, Any] = {}  # by resource, the JSON of each record that its functions have seen
+        self.documents: dict[str, Seen] = {}  # by resource, each record that its functions have seen
         self.agents: Any = None  # what its agents have done, if it has any: see _agent.py
         self.step_records: set[Any] = set()  # of the steps whose code is running: see note_shown
         self.streams: dict[Any, Callable[[Any], None]] = {}  # see _provisional.py for these four
@@ -238,7 +265,7 @@ class Run:
             if last.kind == pb.Answer.KIND_UNSPECIFIED:
                 return None
             if not self._diverged or last.order_independent:
-                return _held(prefix, call.index, last.tag) if last.kind == pb.Answer.HELD else last
+                return _held(prefix, call.index, last.tag, last.collection) if last.kind == pb.Answer.HELD else last
             if last.kind == pb.Answer.FAILED:
                 return None  # guessing that a blind call succeeds would earn the same repair again
         if declared is None or not declared.blind or not self._guessing:
@@ -270,5 +297,7 @@ def _ok(tag: int) -> pb.Answer:
     return pb.Answer(kind=pb.Answer.OK, value_json="null", tag=tag)
 
 
-def _held(prefix: str, index: int, tag: int) -> pb.Answer:
-    return pb.Answer(kind=pb.Answer.HELD, value_json=f'"{{{{sluice:{prefix}{index}}}}}"', tag=tag)
+def _held(prefix: str, index: int, tag: int, collection: str = "") -> pb.Answer:
+    return pb.Answer(
+        kind=pb.Answer.HELD, value_json=f'"{{{{sluice:{prefix}{index}}}}}"', tag=tag, collection=collection
+    )

@@ -12,7 +12,7 @@ from ._attempt import AttemptState
 from ._errors import AbortedError, CallError, Code, RefusedError, SluiceError, from_wire
 from ._json import decode, encode
 from ._races import note_call
-from ._run import Entry, MadeCall, repeat_error
+from ._run import COLLECTION_TOOLS, Entry, MadeCall, Run, repeat_error
 from ._step_record import StepRecord, differs
 from ._style import Awaiting, Blocking, Job, Style, finish
 from ._submissions import Delay, Moment, submit_request
@@ -21,10 +21,11 @@ from ._types import Attempt, Change, Placeholder, ServiceWait
 T = TypeVar("T")
 Arguments = Mapping[str, Any] | None
 
-COLLECTION_TOOLS = (".get", ".find", ".put", ".delete")  # no list has them, and a repeat of one doubles nothing
-
 started_calls: ContextVar[list[Entry] | None] = ContextVar("sluice.started_calls", default=None)
 """If it is set, each call that this code starts is added to it."""
+
+before_call: ContextVar[Callable[[Run, str], None] | None] = ContextVar("sluice.before_call", default=None)
+"""Inside a transactional function, it is told of each tool that this code is about to call."""
 
 
 def note_commit_action(what: str) -> None:
@@ -202,10 +203,19 @@ class BaseTx:
             self._state.cancel(SluiceError("it is paused until its question is answered", Code.SUSPENDED))
         raise self._state.aborted()
 
-    def _start(self, tool: str, arguments: Arguments, repeat: bool, how_to_repeat: str = "pass repeat=True") -> Entry:
+    def _start(
+        self,
+        tool: str,
+        arguments: Arguments,
+        repeat: bool,
+        how_to_repeat: str = "pass repeat=True",
+        from_unit: bool = False,
+    ) -> Entry:
         arguments_json = encode({} if arguments is None else arguments)
         f"{tool}{arguments_json}".encode()  # bad Unicode must fail here, since a call that is not sent never ends
         self._state.link.check_process()
+        if not from_unit and (prepare := before_call.get()):
+            prepare(self._run, tool)
         with self._state.link.lock:
             self._check_open()
             declared = self._tools.get(tool)
@@ -215,6 +225,7 @@ class BaseTx:
             if known_to_change and not repeat:
                 self._refuse_repeat(tool, arguments_json, how_to_repeat)
             entry = self._run.add(tool, arguments_json, declared)
+            entry.from_unit = from_unit
             if not (known_to_change or repeat or tool.endswith(COLLECTION_TOOLS)):
                 self._run.unchecked.append((entry, declared, how_to_repeat))
             if entry.answer is None and not self._state.take_shortcut(entry):

@@ -2,6 +2,11 @@
 
 Nothing is written until the function returns, so that an exception can drop its writes. Its reads go to the gateway
 at once, and stay in the run's footprint in either case.
+
+A tool may use the same records, as an `add` does. So a collection's writes are sent ahead of such a call, and a record
+is read again after one. A write that was based on a value which the call has replaced is an error:
+
+    the function reads a stock of 10     it calls a tool that takes 6     it sets the buyer, and would write back 10
 """
 
 import asyncio
@@ -17,13 +22,13 @@ from ._event import Event
 from ._json import Verbatim, decode, encode, same_value
 from ._parts import contents
 from ._races import sees_each_task
-from ._run import Entry, Run
+from ._run import Entry, Run, Seen, collection_of
 from ._signature import HOW_TO_KEEP, Codec, DoesNotFit, plain
 from ._step_record import record_activity, records_in_use
 from ._style import Awaiting, Style
 from ._tasks import note_change, note_task
 from ._times import keep_times
-from ._tx import BaseCall, BaseTx, started_calls
+from ._tx import BaseCall, BaseTx, before_call, started_calls
 from ._values import as_loaded, difference, keep_unknown
 
 T = TypeVar("T")
@@ -44,6 +49,7 @@ class Slot:
     original: Any = None  # the record's JSON as the run last saw it, with any members that the type does not know
     users: set[Activation | None] = dataclasses.field(default_factory=set)  # the functions that have had its value
     orphaned: tuple[object, Activation] | None = None  # its state, while only this failed function has had it
+    blind: bool = False  # the function has set it without having read it
 
     @classmethod
     def read(cls, codec: Codec, resource: str, document: Any) -> "Slot":
@@ -109,6 +115,10 @@ class Slot:
         kept = keep_times(self.original, known, document)
         return kept if kept != document and self._reads_as(kept, value) else document
 
+    def depends_on_original(self, resource: str, document: Any) -> bool:
+        """Reports whether what is to be stored may have a part of the record as the run last saw it."""
+        return not self.blind or not _same(document, Slot(self.codec, self.value).document(resource))
+
     def _reads_as(self, document: Any, value: Any) -> bool:
         try:
             return not difference(value, self.codec.load(encode(document, ordered=True)), "", plain)
@@ -121,6 +131,15 @@ class Slot:
             return self.original and decode(self.codec.dump(self.codec.load(encode(self.original, ordered=True))))
         except (ValueError, KeyError):  # it was read through another type, and is being replaced
             return None
+
+
+def _same(a: Any, b: Any) -> bool:
+    return same_value(encode(a), encode(b))
+
+
+def _overwrites(resource: str) -> SluiceError:
+    message = f"a tool has changed {resource} since it was read, and a write of the old value would undo that"
+    return SluiceError(f"{message}: read the record again after the call, and change what that returns", Code.INVALID)
 
 
 def _reason(error: Exception) -> str:
@@ -153,6 +172,9 @@ class Unit:
         self.tasks: set[asyncio.Task[Any] | None] = set()  # those that have used it
         self._slots: dict[tuple[str, str], Slot] = {}
         self._uses = 0
+        self._sent: list[Entry] = []  # its writes
+        self._guards: list[tuple[Entry, str, Any]] = []  # reads just before writes, and the JSON that each must find
+        self._overtaking: list[tuple[int, str, set[str]]] = []  # calls of unlisted tools ahead of collections' writes
         self.failure: Exception | None = None  # of a nested function, after which its writes cannot be trusted
         # Values that code which a nested function has left behind may hold, with their state and that function's error.
         self._watched: list[tuple[Slot, object, Exception]] = []
@@ -255,35 +277,69 @@ class Unit:
     def writes(self) -> object:
         """Returns something that is equal to an earlier result only if the same would be written."""
         try:
-            return {name: slot.state() for name, slot in self._changed()}
+            return len(self._sent), {name: slot.state() for name, slot in self._changed()}
         except (TypeError, ValueError):  # a value is half changed
             return object()
 
-    async def _call(self, tool: str, arguments: dict[str, Any], style: Style) -> Any:
+    def _start(self, tool: str, arguments: dict[str, Any]) -> Entry:
+        return self.tx._start(tool, arguments, True, from_unit=True)
+
+    async def _call(self, tool: str, arguments: dict[str, Any], style: Style) -> Seen:
         self.in_progress.append(f"a call of {tool}")
         try:
-            return await BaseCall(self.tx._state, self.tx._start(tool, arguments, True))._result(style)
+            call = BaseCall(self.tx._state, self._start(tool, arguments))
+            return Seen(await call._result(style), call.index)
         finally:
             self.in_progress.remove(f"a call of {tool}")
 
+    def _may_be_outdated(self, collection: str, key: str) -> bool:
+        """Reports whether a tool may have changed a record since the run saw it. Any of the run's code may call one."""
+        seen = self.tx._run.documents.get(f"{collection}/{key}")
+        later = self.tx._run.calls[seen.index + 1 :] if seen else []
+        return self.tx._changed(entry for entry in later if self._touches(entry, collection))
+
+    def _touches(self, entry: Entry, collection: str) -> bool:
+        return entry.touches(collection, self.tx._tools.get(entry.made.tool))
+
+    def _is_statement(self, entry: Entry) -> bool:
+        return entry.may_stand() and self._touches(entry, "*")
+
     async def get(self, collection: str, codec: Codec, key: str, style: Style) -> Any:
         self._uses += 1
-        if (collection, key) not in self._slots:
+        if (collection, key) not in self._slots or self._may_be_outdated(collection, key):
             arguments: dict[str, Any] = {"key": key}
             if not isinstance(style, Awaiting) and running_loop():
                 arguments["queue"] = False  # the workflow ahead of it in a queue may need this very loop
             self._adopt(collection, codec, key, await self._call(f"{collection}.get", arguments, style))
         return self._hand_out(collection, key)
 
-    def _adopt(self, collection: str, codec: Codec, key: str, document: Any) -> None:
-        if (collection, key) not in self._slots:  # another task may have read or set it meanwhile
-            self._slots[collection, key] = Slot.read(codec, f"{collection}/{key}", document)
-            self.tx._run.documents[f"{collection}/{key}"] = document
+    def _adopt(self, collection: str, codec: Codec, key: str, seen: Seen) -> None:
+        resource, slot = f"{collection}/{key}", self._slots.get((collection, key))
+        earlier = self.tx._run.documents.get(resource)
+        if slot is None:
+            self._slots[collection, key] = Slot.read(codec, resource, seen.document)
+        elif earlier is None or earlier.index > seen.index:
+            return  # another task has read or set it meanwhile
+        elif not _same(earlier.document, seen.document):
+            self._replace(collection, key, seen.document)
+        self.tx._run.documents[resource] = seen
+
+    def _replace(self, collection: str, key: str, document: Any) -> None:
+        """Follows a tool's change of a record. The object that the function has must not change any more."""
+        resource, slot = f"{collection}/{key}", self._slots[collection, key]
+        if slot.blind:
+            slot.original = None if slot.original is None else document
+        elif slot.state() != slot.stored:
+            raise _overwrites(resource)
+        else:
+            self._slots[collection, key] = Slot.read(slot.codec, resource, document)
+            self._watch(slot, _overwrites(resource))
 
     def set(self, collection: str, codec: Codec, key: str, value: Any) -> None:
         self._uses += 1
-        original = self.tx._run.documents.get(f"{collection}/{key}")  # an earlier function may have read it
-        slot = self._slots.setdefault((collection, key), Slot(codec, value, original=original))
+        seen = self.tx._run.documents.get(f"{collection}/{key}")  # an earlier function may have read it
+        new = Slot(codec, value, original=seen.document if seen else None, blind=True)
+        slot = self._slots.setdefault((collection, key), new)
         self._reclaim(f"{collection}/{key}", slot)
         slot.value, slot.stored = value, None  # even an equal value may add members that were read as defaults
         slot.users.add(current_activation.get())
@@ -300,10 +356,13 @@ class Unit:
         while wanted is None or wanted > 0:
             page = min(wanted or PAGE, PAGE)
             arguments = {**where, "prefix": search.prefix, "after": after, "limit": page}
-            rows = await self._call(f"{collection}.find", arguments, style)
+            found = await self._call(f"{collection}.find", arguments, style)
+            # A search sees none of the run's SQL statements, so what it finds is as old as the first of them.
+            statements = (each.made.index for each in self.tx._run.calls[: found.index] if self._is_statement(each))
+            rows, index = found.document, next(statements, found.index + 1) - 1
             for row in rows:
                 if row["key"] not in own:
-                    self._adopt(collection, codec, row["key"], row["value"])
+                    self._adopt(collection, codec, row["key"], Seen(row["value"], index))
                     keys.add(row["key"])
             if len(rows) < page:
                 break
@@ -314,21 +373,61 @@ class Unit:
     def _changed(self) -> list[tuple[tuple[str, str], Slot]]:
         return [(name, slot) for name, slot in self._slots.items() if slot.state() != slot.stored]
 
+    def before_call(self, run: Run, tool: str) -> None:
+        """Sends the writes that a call must see, since it may use the same records."""
+        if run is not self.tx._run or self.over:
+            return
+        declared = self.tx._tools.get(tool)
+        if touched := collection_of(tool, declared):
+            slots = [(name, slot) for name, slot in list(self._slots.items()) if touched in (name[0], "*")]
+            self._send([(name, slot) for name, slot in slots if slot.state() != slot.stored])
+        elif declared is None and "." not in tool:
+            unsent = {name for (name, _), slot in list(self._slots.items()) if slot.state_if_whole() != slot.stored}
+            self._overtaking.append((len(run.calls), tool, unsent))
+
+    def _refuse_overtaking(self) -> None:
+        for index, tool, unsent in self._overtaking:
+            calls = [entry for entry in self.tx._run.calls[index:] if entry.made.tool == tool][:1]
+            if any(entry.answer and self._touches(entry, name) for entry in calls for name in unsent):
+                message = f"{tool} was configured after this worker had connected, and missed the writes of {self.name}"
+                raise SluiceError(f"{message}: restart the worker, or call it outside that function", Code.INVALID)
+
+    def _send(self, changed: list[tuple[tuple[str, str], Slot]]) -> None:
+        writes = [(name, key, slot, slot.state(), slot.document(f"{name}/{key}")) for (name, key), slot in changed]
+        if not writes:
+            return
+        self.check()  # again, since a thread that was left behind may have run meanwhile
+        refuse_if_left_behind(self.tx._run)
+        note_change(self.tx, self.name)
+        documents = self.tx._run.documents
+        for name, key, slot, state, document in writes:
+            resource = f"{name}/{key}"
+            with self.tx._state.link.lock:  # so that no thread's call comes between the guard and the write
+                if self._may_be_outdated(name, key) and slot.depends_on_original(resource, document):
+                    guard = self._start(f"{name}.get", {"key": key, "queue": False})
+                    self._guards.append((guard, resource, documents[resource].document))
+                if document is None:
+                    entry = self._start(f"{name}.delete", {"key": key})
+                else:
+                    entry = self._start(f"{name}.put", {"key": key, "value": Verbatim(encode(document, ordered=True))})
+            self._sent.append(entry)
+            documents[resource] = Seen(document, entry.made.index)
+            slot.stored, slot.original, slot.blind = state, document, False
+
     async def flush(self, style: Style) -> None:
         """Sends the writes. If only some of them are taken, `_Effects` keeps the run from committing."""
-        writes = [(name, key, slot.document(f"{name}/{key}")) for (name, key), slot in self._changed()]
-        self.check()  # again, since a thread that was left behind may have run meanwhile
-        if writes:
-            note_change(self.tx, self.name)
-        self.tx._run.documents.update({f"{name}/{key}": document for name, key, document in writes})
-        entries = [
-            self.tx._start(f"{name}.delete", {"key": key}, True)
-            if document is None
-            else self.tx._start(f"{name}.put", {"key": key, "value": Verbatim(encode(document, ordered=True))}, True)
-            for name, key, document in writes
-        ]
-        failures = []
-        for entry in entries:
+        self._refuse_overtaking()
+        for (name, key), slot in self._changed():
+            if slot.blind and self._may_be_outdated(name, key):
+                if slot.depends_on_original(f"{name}/{key}", slot.document(f"{name}/{key}")):
+                    await self.get(name, slot.codec, key, style)  # for the members that its type does not know
+        self.check()
+        self._send(self._changed())
+        failures: list[Exception] = []
+        for entry, resource, document in self._guards:
+            if not _same(await BaseCall(self.tx._state, entry)._result(style), document):
+                failures.append(_overwrites(resource))
+        for entry in self._sent:
             try:
                 await BaseCall(self.tx._state, entry)._result(style)
             except CallError as failure:
@@ -396,7 +495,7 @@ async def run_as_unit(tx: BaseTx, name: str, body: Callable[[], Awaitable[T]], s
 
 async def _run_alone(unit: Unit, activation: Activation, body: Callable[[], Awaitable[T]], style: Style) -> T:
     token, activity_token = current_unit.set(unit), record_activity.set(unit.activity)
-    records_token = records_in_use.set(unit.records)
+    records_token, call_token = records_in_use.set(unit.records), before_call.set(unit.before_call)
     try:
         with _Effects(unit.tx, activation):
             value = await body()
@@ -409,6 +508,7 @@ async def _run_alone(unit: Unit, activation: Activation, body: Callable[[], Awai
         current_unit.reset(token)
         record_activity.reset(activity_token)
         records_in_use.reset(records_token)
+        before_call.reset(call_token)
 
 
 async def _run_nested(unit: Unit, activation: Activation, body: Callable[[], Awaitable[T]]) -> T:

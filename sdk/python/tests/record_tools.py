@@ -1,0 +1,170 @@
+"""A tool changes a transactional function's records. TestPythonRecordTools in sdk/scenarios runs this."""
+
+import asyncio
+import contextlib
+import dataclasses
+import os
+import uuid
+
+import pytest
+from conftest import MAX_WAIT_SECONDS
+
+import sluice
+from sluice._current import current_tx
+
+
+@dataclasses.dataclass
+class Product:
+    stock: int
+    buyer: str = ""
+
+
+app = sluice.App(os.environ["RECORD_TOOLS_GATEWAYS"], connect_timeout=MAX_WAIT_SECONDS)
+products, orders = app.records("products", Product), app.records("orders", int)
+
+
+@pytest.fixture(scope="module", autouse=True)
+def started():
+    with app:
+        yield
+
+
+@pytest.fixture
+def sku():
+    key = uuid.uuid4().hex
+    app.run(lambda: products.update({key: Product(10)}))
+    return key
+
+
+def reserve(sku, qty):
+    return current_tx().call("reserve", {"sku": sku, "qty": qty})
+
+
+def in_function(function):
+    return app.run(app.transactional(function)).value
+
+
+def stored(sku):
+    return in_function(lambda: products[sku])
+
+
+@pytest.mark.parametrize("how", ["in place", "set", "read again", "call again"])
+def test_a_write_of_the_old_value_is_refused(sku, how):
+    def sell():
+        product = products[sku]
+        reserve(sku, 6)
+        if how == "read again":
+            products[sku]
+        product.buyer = "ada"
+        if how == "set":
+            products[sku] = dataclasses.replace(product)
+        if how == "call again":
+            reserve(sku, 1)
+
+    with pytest.raises(sluice.SluiceError, match="read the record again after the call"):
+        in_function(sell)
+    assert stored(sku) == Product(10)
+
+
+def test_a_read_sees_the_call_and_the_call_sees_a_write(sku):
+    def sell():
+        product = products[sku]
+        product.stock, product.buyer = 100, "ada"
+        reserve(sku, 3)
+        left = products[sku].stock
+        reserve(sku, 4)
+        products[sku].buyer += " and bob"
+        return left
+
+    assert in_function(sell) == 97
+    assert stored(sku) == Product(93, "ada and bob")
+
+
+def test_a_record_that_is_found_does_not_undo_the_call(sku):
+    def sell():
+        reserve(sku, 6)
+        products.find(prefix=sku)[sku].buyer = "ada"
+
+    try:
+        in_function(sell)
+    except sluice.SluiceError as error:  # a search does not see a statement
+        assert "read the record again after the call" in str(error)
+    else:
+        assert stored(sku) == Product(4, "ada")
+
+
+def test_a_call_follows_a_blind_write(sku):
+    in_function(lambda: (products.update({sku: Product(100)}), reserve(sku, 3)))
+    assert stored(sku) == Product(97)
+
+
+def test_other_records_are_written_as_before(sku):
+    def sell():
+        other, _ = products.setdefault(f"{sku}/other", Product(1)), products[sku]
+        reserve(sku, 6)
+        other.buyer, orders[sku] = "ada", 6
+
+    in_function(sell)
+    assert (stored(sku), stored(f"{sku}/other")) == (Product(4), Product(1, "ada"))
+
+
+def test_a_call_beside_the_function_is_not_overwritten(sku):
+    async def both():
+        has_read, has_reserved = asyncio.Event(), asyncio.Event()
+
+        @app.transactional
+        async def note():
+            product = await products.get_async(sku)
+            has_read.set()
+            await has_reserved.wait()
+            product.buyer = "ada"
+
+        async def beside():
+            await has_read.wait()
+            await reserve(sku, 6)
+            has_reserved.set()
+
+        await asyncio.gather(note(), beside())
+
+    with pytest.raises(sluice.SluiceError, match="read the record again after the call"):
+        asyncio.run(app.run_async(both))
+    assert stored(sku) == Product(10)
+
+
+def test_a_member_that_the_type_lacks_keeps_the_add(sku):
+    @dataclasses.dataclass
+    class Sale:
+        buyer: str
+
+    sales = sluice.App(os.environ["RECORD_TOOLS_GATEWAYS"]).records("products", Sale)
+
+    def sell():
+        app.transactional(lambda: sales[sku])()
+        reserve(sku, 6)
+        sales[sku] = Sale("ada")
+
+    app.run(sell)
+    assert stored(sku) == Product(4, "ada")
+
+
+def test_a_tool_that_is_not_listed_cannot_overtake_a_write(sku, monkeypatch):
+    monkeypatch.delitem(app.client._tools, "reserve")
+    with pytest.raises(sluice.SluiceError, match="restart the worker"):
+        in_function(lambda: (products.update({sku: Product(100)}), reserve(sku, 3)))
+    assert in_function(lambda: (products[sku].stock, reserve(sku, 3), products[sku].stock)[::2]) == (10, 7)
+
+
+def test_writes_that_were_sent_ahead_do_not_outlast_an_error(sku):
+    @app.transactional
+    def sell():
+        products[sku].buyer = "ada"
+        reserve(sku, 11)
+        raise sluice.Refused("there are too few")
+
+    def carry_on():
+        with contextlib.suppress(Exception):
+            sell()
+
+    with pytest.raises((sluice.Refused, sluice.RefusedError)):
+        app.run(carry_on)
+    assert stored(sku) == Product(10)

@@ -1,0 +1,112 @@
+// A tool changes a transactional function's records. TestTypeScriptRecordTools in sdk/scenarios runs this.
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { after, test } from "node:test";
+import { z } from "zod";
+import { currentTx } from "../src/current.js";
+import { App } from "../src/index.js";
+
+process.env.SLUICE_GATEWAY = process.env.RECORD_TOOLS_GATEWAYS;
+const app = new App({ signal: AbortSignal.timeout(120_000) });
+const products = app.records("products", z.object({ stock: z.number(), buyer: z.string() }));
+const sales = new App().records("products", z.object({ buyer: z.string() }));
+after(() => app.stop());
+
+const reserve = (sku: string, qty: number) => currentTx()!.call("reserve", { sku, qty });
+const asFunction = <T>(fn: () => T | Promise<T>) => app.transactional("use", z.void(), fn)();
+const inFunction = async <T>(fn: () => T | Promise<T>) => (await app.run(() => asFunction(fn))).value;
+const stored = (sku: string) => inFunction(() => products.get(sku));
+const readAgain = /read the record again after the call/;
+
+async function stocked(): Promise<string> {
+  const sku = randomUUID();
+  await app.run(() => products.set(sku, { stock: 10, buyer: "" }));
+  return sku;
+}
+
+for (const how of ["in place", "set", "read again", "call again"]) {
+  test(`a write of the old value is refused: ${how}`, async () => {
+    const sku = await stocked();
+    const sell = async () => {
+      const product = (await products.get(sku))!;
+      await reserve(sku, 6);
+      if (how === "read again") await products.get(sku);
+      product.buyer = "ada";
+      if (how === "set") await products.set(sku, { ...product });
+      if (how === "call again") await reserve(sku, 1);
+    };
+    await assert.rejects(inFunction(sell), readAgain);
+    assert.deepEqual(await stored(sku), { stock: 10, buyer: "" });
+  });
+}
+
+test("a read sees the call, and the call sees a write", async () => {
+  const sku = await stocked();
+  const left = await inFunction(async () => {
+    Object.assign((await products.get(sku))!, { stock: 100, buyer: "ada" });
+    const [, , product] = await Promise.all([reserve(sku, 1), reserve(sku, 2), products.get(sku)]);
+    await reserve(sku, 4);
+    (await products.get(sku))!.buyer += " and bob";
+    return product!.stock;
+  });
+  assert.equal(left, 97);
+  assert.deepEqual(await stored(sku), { stock: 93, buyer: "ada and bob" });
+});
+
+test("a record that is found does not undo the call", async () => {
+  const sku = await stocked();
+  await inFunction(async () => {
+    await reserve(sku, 6);
+    (await products.find({}, { prefix: sku })).get(sku)!.buyer = "ada";
+  }).then(
+    async () => assert.deepEqual(await stored(sku), { stock: 4, buyer: "ada" }),
+    (error) => assert.match(error.message, readAgain), // a search does not see a statement
+  );
+});
+
+test("a call follows a blind write, and other records are written as before", async () => {
+  const [sku, otherSku] = [await stocked(), await stocked()];
+  await inFunction(async () => {
+    const other = (await products.get(otherSku))!;
+    await products.set(sku, { stock: 100, buyer: "" });
+    await reserve(sku, 3);
+    other.buyer = "ada";
+  });
+  assert.deepEqual([await stored(sku), await stored(otherSku)], [{ stock: 97, buyer: "" }, { stock: 10, buyer: "ada" }]);
+});
+
+test("a call beside the function is not overwritten", async () => {
+  const sku = await stocked();
+  const both = () => {
+    let hasRead!: () => void;
+    const reserved = new Promise<void>((resolve) => (hasRead = resolve)).then(() => reserve(sku, 6));
+    return asFunction(async () => {
+      const product = (await products.get(sku))!;
+      hasRead();
+      await reserved;
+      product.buyer = "ada";
+    });
+  };
+  await assert.rejects(app.run(both), readAgain);
+});
+
+test("a member that the schema lacks keeps the add", async () => {
+  const sku = await stocked();
+  await app.run(async () => {
+    await asFunction(() => sales.get(sku));
+    await reserve(sku, 6);
+    await sales.set(sku, { buyer: "ada" });
+  });
+  assert.deepEqual(await stored(sku), { stock: 4, buyer: "ada" });
+});
+
+test("writes that were sent ahead do not outlast an error", async () => {
+  const sku = await stocked();
+  const sell = async () => {
+    (await products.get(sku))!.buyer = "ada";
+    await reserve(sku, 11);
+    throw new Error("there are too few");
+  };
+  await assert.rejects(app.run(() => asFunction(sell).catch(() => {})));
+  assert.deepEqual(await stored(sku), { stock: 10, buyer: "" });
+});
