@@ -318,3 +318,23 @@ def test_a_time_that_a_function_has_not_changed_keeps_its_stored_text(app):
     app.run(change)
     log = [[times[3], "changed"], [times[2], "2"], [times[1], "1"]]
     assert call("get", key="1") == {"placed": times[0], "moved": "2027-01-06T00:30:00Z", "log": log}
+
+
+def test_a_workflow_that_a_function_runs_has_its_own_writes(app, counts):
+    def note(_):
+        counts["denied"] = 1
+        with pytest.raises(sluice.SluiceError, match="@app.transactional"):
+            counts.get("denied")
+
+    @app.transactional
+    def deny():
+        counts["allowed"] = 1
+        app.client.run(note, id=uuid.uuid4().hex)
+        raise sluice.Refused("it is not allowed")
+
+    def carry_on():
+        with contextlib.suppress(sluice.Refused):
+            deny()
+
+    app.run(carry_on)
+    assert app.run(app.transactional(lambda: dict(counts))).value == {"denied": 1}

@@ -17,7 +17,8 @@ export function currentTx(): Tx | undefined {
 
 /** Calls a workflow's function as the current run. */
 export function enter<T>(tx: Tx, fn: (tx: Tx) => T): T {
-  return tracking ? current.run(tx, fn, tx) : fn(tx);
+  const start = () => (tracking ? current.run(tx, fn, tx) : fn(tx));
+  return startedCalls.getStore() ? startedCalls.run([], start) : start(); // its calls are no changes of a transactional function that runs it
 }
 
 /**

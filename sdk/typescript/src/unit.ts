@@ -9,7 +9,7 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { Callbacks } from "./callbacks.js";
-import { type Activation, activations, beforeCall, recordActivity, startedCalls } from "./current.js";
+import { type Activation, activations, beforeCall, currentTx, recordActivity, startedCalls } from "./current.js";
 import { mayKnow } from "./defaults.js";
 import { describe, howToWait, leftBehindError, SluiceError } from "./errors.js";
 import { copy, decode, encode, sameValue } from "./json.js";
@@ -459,7 +459,7 @@ const queues = new WeakMap<Run, Queue>();
 const current = new AsyncLocalStorage<{ unit: Unit; nested: Queue }>();
 
 const callbacks: Callbacks = new Callbacks(() => {
-  const [unit, enclosing = []] = [currentUnit(), activations.getStore()];
+  const [unit, enclosing = []] = [current.getStore()?.unit, activations.getStore()];
   if (!unit || enclosing.length < 2) return undefined; // it is no nested function's
   return () => {
     const threw = enclosing.find(({ run, failure }) => run === unit.run && failure);
@@ -469,7 +469,8 @@ const callbacks: Callbacks = new Callbacks(() => {
 
 /** Returns the unit of the transactional function that is running. It may have ended, if its function has left work behind. */
 export function currentUnit(): Unit | undefined {
-  return current.getStore()?.unit;
+  const unit = current.getStore()?.unit;
+  return unit?.run === currentTx() ? unit : undefined; // a workflow that the function runs has no part in it
 }
 
 /** Runs a transactional function, once the run's earlier ones have ended. */

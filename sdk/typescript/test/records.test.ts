@@ -537,3 +537,18 @@ test("a time that a function has not changed keeps its stored text", async (t) =
   const stored = await client.run({ id: randomUUID() }, (tx) => tx.call("trips.get", { key: "1" }));
   assert.deepEqual(stored.value, { ...value, moved: "2027-02-01T00:00:00.000Z", log: [{ ...log[3], what: "changed" }, log[2], log[1]] });
 });
+
+test("a workflow that a function runs has its own writes", async () => {
+  const prefix = `${randomUUID()}/`;
+  const deny = app.transactional("deny", z.void(), async () => {
+    await counts.set(`${prefix}allowed`, 1);
+    await (await app.client()).run({ id: randomUUID() }, async () => {
+      await counts.set(`${prefix}denied`, 1);
+      await assert.rejects(counts.get(`${prefix}denied`), /app.transactional/);
+    });
+    throw new Error("it is not allowed");
+  });
+  await app.run(() => assert.rejects(deny(), /not allowed/));
+  const list = app.transactional("list", z.void(), async () => [...(await counts.find({}, { prefix })).keys()]);
+  assert.deepEqual((await app.run(() => list())).value, [`${prefix}denied`]);
+});

@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 
 from ._activation import current_task
 from ._races import watch_tasks
-from ._tx import AsyncTx, BaseTx
+from ._tx import AsyncTx, BaseTx, started_calls
 
 X = TypeVar("X", bound=BaseTx)
 
@@ -30,16 +30,19 @@ def enter(tx: X, function: Callable[[X], Any]) -> Any:
     """Calls a workflow's function as the current run. For an `AsyncTx` the result is to be awaited."""
     tx._run.enclosing_calls = framework_calls()
     tx._run.starting_thread, tx._run.starting_task = threading.get_ident(), current_task()
-    token = _current.set(tx)
+    # If a transactional function runs this workflow, these calls are none of that function's changes.
+    token, calls_token = _current.set(tx), started_calls.set(None)
     try:
         value = function(tx)
     finally:
         _current.reset(token)
+        started_calls.reset(calls_token)
     return _await_in(tx, value) if isinstance(tx, AsyncTx) and inspect.isawaitable(value) else value
 
 
 async def _await_in(tx: BaseTx, job: Awaitable[Any]) -> Any:
     _current.set(tx)  # in the context of the run's own task
+    started_calls.set(None)
     watch_tasks(tx._run, tx._changed)
     return await job
 

@@ -20,7 +20,7 @@ from ._search import as_stored
 from ._signature import Codec, plain
 from ._style import Awaiting, Blocking, Job, finish
 from ._tx import BaseTx
-from ._unit import ABSENT, Search, Unit, current_unit, run_as_unit, running_loop
+from ._unit import ABSENT, Search, Unit, run_as_unit, running_loop, unit_of
 
 T = TypeVar("T")
 D = TypeVar("D")
@@ -143,7 +143,7 @@ class Records(MutableMapping[str, T], Generic[T]):
 
         if current_tx() is None and current_invocation.get(None) is None:
             raise outside_a_workflow(f"{self.name} was written", "write it in app.run")
-        if current_unit.get() is None:
+        if unit_of(current_tx()) is None:
             self._app.transactional(write)()
         else:
             write()
@@ -159,7 +159,7 @@ class Records(MutableMapping[str, T], Generic[T]):
         return key
 
     def _unit(self) -> Unit:
-        unit = current_unit.get()
+        unit = unit_of(current_tx())
         if unit is None:
             message = f"{self.name} can be read only in a function that has the decorator @app.transactional"
             raise SluiceError(

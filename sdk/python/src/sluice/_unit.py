@@ -436,6 +436,12 @@ class Unit:
             raise failures[0]
 
 
+def unit_of(tx: BaseTx | None) -> Unit | None:
+    """Returns the unit of the function that is running. A workflow that such a function runs has no part in it."""
+    unit = current_unit.get()
+    return unit if unit and tx and unit.tx._run is tx._run else None
+
+
 def running_loop() -> asyncio.AbstractEventLoop | None:
     return asyncio._get_running_loop()
 
@@ -456,9 +462,9 @@ _current_turn: ContextVar[Turn | None] = ContextVar("sluice.turn", default=None)
 
 async def run_as_unit(tx: BaseTx, name: str, body: Callable[[], Awaitable[T]], style: Style) -> T:
     """Runs a transactional function, once the run's earlier ones have ended."""
-    outer, caller, is_async = current_unit.get(), _current_turn.get(), isinstance(style, Awaiting)
-    if outer is None or outer.tx._run is not tx._run:
-        outer = caller = None
+    outer, caller, is_async = unit_of(tx), _current_turn.get(), isinstance(style, Awaiting)
+    if outer is None:
+        caller = None
     else:
         outer.use()
     run, turn = tx._run, Turn(running_loop() if is_async else None)
