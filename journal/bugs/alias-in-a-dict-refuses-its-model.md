@@ -11,6 +11,7 @@ The SDK took the dict's key for an alias that it had missed, and loaded the JSON
 ## Fix
 
 An alias counts as missed only if the JSON has it more often than the dicts of the loaded value have kept it. Counting needs no positions, which a validator may change.
+That caused [kept-payload-hides-an-alias](kept-payload-hides-an-alias.md), whose fix has replaced it.
 
 ## Tests
 

@@ -583,6 +583,33 @@ def test_a_key_of_a_free_form_dict_is_no_alias():
     assert Codec(tuple[dict, Address | Shipment]).load(encode([insured, insured])) == (insured, Shipment(**insured))
 
 
+def test_a_kept_payload_hides_no_alias():
+    class Method(pydantic.BaseModel):
+        raw: dict = {}
+
+        @pydantic.model_validator(mode="before")
+        @classmethod
+        def keep_payload(cls, data):
+            return {"raw": dict(data), **data} if isinstance(data, dict) else data
+
+    class Card(Method):
+        card_number: str | None = pydantic.Field(None, alias="cardNumber")
+
+    class Bank(Method):
+        bank_account: str | None = pydantic.Field(None, alias="bankAccount")
+        owner: str = pydantic.Field("", alias="name")
+        name: str = pydantic.Field("", alias="bankName")
+
+    codec = Codec(Card | Bank)
+    bank = codec.load('{"bankAccount":"NO93"}')
+    assert (bank.bank_account, bank.raw) == ("NO93", {"bankAccount": "NO93"})
+    assert codec.round_trip(bank)[1] == bank
+    last = Codec(Annotated[list[Bank], pydantic.AfterValidator(lambda banks: banks[-1:])])
+    assert last.load('[{},{"bankAccount":"NO93"}]')[0].bank_account == "NO93"
+    with pytest.raises(ValueError, match="give each field by its name"):
+        last.load('[{},{"bankAccount":"NO93","name":"ada"}]')
+
+
 def test_the_name_of_a_field_counts_before_any_alias():
     class Swapped(pydantic.BaseModel):
         origin: str | None = pydantic.Field(None, alias="to")

@@ -4,7 +4,7 @@ Sluice's schemas and JSON have the fields' own names, since an alias for reading
 Pydantic would ignore a member that has the alias, and the field would silently get its default.
 """
 
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Iterable, Mapping
 from typing import Any
 
@@ -60,18 +60,23 @@ class Aliases:
                     added.append(True)
         return any(added)
 
-    def are_left(self, loaded: Any, given: Any) -> bool:
-        """Reports whether some JSON still has a member that is an alias, and no field's name, and lacks that name.
+    def left_in(self, given: Any) -> list[tuple[dict[str, Any], str, Alias]]:
+        """Finds each member of some JSON that is an alias, and no field's name, in an object that lacks that name.
 
         `add_names` misses those of a class that the union has not picked, and of an item that a validator has moved.
-        A key that a dict in the loaded value has kept is no alias.
         """
-        left = self._count_left(given)
-        return bool(left and left - self._count_left(loaded))
+        used = self._used_in(given)
+        return [(part, name, alias) for part, name, alias in used if name not in part and alias[0] not in self._names]
 
-    def _count_left(self, value: Any) -> Counter[str]:
-        used = self._used_in(value)
-        return Counter(name for part, name, alias in used if name not in part and alias[0] not in self._names)
+    def rename(self, given: Any) -> Any:
+        """Gives what `left_in` finds its field's name, even where it is only a key of a free-form dict."""
+        left = self.left_in(given)
+        for part, name, alias in left:
+            part.setdefault(name, _at(part, alias)[0])
+        for part, _, alias in left:
+            if len(alias) == 1:
+                part.pop(str(alias[0]), None)
+        return given
 
     def are_ambiguous(self, given: Any) -> bool:
         """Reports whether Pydantic, which lets an alias win, could take another value than a field's name has."""

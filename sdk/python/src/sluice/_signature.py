@@ -78,18 +78,21 @@ class Codec:
         while self._aliases and self._aliases.add_names(loaded, document := decode(text)):
             text = encode(document, ordered=True)
             loaded = self._adapter.validate_python(document, by_alias=False, by_name=True)
-        if self._aliases and self._aliases.are_left(loaded, document := decode(text)):
+        if self._aliases and self._aliases.left_in(document := decode(text)):
             loaded = self._load_by_alias(document, loaded)
         if (number := rounded_number(text, loaded)) is not None:
             raise ValueError(f"a float would round {number}: declare it as a Decimal")
         return loaded
 
     def _load_by_alias(self, document: Any, by_name: Any) -> Any:
-        is_ambiguous = self._aliases.are_ambiguous(document)
-        loaded = self._adapter.validate_python(document, by_alias=True, by_name=True)
-        if is_ambiguous and types_in(loaded) != types_in(by_name):
-            raise ValueError("it mixes the names of its fields with their aliases: give each field by its name")
-        return by_name if is_ambiguous else loaded
+        if not self._aliases.are_ambiguous(document):
+            return self._adapter.validate_python(document, by_alias=True, by_name=True)
+        # Pydantic would let an alias win over a name. So the aliases must add nothing, as keys of a dict do not.
+        with contextlib.suppress(ValueError, KeyError):
+            renamed = self._adapter.validate_python(self._aliases.rename(document), by_alias=False, by_name=True)
+            if types_in(renamed) == types_in(by_name):
+                return by_name
+        raise ValueError("it mixes the names of its fields with their aliases: give each field by its name")
 
     def round_trip(self, value: Any, what: str = "") -> tuple[str, Any]:
         """Returns a value's JSON, and what that loads as. Raises a `TypeError` if that is another value."""
