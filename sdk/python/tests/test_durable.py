@@ -505,3 +505,17 @@ def test_dates_as_keys_do_not_hide_the_time_that_an_input_adds(name):
         for _ in range(20):
             with pytest.raises(sluice.SluiceError, match=r"makes stay\.id anew"):
                 book.start({"nights": {"2030-01-01": 1}})
+
+
+def test_later_options_keep_the_earlier_ones(name):
+    app = make_app()
+
+    @app.workflow(name=name)
+    def refund() -> None:
+        pass
+
+    with app:
+        handle = refund.options(id=name).options(delay=datetime.timedelta(days=7)).options(at=1).start()
+        assert handle.id == name
+        with pytest.raises(TimeoutError, match="WAITING"):
+            handle.result(0.05)

@@ -159,10 +159,19 @@ class Workflow(Generic[P, T]):
     _first_tried: Moment | None = None
 
     def options(
-        self, *, id: str | None = None, delay: Delay = 0, at: Moment | None = None, first_tried: Moment | None = None
+        self,
+        *,
+        id: str | None = None,
+        delay: Delay | None = None,
+        at: Moment | None = None,
+        first_tried: Moment | None = None,
     ) -> Self:
-        """Returns this workflow with the options of `Client.submit`, for the next `start` or `submit`."""
-        return replace(self, _id=id, _delay=delay, _at=at, _first_tried=first_tried)
+        """Returns this workflow with the options of `Client.submit`, for the next `start` or `submit`.
+
+        An option that is not given stays as an earlier call has set it.
+        """
+        given: dict[str, Any] = {"_id": id, "_delay": delay, "_at": at, "_first_tried": first_tried}
+        return replace(self, **{name: value for name, value in given.items() if value is not None})
 
     def start(self, *args: P.args, **kwargs: P.kwargs) -> "Handle[T]":
         """Submits the workflow on its own, and returns once that is on a majority. Some worker then runs it.
