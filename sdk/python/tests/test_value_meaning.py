@@ -5,7 +5,7 @@ import dataclasses
 import datetime
 import threading
 import uuid
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from decimal import Decimal
 from typing import Annotated, Any, Literal
 
@@ -779,3 +779,17 @@ def test_an_argument_that_names_a_resource_has_one_spelling():
                 call(app, name, id=str(id).upper())
             call(app, name, id=str(id))
         app.run(lambda: read(str(id).upper()))
+
+
+def test_a_deque_keeps_its_maxlen_or_is_refused(app):
+    @dataclasses.dataclass
+    class Recent:
+        seen: deque[int] = dataclasses.field(default_factory=lambda: deque(maxlen=2))
+
+    class Bounded(pydantic.BaseModel):
+        seen: Annotated[deque[int], pydantic.AfterValidator(lambda seen: deque(seen, maxlen=2))]
+
+    with pytest.raises(TypeError, match="maxlen"):
+        write_and_read(app, Recent, Recent())
+    assert write_and_read(app, Bounded, Bounded(seen=[1, 2, 3])).seen.maxlen == 2
+    assert write_and_read(app, Recent, Recent(deque([1]))) == Recent(deque([1]))

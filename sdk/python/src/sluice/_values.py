@@ -3,7 +3,7 @@
 import dataclasses
 import re
 import typing
-from collections import Counter, OrderedDict
+from collections import Counter, OrderedDict, deque
 from collections.abc import Callable, Mapping
 from datetime import datetime
 from decimal import Decimal, InvalidOperation
@@ -51,6 +51,13 @@ def difference(
         if not isinstance(back, kind) or len(given) != len(back):
             return changed()
         pairs = ((item, back[index], f"{path}[{index}]") for index, item in enumerate(given))
+    elif isinstance(given, deque) and isinstance(back, deque):
+        if given.maxlen != back.maxlen:  # which == ignores
+            return (
+                f"{path} would come back from JSON with the maxlen {back.maxlen}, and not {given.maxlen} "
+                "(have a validator or __post_init__ give it its maxlen, or trim a list)"
+            )
+        return difference(list(given), list(back), path, plain, allowed)
     elif _has_zone_rules(given) and isinstance(back, datetime) and back.tzinfo != given.tzinfo:
         return (
             f"{path} would come back from JSON with a fixed offset, and not in {given.tzinfo} "
