@@ -95,3 +95,48 @@ func TestADraftMakesTheRequestsThatItsDocumentDescribes(t *testing.T) {
 		}
 	}
 }
+
+func TestADraftTakesNoValueThatItWouldMisspell(t *testing.T) {
+	const list, filter = "schema: {type: array}", "schema: {type: object}"
+	query := func(rest string) string { return "parameters: [{name: p, in: query, " + rest + "}]" }
+	form := func(encoding string) string {
+		return "requestBody: {content: {application/x-www-form-urlencoded: {schema: {type: object, properties: {p: {type: array}}}, encoding: {p: {" + encoding + "}}}}}"
+	}
+	for _, test := range []struct{ operation, arguments, want string }{
+		{query(list), `{"p":[1,2]}`, "taken"},
+		{query("style: pipeDelimited, explode: true, " + list), `{"p":[1,2]}`, "taken"},
+		{query("explode: false, schema: {type: integer}"), `{"p":1}`, "taken"},
+		{query("explode: false, required: true, " + list), `{"p":[1,2]}`, "left out"},
+		{query("explode: false, " + list), `{"p":[1,2]}`, "refused"},
+		{query("explode: false, " + list), `{}`, "taken"},
+		{query("style: spaceDelimited, " + list), `{"p":[1,2]}`, "refused"},
+		{query(filter), `{"p":{"a":1}}`, "refused"},
+		{query("style: deepObject, explode: true, " + filter), `{"p":{"a":1}}`, "refused"},
+		{query("style: deepObject, schema: {anyOf: [{type: object}, {type: integer}]}"), `{"p":{"a":1}}`, "refused"},
+		{query("style: deepObject, schema: {anyOf: [{type: object}, {type: integer}]}"), `{"p":1}`, "taken"},
+		{query("explode: false"), `{"p":[1,2]}`, "refused"},
+		{query("content: {application/json: {" + filter + "}}"), `{"p":{"a":1}}`, "taken"},
+		{query("content: {application/json: {" + list + "}}"), `{"p":[1,2]}`, "refused"},
+		{form("style: deepObject"), `{"body":{"p":[1,2]}}`, "taken"},
+		{form(""), `{"body":{"p":[1,2]}}`, "refused"},
+		{form(""), `{"body":{"q":1}}`, "taken"},
+		{"parameters: [{name: p, in: path, style: matrix}]", `{"p":1}`, "left out"},
+		{"servers: [{url: 'http://files.example.com'}]", `{}`, "left out"},
+		{"servers: [{url: 'http://example.com/'}]", `{}`, "taken"},
+	} {
+		document := "{openapi: 3.0.3, paths: {/a: {post: {operationId: act, " + test.operation + "}}}}"
+		text, err := importer.FromOpenAPI(importer.Service{Name: "s", URL: "http://example.com"}, []byte(document))
+		must(t, err)
+		c, err := catalog.Parse("draft", []byte(text))
+		must(t, err)
+		got := "taken"
+		if c.Tools["act"] == nil {
+			got = "left out"
+		} else if _, err := c.Tools["act"].Bind(test.arguments); err != nil {
+			got = "refused"
+		}
+		if got != test.want || got != "taken" && !strings.Contains(text, "\n# Left out") && !strings.Contains(text, "\n# It refuses") {
+			t.Errorf("%s with %s is %s:\n%s", test.operation, test.arguments, got, text)
+		}
+	}
+}

@@ -40,7 +40,7 @@ func FromOpenAPI(service Service, document []byte) (string, error) {
 	if !strings.HasPrefix(fmt.Sprint(s.root["openapi"]), "3") {
 		return "", errors.New("it is not an OpenAPI 3 document")
 	}
-	if service.URL = cmp.Or(service.URL, s.server()); !strings.HasPrefix(service.URL, "http") && !strings.HasPrefix(service.URL, "${") {
+	if service.URL = cmp.Or(service.URL, firstServer(s.root)); !strings.HasPrefix(service.URL, "http") && !strings.HasPrefix(service.URL, "${") {
 		return "", errors.New("it names no server by a full URL: give --url")
 	}
 	if len(service.Headers) == 0 {
@@ -52,23 +52,37 @@ func FromOpenAPI(service Service, document []byte) (string, error) {
 		item := s.resolve(at[object](s.root, "paths", path))
 		for _, method := range []string{"get", "post", "put", "patch", "delete"} {
 			if item[method] != nil {
-				s.draftOperation(f, path, method, item)
+				s.draftOperation(f, service.URL, path, method, item)
 			}
 		}
 	}
 	return f.String(), nil
 }
 
-func (s spec) server() string {
-	servers := at[[]any](s.root, "servers")
-	if len(servers) == 0 {
-		return ""
+// servers returns the URLs that a document, a path or an operation lists for itself.
+func servers(node any) (urls []string) {
+	for _, server := range at[[]any](node, "servers") {
+		url := at[string](server, "url")
+		for name, variable := range at[object](server, "variables") {
+			url = strings.ReplaceAll(url, "{"+name+"}", at[string](variable, "default"))
+		}
+		urls = append(urls, url)
 	}
-	url := at[string](servers[0], "url")
-	for name, variable := range at[object](servers[0], "variables") {
-		url = strings.ReplaceAll(url, "{"+name+"}", at[string](variable, "default"))
+	return urls
+}
+
+func firstServer(node any) string { return cmp.Or(servers(node)...) }
+
+// checkServer leaves out an operation that has servers of its own, since a service has one URL.
+func (o *operation) checkServer(url string, item object, method string) {
+	own := servers(item[method])
+	if len(own) == 0 {
+		own = servers(item)
 	}
-	return url
+	isOurs := func(server string) bool { return strings.TrimSuffix(server, "/") == strings.TrimSuffix(url, "/") }
+	if len(own) > 0 && !slices.ContainsFunc(own, isOurs) && !slices.Equal(own, servers(o.root)) {
+		o.obstacle = fmt.Errorf("it has its own server, %q: import the document again as another service, with that as --url, and keep only this tool", own[0])
+	}
 }
 
 // credentials returns the header of the first security scheme that has one.
@@ -115,14 +129,16 @@ type operation struct {
 	defs       object
 	defNames   map[string]string // by reference
 	keyHeader  string
+	notes      []string // what the tool cannot be given
 	obstacle   error
 }
 
-func (s spec) draftOperation(f *file, path, method string, item object) {
+func (s spec) draftOperation(f *file, url, path, method string, item object) {
 	o := &operation{
 		spec: s, arguments: names{}, properties: object{}, defs: object{}, defNames: map[string]string{},
 		request: request{Method: strings.ToUpper(method), Path: path, Query: map[string]string{}, Headers: map[string]string{}},
 	}
+	o.checkServer(url, item, method)
 	o.addBody(item[method])
 	seen := map[string]bool{} // an operation's parameters override its path's
 	for _, p := range slices.Concat(at[[]any](item, method, "parameters"), at[[]any](item, "parameters")) {
@@ -138,6 +154,9 @@ func (s spec) draftOperation(f *file, path, method string, item object) {
 	name := f.tools.claim(cmp.Or(at[string](item, method, "operationId"), method+path))
 	description := cmp.Or(at[string](item, method, "summary"), at[string](item, method, "description"))
 	f.add(name, description, method == "get", &o.request, o.schema())
+	for _, note := range o.notes {
+		fmt.Fprintf(f, "# It refuses %s.\n", note)
+	}
 	if o.keyHeader != "" {
 		fmt.Fprintf(f, "# It takes the header %q. If the service honours that, add dedupe = \"key\".\n", o.keyHeader)
 	}
@@ -175,6 +194,7 @@ func (o *operation) addBody(node any) {
 			o.request.Body = o.argument("body", at[object](content, media, "schema"), at[string](body, "description"), true)
 			if isForm {
 				o.request.Encoding = "form"
+				o.restrictForm(at[object](content, media))
 			}
 			return
 		}
@@ -192,9 +212,12 @@ func (o *operation) addParameter(p object) {
 	switch in := p["in"]; {
 	case in == "path":
 		required = true
+		if style := at[string](p, "style"); style != "" && style != "simple" {
+			o.obstacle = fmt.Errorf("%q in its path has the style %q: write that path by hand", name, style)
+		}
 		o.request.Path = strings.ReplaceAll(o.request.Path, "{"+name+"}", hole())
 	case in == "query":
-		o.request.Query[name] = hole()
+		o.addQueryParameter(name, p)
 	case in == "header" && strings.EqualFold(name, "Idempotency-Key"):
 		if o.request.Method != "GET" && required {
 			o.request.Headers[name] = "{@key}"
