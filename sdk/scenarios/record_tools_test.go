@@ -1,3 +1,5 @@
+//go:build integration || python
+
 package scenarios
 
 import (

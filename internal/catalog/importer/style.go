@@ -7,7 +7,7 @@ import (
 )
 
 // OpenAPI has many ways to spell a list or an object in a query or a form, and Sluice has one for each. A service may ignore
-// another spelling, or take a part of it: for ids=1,2,3 it is sent ids=1&ids=2&ids=3, and cancels only the first booking.
+// another spelling, or take a part of it: for ids=1,2,3 it is sent ids=1&ids=2&ids=3, and acts only on the first.
 // So a drafted schema rules out every value that would be misspelt, and an operation that needs one is left out.
 
 var composite = []string{"array", "object"}
