@@ -63,6 +63,23 @@ func (c *Catalog) checkDocumentService(file *table) {
 	}
 }
 
+// CheckDocumentsStay refuses a next catalog whose runtime.records names another service, unless that has the same URL.
+// Workflows would go on as if the collections were empty. The log knows no URLs, and guards the moves from and to the embedded store.
+func (c *Catalog) CheckDocumentsStay(next *Catalog) error {
+	for _, from := range inOrder(c.Records) {
+		to := next.Records[from.Name]
+		if !from.Documents || from.Embedded() || to == nil || !to.Documents || to.Embedded() {
+			continue
+		}
+		if to.Service.Name != from.Service.Name && to.Service.Postgres.URL != from.Service.Postgres.URL {
+			return fmt.Errorf("this configuration moves records.%s from service %s to %s, which has another url, so workflows would not see "+
+				"its records; if that is the same database, change the url and the name in two steps, and if you have copied the records "+
+				"or need them no more, force it with --park-unroutable", from.Name, from.Service.Name, to.Service.Name)
+		}
+	}
+	return nil
+}
+
 var fieldPattern = regexp.MustCompile(`^[A-Za-z_]\w{0,62}$`)
 
 func (c *Catalog) parseDocuments(name string, t *table) *Records {

@@ -50,6 +50,9 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 	configure := &wire.Configure{Request: r, Settings: tools.Settings()}
 	if level >= 3 {
 		before, err := catalog.ParseWith("the present configuration", []byte(present.Text), present.Declarations)
+		if err == nil && !r.ParkUnroutable {
+			err = before.CheckDocumentsStay(tools)
+		}
 		if err != nil {
 			return nil, api.Errorf(api.Error_INVALID, "%s", validText(err.Error()))
 		}
