@@ -53,7 +53,7 @@ func (g *Gateway) prepare(r *api.SubmitRequest) (*wire.Submit, *api.Error) {
 	if r.DelayMs < 0 || r.DelayMs > maxDelayMs {
 		return nil, api.Errorf(api.Error_INVALID, "delay_ms must be from 0 to a hundred years")
 	}
-	return &wire.Submit{Request: r, Digest: g.inputDigest(r.Workflow, r.Name, r.InputJson)}, nil
+	return &wire.Submit{Request: r, Digest: g.inputDigest(r.Workflow, r.Name, r.InputJson), DigestOmitsUnset: g.atLevel(3)}, nil
 }
 
 // takeSubmissions notes what a run submits if it commits.

@@ -111,7 +111,7 @@ func (m *Machine) find(id *wire.Attempt) (*attempts.Attempt, *wire.Reply) {
 		}
 	}
 	if m.submittedWithOtherInput(id) {
-		return nil, outcome.Reused(id)
+		return nil, m.otherInput(id)
 	}
 	return nil, m.dispatch.Ended(id)
 }

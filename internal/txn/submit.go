@@ -1,7 +1,9 @@
 package txn
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
@@ -44,6 +46,9 @@ func (m *Machine) serveSubmission(gateway uint64, command *wire.Command) (reply 
 // submitWorkflow adds a submission, unless its id is known. Like an attempt, it needs the word of the id's homes.
 func (m *Machine) submitWorkflow(submit *wire.Submit, lookup *wire.Lookup) *wire.Reply {
 	r := submit.Request
+	if err := m.checkDigest(submit); err != nil {
+		return &wire.Reply{Error: err}
+	}
 	if m.submissions.Get(r.Workflow) == nil {
 		if _, ended := m.find(&wire.Attempt{Workflow: r.Workflow, Digest: submit.Digest}); ended != nil {
 			return ended
@@ -90,7 +95,7 @@ func (m *Machine) mayBeForgotten(r *api.SubmitRequest) bool {
 // unsubmittable says why a seal's submissions cannot be made.
 func (m *Machine) unsubmittable(seal *wire.Seal) *api.Error {
 	for _, submit := range seal.Submissions {
-		if err := m.submissions.CheckChild(submit); err != nil {
+		if err := cmp.Or(m.checkDigest(submit), m.submissions.CheckChild(submit)); err != nil {
 			return err
 		}
 		if m.log.Level() < 3 {
@@ -115,6 +120,37 @@ func (m *Machine) unsubmittable(seal *wire.Seal) *api.Error {
 func (m *Machine) submittedWithOtherInput(id *wire.Attempt) bool {
 	return outcome.Differ(m.submissions.Get(id.Workflow).GetDigest(), id.Digest) ||
 		m.log.Level() >= 3 && outcome.Differ(m.intents.Submits(id.Workflow), id.Digest)
+}
+
+// A gateway of level 2 counts the list of unset fields in an input's digest (F7). One that was cut off at the switch to level 3
+// serves for a moment when it is back, so what it says of such an input is refused with an error that passes. Otherwise:
+//
+//	a workflow is submitted with a list, through that gateway     a worker begins it through another, which has another digest
+//	the worker is told ID_REUSED                                  the workflow fails for good
+
+// checkDigest refuses a submission whose digest may count a list.
+func (m *Machine) checkDigest(submit *wire.Submit) *api.Error {
+	if submit.DigestOmitsUnset {
+		return nil
+	}
+	return m.refuseUnsetList(submit.Request.Workflow, submit.Request.InputJson)
+}
+
+// otherInput is the reply to an attempt whose digest is not its submission's. If it has the grant, it was given the right input.
+func (m *Machine) otherInput(id *wire.Attempt) *wire.Reply {
+	if row := m.submissions.Holds(id.Workflow, id.Grant); row != nil {
+		if err := m.refuseUnsetList(id.Workflow, m.submissions.Input(row)); err != nil {
+			return &wire.Reply{Error: err}
+		}
+	}
+	return outcome.Reused(id)
+}
+
+func (m *Machine) refuseUnsetList(workflow, input string) *api.Error {
+	if m.log.Level() < 3 || !strings.Contains(input, `"$unset"`) {
+		return nil
+	}
+	return api.Errorf(api.Error_UNAVAILABLE, "the input of workflow %q has a member \"$unset\", and its gateway is not at protocol level 3: try again", workflow)
 }
 
 func (m *Machine) take(take *wire.Take, waiter *wire.Waiter) *wire.Reply {

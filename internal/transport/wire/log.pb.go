@@ -4470,11 +4470,12 @@ func (x *Abort) GetReads() []*BuriedRead {
 
 // Submit is a request whose id and name start with their owner's name.
 type Submit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Request       *api.SubmitRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"` // of the input, as in Attempt
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Request          *api.SubmitRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Digest           uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`                                                 // of the input, as in Attempt
+	DigestOmitsUnset bool                   `protobuf:"varint,5230,opt,name=digest_omits_unset,json=digestOmitsUnset,proto3" json:"digest_omits_unset,omitempty"` // from level 3: its gateway leaves a list of unset fields out of the digest
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Submit) Reset() {
@@ -4519,6 +4520,13 @@ func (x *Submit) GetDigest() uint64 {
 		return x.Digest
 	}
 	return 0
+}
+
+func (x *Submit) GetDigestOmitsUnset() bool {
+	if x != nil {
+		return x.DigestOmitsUnset
+	}
+	return false
 }
 
 // Excuse says that a call or a commit, which was under way when a grant's attempt ran out of time, met an outage.
@@ -9032,10 +9040,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05tools\x18\x02 \x01(\fR\x05tools\x12\x1c\n" +
 	"\tmay_recur\x18\xaa\x06 \x01(\bR\bmayRecur\x12)\n" +
 	"\x06outage\x18\xae\x03 \x01(\v2\x10.sluice.v1.ErrorR\x06outage\x12.\n" +
-	"\x05reads\x18\xe6\x06 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"T\n" +
+	"\x05reads\x18\xe6\x06 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"\x83\x01\n" +
 	"\x06Submit\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.sluice.v1.SubmitRequestR\arequest\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\":\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12-\n" +
+	"\x12digest_omits_unset\x18\xee( \x01(\bR\x10digestOmitsUnset\":\n" +
 	"\x06Excuse\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\x04R\x05grant\"m\n" +

@@ -163,7 +163,7 @@ func (s *Table) BuriedReads(row *Row) []*wire.BuriedRead {
 
 func (s *Table) assignment(row *Row) *api.Assignment {
 	a := &api.Assignment{
-		Workflow: row.Workflow, Name: row.Name, InputJson: s.blobs.Get(blobKey(row, nil)).Text, Grant: row.Grant, Attempt: row.Attempt,
+		Workflow: row.Workflow, Name: row.Name, InputJson: s.Input(row), Grant: row.Grant, Attempt: row.Attempt,
 		Start: row.Starts,
 	}
 	for key := range slices.Chunk(row.StepKeys, KeyBytes) {

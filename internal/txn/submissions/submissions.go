@@ -123,6 +123,9 @@ func (s *Table) Holds(workflow string, grant uint64) *Row {
 	return nil
 }
 
+// Input returns a submission's input.
+func (s *Table) Input(row *Row) string { return s.blobs.Get(blobKey(row, nil)).GetText() }
+
 // Check says why a submission cannot be added. It returns nil for one that is there already.
 func (s *Table) Check(submit *wire.Submit) *api.Error {
 	err := s.CheckChild(submit)

@@ -14,6 +14,7 @@ from websockets.sync.server import serve
 
 import sluice
 from sluice import sluice_pb2 as pb
+from sluice._request import Request
 from sluice._stream import Stream
 
 
@@ -202,3 +203,34 @@ def test_loops_that_come_and_go_leave_no_file_open(order):
         for n in range(30):
             asyncio.run(client.run(nothing, id=f"{order.id}/{n}"))
         assert open_files() < before + 15
+
+
+@pytest.mark.parametrize("lease_is_lost", [False, True])
+def test_a_request_does_not_move_to_a_gateway_that_is_older_than_its_cluster(lease_is_lost):
+    """Such a gateway was cut off at `upgrade finish`, and would count the list of unset fields in an input's digest."""
+    connections, submitted_on = [], []
+
+    def answer(connection):
+        connections.append(connection)
+        number = len(connections)  # the second is the old gateway's
+        connection.send(pb.Welcome().SerializeToString())
+        for message in connection:
+            for request in pb.WorkRequest.FromString(message).requests:
+                if request.HasField("submit"):
+                    submitted_on.append(number)
+                    if number == 1:
+                        return  # its answer is lost
+                    body = {"submission": {"workflow": "a", "state": "WAITING"}}
+                elif lease_is_lost and number == 2 and request.heartbeat.lease:
+                    body = {"error": {"code": "LEASE_LOST"}}
+                else:
+                    body = {"lease": {"id": 7, "clock_us": 1, "carries_unset": number != 2}}
+                connection.send(pb.WorkResponse(responses=[{"id": request.id, **body}]).SerializeToString())
+
+    with serve(answer, "127.0.0.1", 0) as server:
+        threading.Thread(target=server.serve_forever).start()
+        address = f"127.0.0.1:{server.socket.getsockname()[1]}"
+        with sluice.Client(address, connect_timeout=MAX_WAIT_SECONDS) as client:
+            request = Request(client._link, pb.Request(submit={"workflow": "a", "name": "job"}))
+            until(lambda: request.settled.is_set)
+    assert submitted_on[0] == 1 and 2 not in submitted_on and len(submitted_on) > 1

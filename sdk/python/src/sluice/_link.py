@@ -54,7 +54,7 @@ class Link:
         # resumes, and none uses up an incarnation on a gateway that has no leader.
         self.stream: Stream | None = None
         self.lease = 0
-        self.carries_unset = False  # as the last heartbeat was told
+        self.carries_unset = False  # once a heartbeat has been told so
         self.opened = 0  # how many Begins in a row have opened an attempt
         self.details = False  # the cluster has recorded some attempt's details
         self.begins_unawaited = False  # the last of those was answered before its function needed that
@@ -231,9 +231,15 @@ class Link:
             return  # about a lease that is already given up, or a stream that is retiring
         if lost:
             log.warning("the lease of worker %s expired", self._name)
-            self._relink(stream, 0)
+            # A gateway that has yet to show a lease may be of the last release: see below.
+            self._relink(stream if stream is self.stream or not self.carries_unset else None, 0)
             self._heartbeat(stream)
             return
+        if self.carries_unset and not response.lease.carries_unset:
+            # It was cut off at `upgrade finish`, and is about to stop. A request that was made for a newer gateway may
+            # have a list of unset fields, which this one would refuse in a call, and count as part of an input.
+            reason = "it is at a lower protocol level than before: if the cluster was restored, restart this worker"
+            return stream.fail(SluiceError(reason))
         self._clock_us = max(self._clock_us, response.lease.clock_us)
         stream.backlogged = response.lease.backlogged
         self.carries_unset = response.lease.carries_unset
