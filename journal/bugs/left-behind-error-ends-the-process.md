@@ -21,6 +21,9 @@ Dropping the write without an error would lose data if other code awaited the sa
 
 `TestLeftBehindCodeDoesNotEndTheProcess` in internal/lab/repro. It used to record errors with a listener for `unhandledRejection`, which Node calls whatever the SDK does. It now records those at which Node would exit.
 
+A developer who did not write that change checked it, and found the test as strict in what it demands. It fails without the fix, and also if the SDK excuses its error in code that is not left behind.
+The two old cases, run with no listener at all, end the process without the fix and pass with it. The new test had lost their form, a callback that is given to `then`, so the second reader put that back beside the `async` function.
+
 ## Cost
 
 The process gains a listener. An application's own listener is still told of these errors, and `--unhandled-rejections=strict` still ends the process, since both are the application's choice.
