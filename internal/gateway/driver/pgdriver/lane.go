@@ -436,7 +436,8 @@ func (d *Driver) openSession(ctx context.Context, batch *driver.Batch) (*laneSes
 }
 
 // replaceSession follows errSettingDefined. The new session goes on counting, or an intent
-// that both defines a setting and alters its table would be applied for ever.
+// that both defines a setting and alters its table would be applied for ever. So would a batch that must
+// be made again because of its notifications, if the new session did not know of those.
 func (d *Driver) replaceSession(ctx context.Context, old *laneSession, batch *driver.Batch) (*laneSession, error) {
 	if err := retire(ctx, old.conn); err != nil {
 		return nil, err
@@ -444,6 +445,7 @@ func (d *Driver) replaceSession(ctx context.Context, old *laneSession, batch *dr
 	s, err := d.openSession(ctx, batch)
 	if err == nil {
 		s.redescribed, s.fingerprints = old.redescribed, old.fingerprints
+		s.notifiers.version, s.notifiers.exist = old.notifiers.version, old.notifiers.exist
 	}
 	return s, err
 }
