@@ -176,3 +176,34 @@ func TestASecondTryDoesNotFindItsOwnSetting(t *testing.T) {
 	}
 	runAll(t, cases)
 }
+
+func TestAReadLeavesNoSettingToItsOwnWorkflow(t *testing.T) {
+	cases := map[string]func(*lab){}
+	for name, read := range map[string]string{"by name": authorSQL, "computed": computedAuthorSQL} {
+		start := func(l *lab) {
+			l.start(notesSchema(read), notesConfig, statement("look", "read", "SELECT set_config('app.author', 'ada', true)", ""),
+				statement("who", "read", "SELECT "+read, ""), statement("count", "read", "SELECT count(*) FROM notes", ""))
+		}
+		decide := func(l *lab, want string, intents ...steps) {
+			l.wantVerdicts(l.settle(l.finish(l.batch(intents...)), intents...), want)
+		}
+		cases[name+", for its write"] = func(l *lab) {
+			start(l)
+			decide(l, "accepted", steps{l.read("look"), l.put("notes/a", `{}`)})
+			l.want("SELECT author FROM notes", "system")
+		}
+		cases[name+", for its next read"] = func(l *lab) {
+			start(l)
+			decide(l, "accepted", steps{l.read("look"), l.read("who")})
+		}
+		cases[name+", and still sees the write before it in its batch"] = func(l *lab) {
+			start(l)
+			reads := steps{l.read("count"), l.read("who")}
+			verdicts := l.finish(l.batch(steps{l.put("notes/a", `{}`)}, reads))
+			if kinds(verdicts) == "accepted accepted" {
+				l.Fatal("a count from before the write was accepted after it")
+			}
+		}
+	}
+	runAll(t, cases)
+}

@@ -148,18 +148,31 @@ func (s *stepper) readCommitted(ctx context.Context) error {
 			continue
 		}
 		s.step = i
-		err := s.timed(true, func() error {
-			return s.driver.readApart(ctx, s.timeLeft(), func(other *transaction) error { return other.repeatRead(ctx, &s.Steps[i]) })
-		})
-		if s.isOwnLock(err) {
-			return misfitf("the workflow locks a table against all readers, as TRUNCATE, ALTER TABLE and REFRESH MATERIALIZED VIEW do, so its read "+
-				"%s cannot be checked after its writes; use DELETE or REFRESH MATERIALIZED VIEW CONCURRENTLY", s.Steps[i].Call.Tool.Name)
-		} else if err != nil {
-			return s.apart(ctx, err)
+		if err := s.timed(true, func() error { return s.repeatReadApart(ctx, &s.Steps[i]) }); err != nil {
+			return err
 		}
 	}
 	s.step = -1
 	return nil
+}
+
+// repeatReadApart runs a SQL read in another session, which sees nothing that the lane's transaction has written.
+func (s *stepper) repeatReadApart(ctx context.Context, step *driver.Step) error {
+	if s.hasAccepted() {
+		return errNotFirst
+	}
+	err := s.driver.readApart(ctx, s.timeLeft(), func(other *transaction) error { return other.repeatRead(ctx, step) })
+	if s.isOwnLock(err) {
+		return misfitf("the workflow locks a table against all readers, as TRUNCATE, ALTER TABLE and REFRESH MATERIALIZED VIEW do, so its read "+
+			"%s cannot be checked after its writes; use DELETE or REFRESH MATERIALIZED VIEW CONCURRENTLY", step.Call.Tool.Name)
+	}
+	return s.apart(ctx, err)
+}
+
+// mayLeaveASetting reports whether the read that is being applied could define a setting for a later step. No rollback would
+// undo that, and the later step would find an empty value, not an undefined one. The user's reads come before all of an intent's writes.
+func (s *stepper) mayLeaveASetting(read *driver.Step) bool {
+	return s.mayDefineASetting(s.attempt) && !read.Call.Tool.Unlisted && s.step < len(s.Steps)-1
 }
 
 // isOwnLock reports whether a second session has waited for the lane's own, which no number of tries would change.
@@ -328,6 +341,8 @@ func (s *stepper) outdate() {
 
 func (s *stepper) apply(ctx context.Context, step *driver.Step, u *usage) error {
 	switch {
+	case step.Result != nil && s.mayLeaveASetting(step):
+		return s.repeatReadApart(ctx, step)
 	case step.Result != nil:
 		return s.repeatRead(ctx, step)
 	case step.Call != nil:
