@@ -19,6 +19,9 @@ func (e *retryLoop) decide(ctx context.Context, job *wire.Job) (*wire.Result, er
 	if service == nil || !service.Decides {
 		return unsendable(job, fmt.Errorf("the configuration has no service %q that decides", effect.Service)), nil
 	}
+	if service.HasLane {
+		return unsendable(job, misfit(fmt.Errorf("service %s is a database now", service.Name))), nil
+	}
 	e.aim(service)
 	steps, err := e.stepsOf(effect.Steps)
 	if err != nil {
@@ -80,7 +83,7 @@ func (e *retryLoop) bind(unbound []*wire.Step) ([]driver.Step, error) {
 func (e *retryLoop) stepOf(step *wire.Step) (driver.Step, error) {
 	if step.Op != nil {
 		records, key := e.config.Catalog.RecordsOf(step.Resource)
-		if records == nil || records.Service != e.service {
+		if records == nil || records.Account || records.Service != e.service {
 			return driver.Step{}, fmt.Errorf("service %s has no collection of records for %s", e.service.Name, step.Resource)
 		}
 		return driver.Step{Records: records, Key: key, Op: step.Op, Exact: step.Exact, Before: step.Before}, nil

@@ -68,7 +68,7 @@ func parkWithoutHold(mayHaveLanded bool) *wire.Result {
 func (c *Relay) checkRenewal(renewal *wire.Effect, hold *catalog.Tool, result *wire.Result) *wire.Result {
 	tools := c.Catalog().Tools
 	var purchase wire.Payload
-	if purchase.UnmarshalVT(renewal.Purchase) == nil && tools[purchase.Tool] != nil {
+	if purchase.UnmarshalVT(renewal.Purchase) == nil && tools[purchase.Tool] != nil && tools[purchase.Tool].Request != nil {
 		call := catalog.Call{Tool: tools[purchase.Tool], Arguments: purchase.Arguments}
 		if err := call.CheckHold(result.Value); err != nil {
 			return ended(wire.Result_IN_DOUBT, "its hold was made again, but %v", err)

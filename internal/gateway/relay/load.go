@@ -14,9 +14,9 @@ import (
 // The relay only reports what it found, and the log works out the writes. A relay that
 // loaded and added by itself would add a second time after a crash between its write and its report.
 func (e *retryLoop) load(ctx context.Context, resource string) (*wire.Result, error) {
-	records, key := e.config.Catalog.RecordsOf(resource)
-	if records == nil || records.Account {
-		return ended(wire.Result_REFUSED, "the configuration has no collection of records for %s", resource), nil
+	records, key, err := e.storedIn(resource)
+	if err != nil {
+		return ended(wire.Result_REFUSED, "%v", err), nil
 	}
 	e.aim(records.Service)
 	e.kind = requestKind{name: records.Name, lookup: true}

@@ -127,13 +127,15 @@ func (c *Relay) callOf(effect *wire.Effect) (*driver.Call, error) {
 		call.Result = effect.References[0].Result
 	}
 	err := tool.CheckResults(call.Undo, call.Hold, call.Result)
-	if err != nil {
-		return nil, err
-	}
-	if tool.Records != nil {
-		call.Account, call.Amount, err = tool.Entry(call.Arguments)
-	} else if tool.Held() {
+	switch {
+	case err != nil:
+	case c.isOnOtherTerms(effect):
+		call.Arguments, err = c.refit(tool, call.Arguments, effect)
+	case tool.Held():
 		call.Arguments, err = c.fill(tool, call.Arguments, effect)
+	}
+	if err == nil && tool.Records != nil {
+		call.Account, call.Amount, err = tool.Entry(call.Arguments)
 	}
 	return call, err
 }

@@ -21,12 +21,25 @@ type writeSet struct {
 	writes  []driver.Write
 }
 
+// storedIn returns the collection of a record that is written after its commit, and the record's key. The
+// collection may be of another kind by now, if an operator has retried the write on new terms.
+func (c *Relay) storedIn(resource string) (*catalog.Records, string, error) {
+	records, key := c.config.Catalog.RecordsOf(resource)
+	switch {
+	case records == nil || records.Account:
+		return nil, "", fmt.Errorf("the configuration has no collection of records for %s", resource)
+	case records.Store == nil:
+		return nil, "", misfit(fmt.Errorf("records.%s has no store request, and is written only as part of a commit", records.Name))
+	}
+	return records, key, nil
+}
+
 func (c *Relay) batches(job *wire.Job) (batches []writeSet, err error) {
 	for _, effect := range job.Effects {
 		for _, write := range effect.Writes {
-			records, key := c.config.Catalog.RecordsOf(write.Resource)
-			if records == nil || records.Account {
-				return nil, fmt.Errorf("the configuration has no collection of records for %s", write.Resource)
+			records, key, err := c.storedIn(write.Resource)
+			if err != nil {
+				return nil, err
 			}
 			if len(batches) == 0 || batches[len(batches)-1].records != records {
 				batches = append(batches, writeSet{records: records})

@@ -2,6 +2,8 @@ package relay
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"strconv"
 	"time"
 
@@ -88,6 +90,30 @@ func (c *Relay) changedTerms(job *wire.Job) error {
 		}
 	}
 	return nil
+}
+
+// isOnOtherTerms reports whether an operator has retried an effect after its terms were changed.
+func (c *Relay) isOnOtherTerms(effect *wire.Effect) bool {
+	first := effect.VersionAtCommit
+	return first != nil && *first < effect.ConfigurationVersion && !c.config.Catalog.Honors(effect.Route(), *first)
+}
+
+// refit returns the arguments of such an effect, if they fit the terms of its retry.
+func (c *Relay) refit(tool *catalog.Tool, arguments []byte, effect *wire.Effect) ([]byte, error) {
+	if effect.Reversible && tool.Undo == nil {
+		return nil, misfit(errors.New("its workflow counts on undoing it, and its tool has no undo now"))
+	}
+	arguments, err := c.config.Catalog.AsCommitted(tool, effect.ConfigurationVersion).Refit(arguments, effect.References, effect.Undo)
+	if err != nil {
+		return nil, misfit(err)
+	}
+	return arguments, nil
+}
+
+// misfit is the reason for parking again an effect that its new terms cannot carry.
+func misfit(why error) error {
+	return fmt.Errorf("it was made on other terms, and does not fit the present ones: %w. "+
+		"Apply a file that it fits and retry it, or carry it out yourself and resolve it as done", why)
 }
 
 // checkTerms finds a catalog that is new enough for the retry loop's job, and fails if that has other terms for it.

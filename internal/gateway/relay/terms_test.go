@@ -1,0 +1,88 @@
+package relay
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"sluice/internal/transport/wire"
+)
+
+// retriedUnder returns a world whose effect was committed at version 0, and retried at version 1, which has changed every route.
+func retriedUnder(t *testing.T, text string) *world {
+	c := parse(t, text)
+	routes := c.Settings().Routes
+	for _, route := range routes {
+		route.Since = 1
+	}
+	w := worldOf(c.At(&wire.Configuration{Version: 1, Routes: routes}))
+	e := w.job.Effects[0]
+	e.Service, e.Generation, e.ConfigurationVersion, e.VersionAtCommit = "s", 1, 1, new(uint64(0))
+	return w
+}
+
+func wantMisfit(t *testing.T, w *world) {
+	t.Helper()
+	result, err := w.deliver()
+	if err != nil || result.Kind != wire.Result_REFUSED || !strings.Contains(result.Reason, "does not fit") || len(w.requests) > 0 {
+		t.Errorf("got %v and %v, after %d requests", result, err, len(w.requests))
+	}
+}
+
+const plainService = "[services.s]\nurl = 'http://service'\ndone = '2xx'\ndedupe = 'key'\n"
+
+func TestARetryOnNewTermsIsSentOnlyIfItFitsThem(t *testing.T) {
+	const reversible = "tier = 'reversible'\nrequest = { path = '/do' }\n"
+	for name, c := range map[string]struct {
+		tool, arguments  string
+		undo, reversible bool
+		sent             string
+	}{
+		"a text that lacks a value": {tool: "request = { path = '/', body = { text = 'Dear {name}, by {carrier}' } }", arguments: `{"name":"Ada"}`},
+		"a new required argument":   {tool: "schema = { required = ['currency'] }\nrequest = { path = '/' }", arguments: `{"n":1}`},
+		"a renamed argument":        {tool: "request = { path = '/', query = { id = '{order}' } }", arguments: `{"id":17}`},
+		"one that an undo needs":    {tool: reversible + "undo = { path = '/', query = { id = '{order}' } }", arguments: `{"id":17}`, undo: true},
+		"a placeholder":             {tool: reversible + "undo = { path = '/' }", arguments: `{"invoice":"{{sluice:0.id}}"}`},
+		"a call that has no undo":   {tool: "request = { path = '/' }", arguments: `{}`, reversible: true},
+
+		"another path":            {tool: "request = { path = '/v2' }", arguments: `{"invoice":"{{sluice:0.id}}"}`, sent: `{"invoice":"inv-7"}`},
+		"a new optional argument": {tool: "request = { path = '/', body = { id = '{id}', cc = '{cc}' } }", arguments: `{"id":1}`, sent: `{"id":1}`},
+		"beside one that is only in the schema": {
+			tool: "schema = { properties = { id = {}, cc = {} } }\nrequest = { path = '/', body = { cc = '{cc}' } }", arguments: `{"id":1}`, sent: `{"id":1}`,
+		},
+		"an undo that needs no argument": {tool: reversible + "undo = { path = '/{@result.id}' }", arguments: `{"id":1}`, undo: true, sent: `{"id":1}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := retriedUnder(t, plainService+"[tools.act]\nservice = 's'\n"+c.tool)
+			e := w.job.Effects[0]
+			e.Payload, e.Undo, e.Reversible = payload("act", c.arguments), c.undo, c.reversible
+			e.References = []*wire.Reference{{Result: []byte(`{"id":"inv-7"}`)}}
+			if c.sent == "" {
+				wantMisfit(t, w)
+			} else if result, err := w.deliver(); err != nil || result.Kind != wire.Result_DONE || string(w.calls[0].Arguments) != c.sent {
+				t.Errorf("got %v and %v", result, err)
+			}
+		})
+	}
+}
+
+func TestARetryIsNotSentToAStoreOfAnotherKind(t *testing.T) {
+	deciding := plainService + "decide = { path = '/decide' }\n[records.rows]\nservice = 's'\nload = { path = '/{@record}', absent.status = [404] }"
+	database := "[services.s]\ndriver = 'postgres'\nurl = 'postgres://db/d'\n[records.rows]\nservice = 's'\ntable = 't'\nkey_columns = ['k']\ncolumns = ['n']"
+	steps, _ := (&wire.Steps{Steps: []*wire.Step{{Resource: "rows/a", Op: &wire.Op{Kind: wire.Op_DELETE}}}}).MarshalVT()
+	for i, c := range []struct {
+		text   string
+		change func(*wire.Effect)
+	}{
+		{deciding, func(e *wire.Effect) { e.Writes = []*wire.Write{{Resource: "rows/a", Value: []byte(`{}`)}} }},
+		{deciding, func(e *wire.Effect) { e.Record = "rows/a" }},
+		{database, func(e *wire.Effect) { e.Steps = steps }},
+	} {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			w := retriedUnder(t, c.text)
+			w.job.Effects[0].Payload = nil
+			c.change(w.job.Effects[0])
+			wantMisfit(t, w)
+		})
+	}
+}
