@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -103,6 +104,41 @@ func (c *Catalog) MarkRestated(routes []*wire.Route, earlier *Catalog) {
 		terms, found := earlier.unstatedTerms[route.Name]
 		route.Restated = found && terms == c.unstatedTerms[route.Name]
 	}
+}
+
+// MarkInheritance marks the holds that get other resources from their purchases than in an earlier catalog, and those purchases.
+// Such resources are among a hold's terms, but not in its digest, which must stay what the last release has stored. Otherwise:
+//
+//	A holds seat/7                                     an operator renames the purchase's resource to venue/seat/7
+//	B does not wait for A, and is refused the seat     A aborts, and B commits "sold out"
+func (c *Catalog) MarkInheritance(routes []*wire.Route, earlier *Catalog) {
+	now, then := c.inheritedResources(), earlier.inheritedResources()
+	differs := func(route string) bool { return !maps.Equal(now[route], then[route]) }
+	for _, route := range routes {
+		name, isTool := strings.CutPrefix(route.Name, wire.ToolRoute(""))
+		if isTool { // a purchase that is owed may have to renew or undo its hold
+			hold := c.Tools[name].Hold
+			route.InheritsOtherResources = differs(route.Name) || hold != nil && differs(wire.ToolRoute(hold.Name))
+		}
+	}
+}
+
+// inheritedResources returns, by route, the digests of the resources that each hold has from its purchases: see BindHold.
+func (c *Catalog) inheritedResources() map[string]map[uint64]bool {
+	inherited := map[string]map[uint64]bool{}
+	for _, tool := range c.Tools {
+		if tool.Hold == nil || tool.Hold.declaresResources {
+			continue
+		}
+		route := wire.ToolRoute(tool.Hold.Name)
+		if inherited[route] == nil {
+			inherited[route] = map[uint64]bool{}
+		}
+		for _, resource := range tool.resources {
+			inherited[route][digest(*resource)] = true
+		}
+	}
+	return inherited
 }
 
 // At returns the catalog as a version of a cluster's configuration, whose text it must have.

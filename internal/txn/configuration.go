@@ -160,8 +160,9 @@ func (m *Machine) changedRoutes(next *wire.Settings) map[string]*wire.Route {
 }
 
 // sameTerms lets a file gain the statements that level 3 asks for while effects are owed. old may be nil.
+// Gateways set the two marks only from level 3 on.
 func (m *Machine) sameTerms(old, next *wire.Route) bool {
-	return old != nil && (old.Terms == next.Terms || next.Restated && m.log.Level() >= 3)
+	return old != nil && !next.InheritsOtherResources && (old.Terms == next.Terms || next.Restated && m.log.Level() >= 3)
 }
 
 // collections returns the names of the collections among some routes.
