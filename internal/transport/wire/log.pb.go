@@ -6270,14 +6270,15 @@ func (x *EmbeddedCollection) GetIndexedFields() []string {
 
 // Route is a kind of effect that a configuration can deliver: a tool's, or the writes to a collection.
 type Route struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // its table in the file, such as "tools.mail" or "records.users"
-	Service       string                 `protobuf:"bytes,100,opt,name=service,proto3" json:"service,omitempty"`
-	Terms         uint64                 `protobuf:"fixed64,101,opt,name=terms,proto3" json:"terms,omitempty"`      // a digest of all that decides what is sent for it, in which order, and how it is resent
-	Since         uint64                 `protobuf:"varint,102,opt,name=since,proto3" json:"since,omitempty"`       // the version that gave it these terms
-	Restated      bool                   `protobuf:"varint,910,opt,name=restated,proto3" json:"restated,omitempty"` // in a Configure: its terms differ from the present ones only in statements that change nothing in what is sent
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	Name                   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // its table in the file, such as "tools.mail" or "records.users"
+	Service                string                 `protobuf:"bytes,100,opt,name=service,proto3" json:"service,omitempty"`
+	Terms                  uint64                 `protobuf:"fixed64,101,opt,name=terms,proto3" json:"terms,omitempty"`                                                                   // a digest of all that decides what is sent for it, in which order, and how it is resent
+	Since                  uint64                 `protobuf:"varint,102,opt,name=since,proto3" json:"since,omitempty"`                                                                    // the version that gave it these terms
+	Restated               bool                   `protobuf:"varint,910,opt,name=restated,proto3" json:"restated,omitempty"`                                                              // in a Configure: its terms differ from the present ones only in statements that change nothing in what is sent
+	InheritsOtherResources bool                   `protobuf:"varint,3500,opt,name=inherits_other_resources,json=inheritsOtherResources,proto3" json:"inherits_other_resources,omitempty"` // in a Configure: it is or has a hold with no resources of its own, and those of that hold's purchases change
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -6341,6 +6342,13 @@ func (x *Route) GetSince() uint64 {
 func (x *Route) GetRestated() bool {
 	if x != nil {
 		return x.Restated
+	}
+	return false
+}
+
+func (x *Route) GetInheritsOtherResources() bool {
+	if x != nil {
+		return x.InheritsOtherResources
 	}
 	return false
 }
@@ -6897,6 +6905,7 @@ type Effect struct {
 	RenewedHold          []byte                 `protobuf:"bytes,841,opt,name=renewed_hold,json=renewedHold,proto3,oneof" json:"renewed_hold,omitempty"`                       // if its hold has been made again, the result that takes the place of the payload's. An undo must spare that hold
 	SparedHolds          [][]byte               `protobuf:"bytes,842,rep,name=spared_holds,json=sparedHolds,proto3" json:"spared_holds,omitempty"`                             // of an undo that has been put off: the purchase's later holds, which it must spare too
 	VersionAtCommit      *uint64                `protobuf:"varint,911,opt,name=version_at_commit,json=versionAtCommit,proto3,oneof" json:"version_at_commit,omitempty"`        // its configuration_version before an operator's first retry
+	Reversible           bool                   `protobuf:"varint,3500,opt,name=reversible,proto3" json:"reversible,omitempty"`                                                // only in a job, with version_at_commit: it is a reversible call, which must not be sent without an undo
 	Purchase             []byte                 `protobuf:"bytes,910,opt,name=purchase,proto3" json:"purchase,omitempty"`                                                      // only in a job, for a renewal: the payload of the effect that is to use the hold
 	Leadership           uint64                 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"`                                                // of the entry that made it; part of its key
 	ConfigurationVersion uint64                 `protobuf:"varint,101,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // it is sent only on the terms that this version gave it
@@ -6989,6 +6998,13 @@ func (x *Effect) GetVersionAtCommit() uint64 {
 		return *x.VersionAtCommit
 	}
 	return 0
+}
+
+func (x *Effect) GetReversible() bool {
+	if x != nil {
+		return x.Reversible
+	}
+	return false
 }
 
 func (x *Effect) GetPurchase() []byte {
@@ -9193,13 +9209,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"O\n" +
 	"\x12EmbeddedCollection\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
-	"\x0eindexed_fields\x18\x02 \x03(\tR\rindexedFields\"~\n" +
+	"\x0eindexed_fields\x18\x02 \x03(\tR\rindexedFields\"\xb9\x01\n" +
 	"\x05Route\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aservice\x18d \x01(\tR\aservice\x12\x14\n" +
 	"\x05terms\x18e \x01(\x06R\x05terms\x12\x14\n" +
 	"\x05since\x18f \x01(\x04R\x05since\x12\x1b\n" +
-	"\brestated\x18\x8e\a \x01(\bR\brestated\"\xc5\x01\n" +
+	"\brestated\x18\x8e\a \x01(\bR\brestated\x129\n" +
+	"\x18inherits_other_resources\x18\xac\x1b \x01(\bR\x16inheritsOtherResources\"\xc5\x01\n" +
 	"\rServiceLimits\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\x12\x1f\n" +
@@ -9242,13 +9259,16 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1c\n" +
 	"\targuments\x18\x02 \x01(\fR\targuments\x12\x12\n" +
-	"\x04hold\x18\x03 \x01(\fR\x04hold\"\xb6\b\n" +
+	"\x04hold\x18\x03 \x01(\fR\x04hold\"\xd7\b\n" +
 	"\x06Effect\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x0einherited_send\x18\xc8\x06 \x01(\rR\rinheritedSend\x12'\n" +
 	"\frenewed_hold\x18\xc9\x06 \x01(\fH\x00R\vrenewedHold\x88\x01\x01\x12\"\n" +
 	"\fspared_holds\x18\xca\x06 \x03(\fR\vsparedHolds\x120\n" +
-	"\x11version_at_commit\x18\x8f\a \x01(\x04H\x01R\x0fversionAtCommit\x88\x01\x01\x12\x1b\n" +
+	"\x11version_at_commit\x18\x8f\a \x01(\x04H\x01R\x0fversionAtCommit\x88\x01\x01\x12\x1f\n" +
+	"\n" +
+	"reversible\x18\xac\x1b \x01(\bR\n" +
+	"reversible\x12\x1b\n" +
 	"\bpurchase\x18\x8e\a \x01(\fR\bpurchase\x12\x1e\n" +
 	"\n" +
 	"leadership\x18d \x01(\x06R\n" +

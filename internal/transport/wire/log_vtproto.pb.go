@@ -6850,6 +6850,20 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InheritsOtherResources {
+		i--
+		if m.InheritsOtherResources {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xda
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Restated {
 		i--
 		if m.Restated {
@@ -7479,6 +7493,20 @@ func (m *Effect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Reversible {
+		i--
+		if m.Reversible {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xda
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.HandBackWallMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandBackWallMs))
@@ -12064,6 +12092,9 @@ func (m *Route) SizeVT() (n int) {
 	if m.Restated {
 		n += 3
 	}
+	if m.InheritsOtherResources {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12394,6 +12425,9 @@ func (m *Effect) SizeVT() (n int) {
 	}
 	if m.HandBackWallMs != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.HandBackWallMs))
+	}
+	if m.Reversible {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -28763,6 +28797,26 @@ func (m *Route) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Restated = bool(v != 0)
+		case 3500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritsOtherResources", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InheritsOtherResources = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -30894,6 +30948,26 @@ func (m *Effect) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reversible", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reversible = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
