@@ -278,7 +278,7 @@ def test_a_record_keeps_its_object_after_a_nested_functions_error(app):
     assert app.run(app.transactional(lambda: lists["bob"])).value == ["sold", "asked"]
 
 
-def test_each_run_and_each_call_has_its_own_copy_of_a_default():
+def test_each_run_has_its_own_copy_of_a_default():
     app, missing = sluice.App(os.environ["SLUICE_GATEWAY"], connect_timeout=MAX_WAIT_SECONDS), object()
 
     def pack(parcel: dict[str, list[str]] = {"items": []}, note=missing) -> int:  # noqa: B006
@@ -287,10 +287,28 @@ def test_each_run_and_each_call_has_its_own_copy_of_a_default():
         return len(parcel["items"])
 
     workflow = app.workflow(name="w" + uuid.uuid4().hex)(pack)
-    function = app.read(name="f" + uuid.uuid4().hex)(pack)
     with app:
         assert [workflow.start().result() for _ in range(2)] == [1, 1]
-        assert [app.run(function).value for _ in range(2)] == [1, 1]
+
+
+def test_a_service_that_is_given_as_a_default_is_not_copied():
+    @dataclasses.dataclass
+    class Mailer:
+        sent: list[str]
+
+    app, mailer = sluice.App(os.environ["SLUICE_GATEWAY"], connect_timeout=MAX_WAIT_SECONDS), Mailer([])
+
+    @app.read(name="f" + uuid.uuid4().hex)
+    def tool(service=mailer, outbox=mailer.sent) -> bool:
+        return service is mailer and outbox is mailer.sent
+
+    @app.workflow(name="w" + uuid.uuid4().hex)
+    def workflow(service=mailer, services=[mailer]) -> bool:  # noqa: B006
+        return service is mailer and services[0] is mailer
+
+    with app:
+        assert app.run(tool).value
+        assert workflow.start().result()
 
 
 def test_a_time_that_a_function_has_not_changed_keeps_its_stored_text(app):

@@ -23,7 +23,7 @@ from ._host import ResultLost, current_invocation, log
 from ._joining import must_be_awaited, outside_a_workflow, require_adapter
 from ._json import decode, encode
 from ._resources import holes_of, respelled
-from ._signature import Signature, plain, with_own_defaults
+from ._signature import Signature, plain
 from ._style import Awaiting, Blocking, Style, finish
 from ._tasks import note_change, note_task, on_own_thread
 from ._tx import BaseCall, BaseTx
@@ -275,13 +275,11 @@ class HostedTool:
                 self._require_same_for_undo(invocation, bound)
                 if self.declaration.tier != "irreversible":  # whose workflow has committed
                     self._require_one_spelling(invocation)
-                bound = with_own_defaults(bound)
                 return functools.partial(self._function, *bound.args, **bound.kwargs)
             if not invocation.result_json:
                 raise Refused(f"the undo of {self.name} needs the call's result, which was lost")
             assert self._undo is not None
             result = self._signature.result.load(invocation.result_json)
-            bound = with_own_defaults(bound)
             return functools.partial(self._undo, result, *bound.args, **bound.kwargs)
         except ValueError as error:
             raise Refused(f"the values do not fit the type hints of {self.name}: {error}") from error

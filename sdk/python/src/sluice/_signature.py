@@ -277,23 +277,29 @@ class Signature:
 
 
 def with_own_defaults(bound: inspect.BoundArguments) -> inspect.BoundArguments:
-    """Copies each parameter's default that can change, such as a list, which all runs would otherwise share.
+    """Copies the lists, dicts and sets of a workflow's defaults, which all its runs would otherwise share.
 
-    As for `dataclasses`, that is a default with no hash. The others include sentinels, which are known by identity.
+    Any other object may be a service, and what is done to a copy of a service is not done at all.
     """
     for name, parameter in bound.signature.parameters.items():
-        if bound.arguments[name] is parameter.default and not _has_hash(parameter.default):
-            with contextlib.suppress(TypeError):  # what holds a lock or a socket is no data, and is meant to be shared
-                bound.arguments[name] = copy.deepcopy(parameter.default)
+        if bound.arguments[name] is parameter.default:
+            bound.arguments[name] = _copy_containers(parameter.default, {})
     return bound
 
 
-def _has_hash(value: Any) -> bool:
-    try:
-        hash(value)
-    except TypeError:
-        return False
-    return True
+def _copy_containers(value: Any, copies: dict[int, Any]) -> Any:
+    if id(value) in copies:
+        return copies[id(value)]
+    if type(value) is tuple:
+        return tuple(_copy_containers(item, copies) for item in value)
+    if type(value) is set:
+        return set(value)
+    if type(value) not in (list, dict):
+        return value
+    own = copies[id(value)] = value.copy()
+    for key, item in value.items() if isinstance(value, dict) else enumerate(value):
+        own[key] = _copy_containers(item, copies)
+    return own
 
 
 def _whole(values: dict[str, Any]) -> dict[str, Any]:

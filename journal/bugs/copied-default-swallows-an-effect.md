@@ -1,0 +1,22 @@
+# copied-default-swallows-an-effect: a seat was booked twice, in two copies of a service
+
+## How it showed
+
+A tester of recent fixes found it, in Python. A tool's parameter had a service, which was a dataclass, as its default. Two workflows booked the same seat, and a committed mail was never sent.
+
+## Cause
+
+The fix of [schema-default-shared-between-workflows](schema-default-shared-between-workflows.md) made a deep copy of every default with no hash, so the tool acted on a copy of the service.
+
+## Fix
+
+A tool's defaults are no longer copied at all. A tool is there to have effects, and even a list may be its outbox. Of a workflow's defaults only the plain lists, dicts and sets are copied, and the instances inside those are not.
+TypeScript never copied an instance of the program's own class.
+
+## Tests
+
+`test_a_service_that_is_given_as_a_default_is_not_copied` in sdk/python/tests/test_records.py. The earlier fix's test no longer demands a copy for a tool.
+
+## Cost
+
+A tool's default, and a workflow's default that is a dataclass or a model, is one object for all calls, as in any Python function. Make it in the function if the function changes it.
