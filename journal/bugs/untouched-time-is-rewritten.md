@@ -10,7 +10,7 @@ A write stored the type's own spelling of every member, and a `Date` or a `datet
 
 ## Fix
 
-If the run has read the record, each time whose loaded value is unchanged keeps its stored JSON. In a list, an unchanged item is found by its value, so it may move. The times of changed items are matched in order with the equal ones of the items that are left. Go's `time.Time` holds the offset and the nanoseconds.
+If the run has read the record, each time whose loaded value is unchanged keeps its stored JSON, if that says more than the type can hold. In a list, an unchanged item is found by its value, so it may move. The times of changed items are matched in order with the equal ones of the items that are left. Go's `time.Time` holds the offset and the nanoseconds.
 
 ## Tests
 
@@ -18,5 +18,10 @@ If the run has read the record, each time whose loaded value is unchanged keeps 
 
 ## Cost
 
-A write that keeps such a time loads the record once more. To read a record and set it no longer respells its times: delete it first.
+A write that keeps such a time loads the record once more. To read a record and set it no longer respells such times, unless TypeScript has an index on them: delete it first.
 A time that the program copies to another member has only what its type holds. If two items have times that the type cannot tell apart, and are both changed and reordered, they may exchange their spellings, since nothing in the value shows which is which.
+
+## The attempt to break it
+
+A tester made 120 random edits of lists, sets and dicts of times in Python, and no value read back wrong. But where a set of times was changed, 25 of 60 writes respelled the record's other times, as all did before the fix.
+An explicit set of a day kept the old text: see [kept-time-undoes-a-set](kept-time-undoes-a-set.md).

@@ -7,7 +7,7 @@ import dataclasses
 import os
 import threading
 import uuid
-from datetime import datetime
+from datetime import date, datetime
 
 import pytest
 from conftest import MAX_WAIT_SECONDS
@@ -356,3 +356,25 @@ def test_a_workflow_that_a_function_runs_has_its_own_writes(app, counts):
 
     app.run(carry_on)
     assert app.run(app.transactional(lambda: dict(counts))).value == {"denied": 1}
+
+
+def test_a_time_that_is_set_is_found_by_a_search(app):
+    @dataclasses.dataclass
+    class Visit:
+        day: date
+
+    visits = app.records(f"visits-{uuid.uuid4().hex}", Visit, index=["day"])
+    arguments = {"key": "1", "value": {"day": "2027-01-06T00:00:00.000Z"}}
+
+    @app.transactional
+    def renew():
+        visits["1"] = dataclasses.replace(visits["1"])
+
+    @app.transactional
+    def find():
+        return list(visits.find(day=date(2027, 1, 6)))
+
+    app.run(lambda: visits.discard("1"))  # which declares the collection
+    app.client.run(lambda tx: tx.call(f"{visits.name}.put", arguments), id=uuid.uuid4().hex)
+    app.run(renew)
+    assert app.run(find).value == ["1"]

@@ -42,7 +42,6 @@ export interface FindOptions {
 export class Records<T> {
   readonly #app: App;
   readonly #kind: Kind;
-  readonly #index: readonly string[];
 
   /** @internal */
   constructor(
@@ -55,7 +54,7 @@ export class Records<T> {
     if (!Array.isArray(index)) throw new TypeError(`${name}: index must be a list of fields`);
     if (!schema?.["~standard"]) throw new TypeError(`${name} needs a schema, such as one of Zod's`);
     checkIndex(name, schema, index);
-    [this.#app, this.#kind, this.#index] = [app, { name, schema }, index];
+    [this.#app, this.#kind] = [app, { name, schema, index }];
     app.declare({ kind: { case: "collection", value: { name, index, approvalMs: BigInt(Math.round(approvalMs)), queueReads } } });
   }
 
@@ -89,7 +88,7 @@ export class Records<T> {
     if (limit !== undefined && !(Number.isInteger(limit) && limit >= 1)) throw new TypeError(`limit must be a whole number from 1, not ${limit}`);
     const [field, value] = conditions[0] ?? [];
     const equals = field === undefined ? undefined : decode(encode(value, field));
-    if (field !== undefined && !this.#index.includes(field)) throw new TypeError(`${this.name} has no index on ${field}: give app.records { index: ["${field}"] }`);
+    if (field !== undefined && !this.#kind.index.includes(field)) throw new TypeError(`${this.name} has no index on ${field}: give app.records { index: ["${field}"] }`);
     if (field !== undefined && !["string", "boolean", "bigint"].includes(typeof equals) && !Number.isInteger(equals)) {
       throw new TypeError(`${field} can be searched only for a string, an integer or a boolean, not for ${encode(value, field)}`);
     }

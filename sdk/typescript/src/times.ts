@@ -2,7 +2,7 @@
 import { encode } from "./json.js";
 import { isObject } from "./values.js";
 
-const time = /^(\d{4}-\d\d-\d\d([T ]|$)|\d\d:\d\d)/;
+const beyondADate = /:\d\d\.\d{3}0*[1-9]|:\d\d(\.\d+)?[+-](?!00:?00)\d\d:?\d\d$/; // digits after the milliseconds, or an offset
 
 /** Returns a record's new JSON, with each unchanged time as it was stored. known is the JSON of what the schema has made of stored. */
 export function keepTimes(stored: unknown, known: unknown, next: unknown): unknown {
@@ -10,7 +10,7 @@ export function keepTimes(stored: unknown, known: unknown, next: unknown): unkno
     return Object.fromEntries(Object.entries(next).map(([name, member]) => [name, keepTimes(stored[name], known[name], member)]));
   }
   if (Array.isArray(stored) && Array.isArray(known) && Array.isArray(next)) return keepInList(stored, known, next);
-  return next === known && isTime(stored, known) ? stored : next;
+  return next === known && saysMore(stored, known) ? stored : next;
 }
 
 /** Items may have moved. An unchanged item is found by its value, and each time of a changed one among those of the items that are left. */
@@ -23,7 +23,7 @@ function keepInList(stored: unknown[], known: unknown[], next: unknown[]): unkno
   const note = (was: unknown, read: unknown, path: string): void => {
     if (Array.isArray(was) && Array.isArray(read)) read.forEach((item, i) => note(was[i], item, path));
     else if (isObject(was) && isObject(read)) for (const name of Object.keys(read)) note(was[name], read[name], `${path}.${name}`);
-    else if (isTime(was, read)) enqueue(spellings, `${path} ${read}`, was);
+    else if (saysMore(was, read)) enqueue(spellings, `${path} ${read}`, was);
   };
   const respell = (value: unknown, path: string): unknown => {
     if (Array.isArray(value)) return value.map((item) => respell(item, path));
@@ -34,8 +34,9 @@ function keepInList(stored: unknown[], known: unknown[], next: unknown[]): unkno
   return next.map((item, i) => (found[i] === undefined ? respell(item, "") : keepTimes(stored[found[i]], known[found[i]], item)));
 }
 
-function isTime(stored: unknown, known: unknown): boolean {
-  return (typeof stored === "string" || typeof stored === "number") && typeof known === "string" && time.test(known);
+/** Reports whether a stored text is the time that was loaded from it, with something that a Date cannot hold. */
+function saysMore(stored: unknown, known: unknown): boolean {
+  return typeof stored === "string" && typeof known === "string" && beyondADate.test(stored) && Date.parse(stored) === Date.parse(known);
 }
 
 function enqueue<T>(queues: Map<string, T[]>, key: string, item: T): void {

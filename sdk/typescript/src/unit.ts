@@ -27,6 +27,7 @@ const maxCompared = 2_000_000; // characters of records, after which a unit stop
 export interface Kind {
   readonly name: string;
   readonly schema: Schema<any, unknown>;
+  readonly index: readonly string[];
 }
 
 /** A record as the function has it. Every read of its key returns the same object. */
@@ -417,6 +418,8 @@ async function documentOf(slot: Slot): Promise<unknown> {
   const readsBack = (candidate: unknown) => parse(kind.schema, decode(encode(candidate, path))).then((read) => sameValue(encode(read, path), encode(loaded, path)), () => false);
   const withItsTimes = async (candidate: unknown) => {
     const kept = keepTimes(original, known, candidate);
+    const searched = slot.stored === undefined ? kind.index : []; // a search must find the value that has been set
+    if (isObject(kept) && isObject(candidate)) for (const field of searched) if (Object.hasOwn(candidate, field)) kept[field] = candidate[field];
     return encode(kept, path) !== encode(candidate, path) && (await readsBack(kept)) ? kept : candidate;
   };
   if (sameValue(encode(merged, path), encode(loaded, path)) || sameValue(encode(merged, path), encode(sent, path)) || (await readsBack(merged))) return withItsTimes(merged);

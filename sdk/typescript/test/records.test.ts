@@ -535,7 +535,7 @@ test("a time that a function has not changed keeps its stored text", async (t) =
     }),
   );
   const stored = await client.run({ id: randomUUID() }, (tx) => tx.call("trips.get", { key: "1" }));
-  assert.deepEqual(stored.value, { ...value, moved: "2027-02-01T00:00:00.000Z", log: [{ ...log[3], what: "changed" }, log[2], log[1]] });
+  assert.deepEqual(stored.value, { ...value, due: "2027-02-01T00:00:00.000Z", moved: "2027-02-01T00:00:00.000Z", log: [{ ...log[3], what: "changed" }, log[2], log[1]] });
 });
 
 test("a workflow that a function runs has its own writes", async () => {
@@ -551,4 +551,18 @@ test("a workflow that a function runs has its own writes", async () => {
   await app.run(() => assert.rejects(deny(), /not allowed/));
   const list = app.transactional("list", z.void(), async () => [...(await counts.find({}, { prefix })).keys()]);
   assert.deepEqual((await app.run(() => list())).value, [`${prefix}denied`]);
+});
+
+test("a time that is set is found by a search, and replaces a text that is no time", async (t) => {
+  const own = new App();
+  t.after(() => own.stop());
+  const Visit = z.object({ at: z.coerce.date(), seen: z.coerce.date(), paid: z.iso.date().catch("2027-01-06") });
+  const visits = own.records("visits", Visit, { index: ["at"] });
+  const [client, at] = [await own.client(), "2027-01-06T00:30:00+02:00"];
+  const renew = own.transactional("renew", z.void(), async () => visits.set("1", { ...(await visits.get("1"))! }));
+  await client.run({ id: randomUUID() }, (tx) => tx.call("visits.put", { key: "1", value: { at, seen: at, paid: "" } }));
+  await own.run(() => renew());
+  const found = await own.run(own.transactional("find", z.void(), async () => (await visits.find({ at: new Date(at) })).size));
+  const stored = await client.run({ id: randomUUID() }, (tx) => tx.call("visits.get", { key: "1" }));
+  assert.deepEqual([found.value, stored.value], [1, { at: new Date(at).toISOString(), seen: at, paid: "2027-01-06" }]);
 });

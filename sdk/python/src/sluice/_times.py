@@ -6,7 +6,7 @@ from typing import Any
 
 from ._json import encode
 
-_TIME = re.compile(r"\d{4}-\d\d-\d\d([T ]|$)|\d\d:\d\d")
+_NANOSECONDS = re.compile(r"(.*\d\d:\d\d:\d\d\.\d{6})0*[1-9]\d*(Z|[+-]\d\d:\d\d|)")
 
 
 def keep_times(stored: Any, known: Any, new: Any) -> Any:
@@ -19,7 +19,7 @@ def keep_times(stored: Any, known: Any, new: Any) -> Any:
         if new[: len(stored)] == stored:  # as `keep_unknown` leaves it
             return new
         return _keep_in_list(list(zip(stored, known, strict=False)), new)
-    return stored if new == known and _is_time(stored, known) else new
+    return stored if new == known and _says_more(stored, known) else new
 
 
 def _keep_in_list(pairs: list[tuple[Any, Any]], new: list[Any]) -> list[Any]:
@@ -37,7 +37,7 @@ def _keep_in_list(pairs: list[tuple[Any, Any]], new: list[Any]) -> list[Any]:
         elif isinstance(stored, dict) and isinstance(known, dict):
             for name, member in known.items():
                 note(stored.get(name), member, f"{path}.{name}")
-        elif _is_time(stored, known):
+        elif _says_more(stored, known):
             spellings[path, known].append(stored)
 
     def respell(value: Any, path: str) -> Any:
@@ -52,5 +52,13 @@ def _keep_in_list(pairs: list[tuple[Any, Any]], new: list[Any]) -> list[Any]:
     return [respell(item, "") if i is None else keep_times(*pairs[i], item) for i, item in zip(found, new, strict=True)]
 
 
-def _is_time(stored: Any, known: Any) -> bool:
-    return not isinstance(stored, dict | list | None) and isinstance(known, str) and bool(_TIME.match(known))
+def _says_more(stored: Any, known: Any) -> bool:
+    """Reports whether a stored text is the time that was loaded from it, with digits that loading has cut off."""
+    parts = _NANOSECONDS.fullmatch(stored) if isinstance(stored, str) else None
+    if not parts or not isinstance(known, str):
+        return False
+    return _respelled(parts[1] + parts[2]) == _respelled(known)
+
+
+def _respelled(time: str) -> str:
+    return time.replace(" ", "T").replace(".000000", "").replace("+00:00", "Z")
