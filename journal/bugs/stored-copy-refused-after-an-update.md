@@ -10,12 +10,16 @@ The SDK asked whether the copy was stored when the outermost function ended, and
 
 ## Fix
 
-The `set` writes the copy into the record's own object, as [logged-copy-hides-a-lost-change](logged-copy-hides-a-lost-change.md) describes. So the caller has the change too, whether or not it reads the record again.
+The `set` makes the copy the record's own object, as [logged-copy-hides-a-lost-change](logged-copy-hides-a-lost-change.md) describes. So the caller has the change once it reads the record again.
 
 ## Tests
 
-"a changed copy counts only if it is set as its own record, which keeps its object" in sdk/typescript/test/records.test.ts.
+"a changed copy counts only if it is set as its own record" in sdk/typescript/test/records.test.ts.
 
 ## Cost
 
 None beyond that fix's.
+
+## The attempt to break it
+
+The `set` at first wrote into the caller's object. A tester showed that a saved earlier version, and a member that the nested schema omits, then committed wrongly: see [set-of-a-copy-rewrites-the-callers-object](set-of-a-copy-rewrites-the-callers-object.md).

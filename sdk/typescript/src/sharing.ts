@@ -1,5 +1,5 @@
 // A record has one object, which all the functions of a unit share. But most schemas make a copy of what they are given.
-// So a nested function gets the record in the place of an equal copy. Any other copy never becomes the record's object.
+// So a nested function gets the record in the place of an equal copy. Any other copy becomes an object of a record only if it is set as the one from which it was made.
 import { isDeepStrictEqual } from "node:util";
 import { snapshot } from "./json.js";
 import type { Unit } from "./unit.js";
@@ -7,40 +7,57 @@ import { isObject } from "./values.js";
 
 /** The objects that stand for a record, or for a part of one, and are not that. A change to one would be lost, so it is refused. */
 export class Copies {
-  readonly #guarded = new Map<object, { name: string; surface: unknown[] }>();
-  readonly #origins = new Map<unknown, { name: string; record: unknown; surfaces: unknown[] }>();
+  readonly #guarded = new Map<object, { refusal: string; surface: unknown[] }>();
+  readonly #origins = new Map<unknown, { name: string; record: unknown; surfaces: unknown[]; parts: Set<object> }>();
+  readonly #unread = new Map<unknown, string>(); // the changed copies that have been set and not read since, with their functions' names
 
-  /** Takes objects that must stay as they are now, with the name of the function whose schema is the reason. */
-  guard(name: string, parts: Iterable<object>): void {
-    for (const part of parts) if (!this.#guarded.has(part)) this.#guarded.set(part, { name, surface: surfaceOf(part) });
+  /** Takes objects that must stay as they are now, with the message of the error if one does not. */
+  guard(refusal: string, parts: Iterable<object>): void {
+    for (const part of parts) if (!this.#guarded.has(part)) this.#guarded.set(part, { refusal, surface: surfaceOf(part) });
   }
 
   has(part: object): boolean {
     return this.#guarded.has(part);
   }
 
-  noteOrigin(name: string, copy: unknown, record: unknown): void {
-    this.#origins.set(copy, { name, record, surfaces: surfacesIn(record) });
+  /** Takes a copy of a record, with those of its objects that the schema has made. */
+  noteOrigin(name: string, copy: unknown, parts: object[], record: unknown): void {
+    this.#origins.set(copy, { name, record, surfaces: surfacesIn(record), parts: new Set(parts) });
+  }
+
+  noteRead(record: unknown): void {
+    this.#unread.delete(record);
   }
 
   /**
-   * Returns the object that a record has after a set, which holds no copy. If the value is that record's own copy, its members
-   * are written into the record's object. The caller still holds that object, and would otherwise go on with what it had before the set.
+   * Returns the object that a record has after a set, which holds no copy. A record's own copy takes its place, as any value would.
+   * The caller still holds the old object, and may take it for the record. So that must not change, nor be the basis of the next set.
    */
-  toStore(value: unknown, record: unknown, resource: string): unknown {
-    const origin = this.#origins.get(value);
-    if (!origin || origin.record !== record || !isObject(value) || !isObject(record) || !Object.isExtensible(record)) return this.#withoutCopies(value);
+  toStore(value: unknown, record: unknown, resource: string, otherRecords: () => unknown[]): unknown {
+    const [origin, setter] = [this.#origins.get(value), this.#unread.get(record)];
+    if (setter !== undefined && value !== undefined && value !== record) {
+      throw new TypeError(`${setter} has set ${resource} to a copy, and what it changed in that would be lost: read the record again before you set it`);
+    }
+    if (!origin || origin.record !== record) return this.#withoutCopies(value);
     if (!isSameList(surfacesIn(record), origin.surfaces)) {
       throw new TypeError(`${resource} has changed since the schema of ${origin.name} made a copy of it, and to set that copy would undo the change: ${advice}`);
     }
-    const before = objectsIn(record);
-    for (const name of Object.keys(record)) if (!Object.hasOwn(value, name)) delete record[name];
-    for (const [name, member] of Object.entries(value)) if (!isDeepStrictEqual(record[name], member)) record[name] = snapshot(member);
-    const after = objectsIn(record);
-    for (const part of objectsIn(value)) this.#guarded.delete(part);
-    this.guard(origin.name, [...before, ...objectsIn(value)].filter((part) => !after.has(part)));
-    this.noteOrigin(origin.name, value, record);
-    return record;
+    for (const part of objectsIn(value)) {
+      if (!origin.parts.has(part)) continue;
+      if (this.#hasChanged(part)) this.#unread.set(value, origin.name);
+      this.#guarded.delete(part);
+    }
+    this.#origins.delete(value);
+    const stored = this.#withoutCopies(value);
+    const live = objectsIn([stored, otherRecords()]);
+    const refusal = `${origin.name} has set ${resource} to a copy, and a change to its old object would be lost: read the record again, and change what that returns`;
+    this.guard(refusal, [...objectsIn(record)].filter((part) => !live.has(part)));
+    return stored;
+  }
+
+  #hasChanged(part: object): boolean {
+    const guarded = this.#guarded.get(part);
+    return !!guarded && !isSameList(surfaceOf(part), guarded.surface);
   }
 
   #withoutCopies(value: unknown): unknown {
@@ -54,10 +71,7 @@ export class Copies {
   }
 
   refuseChanges(): void {
-    for (const [copy, { name, surface }] of this.#guarded) {
-      if (isSameList(surfaceOf(copy), surface)) continue;
-      throw new TypeError(`${name} was given what its schema makes of a record, and a change to that would be lost: ${advice}, or have it return a new value and leave its input as it is`);
-    }
+    for (const [part, { refusal }] of this.#guarded) if (this.#hasChanged(part)) throw new TypeError(refusal);
   }
 }
 
@@ -70,8 +84,9 @@ export function withOwnRecords(unit: Unit, name: string, input: unknown, parsed:
   const holdsARecord = (value: unknown) => [...objectsIn(value)].some(isRecord);
 
   const guard = (made: unknown, record?: unknown): unknown => {
-    unit.copies.guard(name, [...objectsIn(made)].filter((part) => !shared.has(part)));
-    if (record && isObject(made) && !shared.has(made)) unit.copies.noteOrigin(name, made, record);
+    const parts = [...objectsIn(made)].filter((part) => !shared.has(part));
+    unit.copies.guard(`${name} was given what its schema makes of a record, and a change to that would be lost: ${advice}, or have it return a new value and leave its input as it is`, parts);
+    if (record && isObject(made) && !shared.has(made)) unit.copies.noteOrigin(name, made, parts, record);
     return made;
   };
 

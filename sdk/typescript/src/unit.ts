@@ -152,6 +152,7 @@ export class Unit {
   #handOut(kind: Kind, key: string): unknown {
     const [slot, callers, threw] = [this.#slots.get(resource(kind, key)), activations.getStore() ?? [], this.run.leftBehindBy()];
     if (!slot) return undefined;
+    this.copies.noteRead(slot.value);
     if (!threw) this.#reclaim(slot);
     else if (!slot.users && slot.stored !== undefined) slot.orphaned = { by: threw, state: slot.stored };
     if (!threw || !slot.users) slot.users = callers.filter((caller) => slot.users?.includes(caller) ?? true);
@@ -249,7 +250,8 @@ export class Unit {
     this.#uses++;
     const earlier = this.#slots.get(resource(kind, key));
     if (earlier) this.#reclaim(earlier);
-    const value = this.copies.toStore(given, earlier?.value, resource(kind, key));
+    const otherRecords = () => [...this.#slots.values()].filter((slot) => slot !== earlier).map((slot) => slot.value);
+    const value = this.copies.toStore(given, earlier?.value, resource(kind, key), otherRecords);
     const original = earlier ? earlier.original : this.run.documents.get(resource(kind, key))?.document; // an earlier function may have read it
     // It is written even if it equals what was read, since it may add members that were read as defaults.
     this.#slots.set(resource(kind, key), { kind, key, value, original: value === undefined ? undefined : original, blind: !earlier || earlier.blind });

@@ -442,20 +442,21 @@ test("code that a failed nested function has left behind may read, and is given 
   }
 });
 
-test("a changed copy counts only if it is set as its own record, which keeps its object", async () => {
+test("a changed copy counts only if it is set as its own record", async () => {
   type Order = z.infer<typeof Order>;
   const nested = (fn: (order: Order) => unknown) => app.transactional("price", Order.extend({ by: z.string().default("sea") }), fn);
   const ship = nested((order) => ((order.shipped = true), order.stops.push({ city: "Son" }), orders.set("own", order)));
   const to = { city: "Rome" };
   const ways: [way: (order: Order) => Promise<unknown>, refusal?: RegExp][] = [
     [async (order) => (await ship(order), orders.set("own", { ...(await orders.get("own"))!, to }))],
-    [async (order) => (await ship(order), orders.set("own", { ...order, to }))],
-    [async (order) => (await ship(order), (order.to.city = "Rome"))],
-    [(order) => nested((copy) => anything.set("own", { stops: copy.stops }))(order).then(async () => ((await anything.get("own")).stops.push(to), await ship(order), (order.to = to)))],
+    [async (order) => (await ship(order), orders.set("own", { ...order, to })), /would be lost: read the record again before/],
+    [async (order) => (await ship(order), (order.to.city = "Rome")), /old object would be lost/],
+    [async (order) => (await ship(order), ((await orders.get("own"))!.to.city = "Rome"))],
+    [(order) => nested((copy) => anything.set("own", { stops: copy.stops }))(order).then(async () => ((await anything.get("own")).stops.push(to), await ship(order), ((await orders.get("own"))!.to = to)))],
     [nested((order) => nested((same) => (same.shipped = true))(order)), /would be lost/],
     [nested((order) => ((order.shipped = true), anything.set("own", order))), /would be lost/],
     [nested((order) => ((order.shipped = true), orders.set("another", order))), /would be lost/],
-    [nested(async (order) => (await orders.set("own", order), (order.shipped = true))), /would be lost/],
+    [nested(async (order) => (await orders.set("own", order), Object.assign(order, { to, stops: [{ city: "Son" }], shipped: true })))],
     [nested(async (order) => (((await orders.get("own"))!.shipped = true), orders.set("own", order))), /would undo the change/],
     [async (order) => ((stops) => ship(order).then(() => stops.push(to)))(order.stops), /would be lost/],
   ];
@@ -565,4 +566,21 @@ test("a time that is set is found by a search, and replaces a text that is no ti
   const found = await own.run(own.transactional("find", z.void(), async () => (await visits.find({ at: new Date(at) })).size));
   const stored = await client.run({ id: randomUUID() }, (tx) => tx.call("visits.get", { key: "1" }));
   assert.deepEqual([found.value, stored.value], [1, { at: new Date(at).toISOString(), seen: at, paid: "2027-01-06" }]);
+});
+
+test("a set of a copy leaves the caller's object, and the other records in the copy, as they are", async () => {
+  const discount = app.transactional("discount", z.object({ cents: z.number() }), async (order) => {
+    await anything.set("copied/order", Object.assign(order, { cents: 70, product: await anything.get("copied/product") }));
+  });
+  await app.run(async () => (await anything.set("copied/order", { cents: 100, email: "ada" }), anything.set("copied/product", { left: 5 })));
+  await app.run(
+    app.transactional("outer", z.void(), async () => {
+      const before = await anything.get("copied/order");
+      await anything.set("copied/history", before);
+      await discount(before);
+      (await anything.get("copied/product")).left--;
+    }),
+  );
+  const { value } = await app.run(app.transactional("read", z.void(), async () => Object.fromEntries(await anything.find({}, { prefix: "copied/" }))));
+  assert.deepEqual([value["copied/history"], value["copied/order"].cents, value["copied/product"]], [{ cents: 100, email: "ada" }, 70, { left: 4 }]);
 });
