@@ -19,3 +19,8 @@ A dropped member is stored only if the schema's JSON Schema shows that no choice
 ## Cost
 
 A value with an extra top-level member is refused if its schema has no JSON Schema at all, or lists that member and then drops it in a transform. Leave the member out.
+
+## The attempt to break it
+
+A tester found plain, preprocessed and intersected unions refused rightly, and extra members still stored beside defaults of a bigint, a date or a `catch`.
+A union with an enum as its tag was refused wrongly, and one behind `z.unknown().pipe` was missed: see [enum-tagged-union-is-refused](enum-tagged-union-is-refused.md).

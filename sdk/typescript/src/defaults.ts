@@ -54,7 +54,18 @@ export function defaultedMember(given: unknown, parsed: unknown, schema: any, pa
 /** Reports whether any form of a schema that an object fits has a member of this name. A schema that will not say may have. */
 export function mayKnow(schema: Schema<any, unknown>, value: unknown, name: string): boolean {
   const outline = outlineOf(schema);
-  return !outline || formsOf(value, outline, outline).some((form) => memberOf(form, name));
+  if (!outline || !["type", "$ref", "anyOf", "oneOf", "allOf"].some((keyword) => keyword in outline)) return true;
+  return formsOf(value, outline, outline, new Set(), mayBeListed).some((form) => memberOf(form, name));
+}
+
+function mayBeConstant(member: unknown, schema: any): boolean {
+  return schema.const === undefined || schema.const === member;
+}
+
+/** Also knows a tag with several values. A schema with a default may put that in the place of any value, as catch does. */
+function mayBeListed(member: unknown, schema: any): boolean {
+  if (!mayBeConstant(member, schema)) return false;
+  return schema.default !== undefined || ((schema.enum?.includes(member) ?? true) && (schema.anyOf?.some((choice: any) => mayBeListed(member, choice)) ?? true));
 }
 
 /** Leaves out the members that JSON cannot hold. */
@@ -93,13 +104,13 @@ function memberOf(form: any, name: string): unknown {
 }
 
 /** Lists a schema, what it refers to, and those of its choices that a value may be. */
-function formsOf(value: unknown, schema: any, root: any, seen = new Set<unknown>()): any[] {
+function formsOf(value: unknown, schema: any, root: any, seen = new Set<unknown>(), mayBe = mayBeConstant): any[] {
   if (!isObject(schema) || seen.has(schema)) return [];
   seen.add(schema);
   const { $ref, anyOf = [], oneOf = [], allOf = [] } = schema as any;
   const target = $ref?.split("/").slice(1).reduce((part: any, name: string) => part?.[name], root);
   const fits = ({ required = [], properties = {} }: any) =>
-    !isObject(value) || (required.every((name: string) => name in value) && Object.entries<any>(properties).every(([name, part]) => part.const === undefined || !(name in value) || part.const === value[name]));
-  const choices = [...anyOf, ...oneOf].map((choice) => formsOf(value, choice, root, seen)).filter((forms) => forms.every(fits));
-  return [schema, ...[target, ...allOf].flatMap((part) => formsOf(value, part, root, seen)), ...choices.flat()];
+    !isObject(value) || (required.every((name: string) => name in value) && Object.entries<any>(properties).every(([name, part]) => !(name in value) || mayBe(value[name], part)));
+  const choices = [...anyOf, ...oneOf].map((choice) => formsOf(value, choice, root, seen, mayBe)).filter((forms) => forms.every(fits));
+  return [schema, ...[target, ...allOf].flatMap((part) => formsOf(value, part, root, seen, mayBe)), ...choices.flat()];
 }

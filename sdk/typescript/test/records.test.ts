@@ -480,6 +480,11 @@ test("a record that would read back as another choice of its union is refused", 
     [z.lazy(() => z.union([Paid.meta({ id: "Paid" }), Refunded.meta({ id: "Refunded" })])).transform((payment) => payment), refund, true],
     [z.union([Refunded, Paid]), { ...refund, note: "unknown to both" }],
     [Tagged, { ...refund, is: "paid" }],
+    ...[z.enum(["refunded", "void"]), z.literal(["refunded", "void"]), z.union([z.literal("refunded"), z.literal("void")])].flatMap((is): typeof cases => [
+      [z.discriminatedUnion("is", [Paid.extend({ is: z.literal("paid") }), Refunded.extend({ is })]), { ...refund, is: "paid" }],
+      [z.union([Paid.extend({ is }), Refunded.extend({ is })]), { ...refund, is: "void" }, true],
+    ]),
+    [z.unknown().pipe(z.union([Paid, Refunded])), refund, true],
     [Paid, refund],
   ];
   const own = new App();
