@@ -27,3 +27,8 @@ The open case of nested-refusal-keeps-sibling-write is wider. A job that was que
 One object cannot be both kept and replaced, and a cache is a right program, while the guide forbids such a job.
 
 In Python, a caller whose nested function has left a task running now gets that function's error if it changes in place any record that had been read, even one that only that function had read.
+
+## The attempt to break it
+
+A tester found two programs that committed before and now fail, as the guide says. One changes a record that the nested function's error carries. The other, in Python, changes one that only a failed `gather` with a running sibling had read.
+The new test passed even if a left-behind search returned nothing, which the old one caught, so it now counts the results.

@@ -27,3 +27,8 @@ The two old cases, run with no listener at all, end the process without the fix 
 ## Cost
 
 The process gains a listener. An application's own listener is still told of these errors, and `--unhandled-rejections=strict` still ends the process, since both are the application's choice.
+
+## The attempt to break it
+
+A tester found that a late write, bare or under `finally` and `Promise.all`, no longer ends a real Node process, and that an unrelated rejection still does.
+The process still ends if the left-behind code wraps the SDK's error in its own. No regression was found.

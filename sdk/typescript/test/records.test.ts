@@ -433,6 +433,7 @@ test("code that a failed nested function has left behind may read, and is given 
       await late;
       if (changer === "the cache's user") (await cached)[0]!.push("credit");
       (await read()).push("sold out");
+      assert.equal((await cached).length, 2);
       for (const entries of await cached) assert.equal(entries, await read());
     });
     await assert.rejects(app.run(() => order("left-behind code")), /^Error: none left/, when);
