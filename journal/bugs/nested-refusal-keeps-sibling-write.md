@@ -25,7 +25,6 @@ Code that waits for something other than Sluice was at first missed, if the call
 
 - In TypeScript an async hook notes each promise, timer and bound function that a nested function's code sets up. Once that function has thrown, the records are compared before and after each such callback.
   So a change is known to be that code's, and the caller's own changes commit. This does the work of a proxy around each record, which `structuredClone` would refuse.
-  After two million characters have been compared, no object may change, whoever changes it.
 - In Python a bound function counts as work that was left behind if it is running at the error, or is called later. If the loop's task factory is the application's, the SDK looks through the loop's tasks for those that have the function's context.
 
 ## What is still open
@@ -62,3 +61,6 @@ In Python, on a loop with the application's task factory, each nested function's
 ## The attempt to break it
 
 This was before the hook and the bound functions were added. In Python and TypeScript a sibling's late set or change in place never committed, whether or not the caller had read the record, and a caller that marks its order as failed still commits unless a task is left, even a cancelled one. But a look-up that only reads and is not yet awaited now ends the Node process (left-behind-read-ends-the-process).
+
+A later tester tried the hook. Late changes from an interval, a thenable, a child process's callback and a generator no longer commit, and Python batches with `to_thread`, `bind` or `wait_for` still do.
+But a batch that awaited `fetch` failed with a refusal that it had caught: see [keep-alive-fails-a-batch](keep-alive-fails-a-batch.md).

@@ -21,7 +21,6 @@ import { excusedIfLeftBehind } from "./unhandled.js";
 import { difference, isObject, keepUnknown } from "./values.js";
 
 const pageSize = 1000; // the most records that one call finds
-const maxCompared = 2_000_000; // characters of records, after which a unit stops comparing them around each callback
 
 /** What a unit needs to know of a collection. */
 export interface Kind {
@@ -59,7 +58,6 @@ export class Unit {
   failure?: { error: unknown };
   #slots = new Map<string, Slot>(); // by resource
   #uses = 0;
-  #compared = 0;
   readonly #watched = new Map<Slot, { by: Activation; state: string }>(); // the records that must not change any more
   /** What the schemas of its nested functions have made of its records. */
   readonly copies = new Copies();
@@ -118,13 +116,12 @@ export class Unit {
   /**
    * Comes before each callback of code that a nested function has left behind, and returns what follows that callback.
    * A refused transfer's credit waits for an exchange rate, and then adds to an account that the caller holds too.
+   * There is no limit to the comparisons. A pooled connection's callbacks count as those of the function that opened it, for as long as others use it.
    */
   oversee(threw: Activation): (() => void) | undefined {
-    if (this.#compared > maxCompared) return void this.#failIfThrows(threw, () => this.#slots.forEach((slot) => this.#watch(slot, threw)));
     const slots = [...this.#slots.values()];
     const state = () => this.#failIfThrows(threw, () => slots.map(stateOf).join("\n")) ?? "";
     const before = state();
-    this.#compared += before.length;
     return () => {
       if (state() !== before) this.failure ??= threw.failure;
     };

@@ -194,7 +194,7 @@ test("code that a failed function has left waiting outside Sluice cannot change 
   const read = app.transactional("read", z.void(), () => anything.get("waited"));
   for (const [name, wait] of Object.entries(waits)) {
     for (const credits of [true, false]) {
-      const first = name === "busy" && credits ? "x".repeat(10_000) : "opened"; // too much to compare at each turn
+      const first = name === "busy" ? "x".repeat(10_000) : "opened"; // much to compare at each turn
       await app.run(() => anything.set("waited", [first]));
       const caught = new EventEmitter();
       const transfer = app.transactional("transfer", z.any(), (entries) => {
