@@ -1,39 +1,42 @@
-# Three kinds of spare hold were left to run out
+# Three kinds of spare hold are left to run out
+
+This bug is open.
 
 ## How it showed
 
-It was found by reading, during the fix of [another bug](holds-left-after-an-unanswered-purchase.md). These holds were never undone, although they might have been, so each reserved its seat until it ran out, within one `lifetime`:
+It was found by reading, during the fix of [another bug](holds-left-after-an-unanswered-purchase.md). These holds are never undone, although they might be, so each reserves its seat until it runs out, within one `lifetime`:
 
 - one whose undo is still unanswered when the purchase's next renewal is due
 - one that its relay finds expired, after an earlier request for the purchase went unanswered
 - the newest hold of a purchase that a relay reports as made after its lease has ended
 
-No purchase was lost or doubled for it.
+No purchase is lost or doubled for it.
 
 ## Cause
 
-A purchase has one renewal at a time, so `renew` in `internal/txn/outbox/hold.go` dropped an undo that was in the way of the next hold. In the other two cases the relay's report did not say whether a request used the hold, and to undo one that was used could cancel the purchase.
+A purchase has one renewal at a time, so `renew` in `internal/txn/outbox/hold.go` drops an undo that is in the way of the next hold. In the other two cases the relay's report does not say whether a request used the hold, and to undo one that was used could cancel the purchase.
 
-## Fix
+## What was tried
 
-Renewals exist only at level 3. See `internal/txn/outbox/spare.go`.
+Commit b6aba702 undid all three kinds:
 
-- An undo that is in the way of the next hold is put off, and goes on afterwards under its old key. It then spares every hold that has been made since.
-  An id of its own would have let it race with the next hold, which may have the same seat if the venue chooses seats and its undo names them.
-- A relay that finds a hold expired says whether its own requests can have used it, as one that hands a purchase back already did.
-- If a purchase is reported as made while no request has named its present hold, that hold is undone. The undo spares the last hold that may have been used.
+- An undo that was in the way of the next hold was put off, and went on afterwards under its old key. It spared every hold that the purchase had made since.
+- A relay that found a hold expired said whether its own requests could have used it. If not, the hold was undone after the next one had been made.
+- If a purchase was reported as made while no request had named its present hold, that hold was undone, for as long as that took.
 
-An undo that has been put off is dropped at a restore, and once 16 later holds have been made. Its hold is then ten lifetimes old.
-A hold that a request may have used is still never undone, which [has no fix](holds-left-after-an-unanswered-purchase.md#what-has-no-fix).
+Each of those undos could arrive after its hold had run out, and the first two nearly always did. That caused [a worse bug](put-off-undo-releases-a-neighbours-seat.md), so the fix was taken out.
+Other workflows [wait until such a hold must have run out](refused-for-a-neighbours-old-hold.md), so none is refused because of it.
+
+A fix must know that an undo names one hold, and not a seat that can be given to somebody else. No setting says that: `{@result.id}` and `{@result.seat}` look alike to Sluice.
+
+## The attempt to break that fix
+
+A tester made three runs of 50 purchases with holds of 3 s, with failing undos, lost answers, a paused gateway and killed nodes. No used hold was undone, no key was used for two requests, and every committed purchase was made once.
+One hold of 636 that no purchase had named was left, in the run with kills, for a reason that was not found. The same tester then found the worse bug, at a venue whose undo names the seat.
 
 ## Tests
 
-`TestAnOldHoldIsUndoneThoughItsUndoFailsUntilTheNextRenewal`, `TestAHoldThatItsRelayFindsExpiredIsUndone` and `TestTheNewestHoldIsUndoneIfAnEarlierRelayReportsThePurchase` in `internal/txn`.
-`TestAResentPurchaseWhoseHoldHasExpiredSaysWhetherItMayHaveUsedIt` and `TestAnUndoThatWasPutOffSparesEveryLaterHold` in the relay.
-
-## Cost
-
-Four new fields. While a service's undos fail, a waiting purchase keeps up to 16 of them.
+`TestAnOldHoldIsUndoneThoughItsUndoFailsUntilTheNextRenewal`, `TestAHoldThatItsRelayFindsExpiredIsUndone` and `TestTheNewestHoldIsUndoneIfAnEarlierRelayReportsThePurchase` in `internal/txn` show the three kinds, and are expected to fail.
 
 ## Who found it
 

@@ -158,28 +158,3 @@ func TestAResentPurchaseIsHandedBackWithWordOfWhetherItMayHaveUsedItsHold(t *tes
 		}
 	}
 }
-
-func TestAResentPurchaseWhoseHoldHasExpiredSaysWhetherItMayHaveUsedIt(t *testing.T) {
-	for first, unused := range map[fate]bool{unavailable: true, lostRequest: false} {
-		w := newWorld(t, "key", true)
-		e := w.job.Effects[0]
-		e.RenewedHold, e.Grants, e.HoldExpiresWallMs = []byte(`{"id":"second"}`), 1, w.now.Add(w.service.ClockError+time.Millisecond).UnixMilli()
-		w.fates = []fate{first}
-		if result, err := w.deliver(); err != nil || !result.HoldExpired || result.HoldUnused != unused {
-			t.Errorf("after fate %d, got %v, %v", first, result, err)
-		}
-	}
-}
-
-func TestAnUndoThatWasPutOffSparesEveryLaterHold(t *testing.T) {
-	for third, requests := range map[string]int{`{"seat":3}`: 1, `{"seat":1}`: 0} {
-		hold := "tier = 'reversible'\nundo = { path = '/release/{@result.seat}' }\n[tools.ask]"
-		w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", hold, 1)))
-		e := w.job.Effects[0]
-		e.Undo, e.References = true, []*wire.Reference{{Result: []byte(`{"seat":1}`)}}
-		e.RenewedHold, e.SparedHolds = []byte(`{"seat":2}`), [][]byte{[]byte(third)}
-		if result, err := w.deliver(); err != nil || len(w.calls) != requests {
-			t.Errorf("%s: got %v, %v after %d requests", third, result, err, len(w.calls))
-		}
-	}
-}

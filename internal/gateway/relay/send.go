@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"sluice/internal/catalog"
@@ -42,8 +41,7 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 	if err != nil {
 		return unsendable(job, err), nil
 	}
-	mayRelease := func(hold []byte) bool { return !call.Tool.UndoTellsApart(call.Result, hold) }
-	if effect.Undo && effect.RenewedHold != nil && (mayRelease(effect.RenewedHold) || slices.ContainsFunc(effect.SparedHolds, mayRelease)) {
+	if effect.Undo && effect.RenewedHold != nil && !call.Tool.UndoTellsApart(call.Result, effect.RenewedHold) {
 		return ended(wire.Result_REFUSED, "the old hold is left to expire, since its undo might release the new one too"), nil
 	}
 	if effect.RenewedHold != nil && !call.Tool.Held() && !call.Tool.UndoNamesResult() {
@@ -58,9 +56,6 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 	result, err := d.deliverOnce(ctx, effect)
 	if errors.Is(err, holdExpired{}) {
 		result, err = parkWithoutHold(false), nil
-	}
-	if result.GetHoldExpired() {
-		result.HoldUnused = effect.RenewedHold != nil && !e.holdUsed
 	}
 	if effect.Id&wire.RenewalBit != 0 && !effect.Undo && err == nil && result.Kind == wire.Result_DONE {
 		result = e.checkRenewal(effect, call.Tool, result)

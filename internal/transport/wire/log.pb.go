@@ -6903,7 +6903,6 @@ type Effect struct {
 	Id                   uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	InheritedSend        uint32                 `protobuf:"varint,840,opt,name=inherited_send,json=inheritedSend,proto3" json:"inherited_send,omitempty"`                      // unless 0, the logged send that stands for all that a lost history may have made in this generation
 	RenewedHold          []byte                 `protobuf:"bytes,841,opt,name=renewed_hold,json=renewedHold,proto3,oneof" json:"renewed_hold,omitempty"`                       // if its hold has been made again, the result that takes the place of the payload's. An undo must spare that hold
-	SparedHolds          [][]byte               `protobuf:"bytes,842,rep,name=spared_holds,json=sparedHolds,proto3" json:"spared_holds,omitempty"`                             // of an undo that has been put off: the purchase's later holds, which it must spare too
 	VersionAtCommit      *uint64                `protobuf:"varint,911,opt,name=version_at_commit,json=versionAtCommit,proto3,oneof" json:"version_at_commit,omitempty"`        // its configuration_version before an operator's first retry
 	Reversible           bool                   `protobuf:"varint,3500,opt,name=reversible,proto3" json:"reversible,omitempty"`                                                // only in a job, with version_at_commit: it is a reversible call, which must not be sent without an undo
 	Purchase             []byte                 `protobuf:"bytes,910,opt,name=purchase,proto3" json:"purchase,omitempty"`                                                      // only in a job, for a renewal: the payload of the effect that is to use the hold
@@ -6982,13 +6981,6 @@ func (x *Effect) GetInheritedSend() uint32 {
 func (x *Effect) GetRenewedHold() []byte {
 	if x != nil {
 		return x.RenewedHold
-	}
-	return nil
-}
-
-func (x *Effect) GetSparedHolds() [][]byte {
-	if x != nil {
-		return x.SparedHolds
 	}
 	return nil
 }
@@ -7178,28 +7170,27 @@ func (x *Effect) GetOps() []*Op {
 // Links is an effect's place in the outbox.
 type Links struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
-	Inherited         bool                   `protobuf:"varint,310,opt,name=inherited,proto3" json:"inherited,omitempty"`                                       // it was owed at a restore, and no operator has let it go since
-	InheritedEarlier  bool                   `protobuf:"varint,870,opt,name=inherited_earlier,json=inheritedEarlier,proto3" json:"inherited_earlier,omitempty"` // it was still withheld at a later loss, so no RESEND lets it go
-	HoldWaived        bool                   `protobuf:"varint,844,opt,name=hold_waived,json=holdWaived,proto3" json:"hold_waived,omitempty"`                   // an operator has said that it may go without a good hold
-	HoldLingers       bool                   `protobuf:"varint,861,opt,name=hold_lingers,json=holdLingers,proto3" json:"hold_lingers,omitempty"`                // the undo of its last hold failed, so that may be in the way of the next
-	HoldUnsent        bool                   `protobuf:"varint,931,opt,name=hold_unsent,json=holdUnsent,proto3" json:"hold_unsent,omitempty"`                   // its hold is a renewal's, and no request that may take effect has named it
-	HoldWasUnsent     bool                   `protobuf:"varint,932,opt,name=hold_was_unsent,json=holdWasUnsent,proto3" json:"hold_was_unsent,omitempty"`        // so it was when the effect was last given to a relay
-	HoldMaybeUsed     []byte                 `protobuf:"bytes,933,opt,name=hold_maybe_used,json=holdMaybeUsed,proto3,oneof" json:"hold_maybe_used,omitempty"`   // the last hold that it has given up without an undo
-	UndosPutOff       []*Effect              `protobuf:"bytes,934,rep,name=undos_put_off,json=undosPutOff,proto3" json:"undos_put_off,omitempty"`               // of a renewal: the undos of old holds that go after it, under the same id
-	HoldInherited     bool                   `protobuf:"varint,5230,opt,name=hold_inherited,json=holdInherited,proto3" json:"hold_inherited,omitempty"`         // its hold is from before a restore or a recovery, so a lost history may have undone it
-	HoldOverByUs      int64                  `protobuf:"varint,941,opt,name=hold_over_by_us,json=holdOverByUs,proto3" json:"hold_over_by_us,omitempty"`         // when its present hold, or the one that it undoes, has surely run out, by this log's clock
-	SparesOverByUs    int64                  `protobuf:"varint,942,opt,name=spares_over_by_us,json=sparesOverByUs,proto3" json:"spares_over_by_us,omitempty"`   // the same for all the holds that it has left without an undo
-	Loose             bool                   `protobuf:"varint,845,opt,name=loose,proto3" json:"loose,omitempty"`                                               // it is a renewal that its purchase does not wait for
-	StandIn           bool                   `protobuf:"varint,3400,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`                           // it is never sent, and only keeps a hold for a purchase that has yet to commit
-	Renewal           uint64                 `protobuf:"varint,3401,opt,name=renewal,proto3" json:"renewal,omitempty"`                                          // unless 0, the id of its renewals, which it has from its stand-in
-	Purchase          uint64                 `protobuf:"varint,3402,opt,name=purchase,proto3" json:"purchase,omitempty"`                                        // of a renewal: unless 0, the id of its purchase, where that does not follow from its own
-	HoldLastsUs       int64                  `protobuf:"varint,846,opt,name=hold_lasts_us,json=holdLastsUs,proto3" json:"hold_lasts_us,omitempty"`              // unless 0, until when a renewed hold lasts if its last request made it
-	FirstClockUs      int64                  `protobuf:"varint,843,opt,name=first_clock_us,json=firstClockUs,proto3" json:"first_clock_us,omitempty"`           // unless 0, first_wall_ms by this log's clock
-	HoldRound         uint32                 `protobuf:"varint,840,opt,name=hold_round,json=holdRound,proto3" json:"hold_round,omitempty"`                      // the generation of the next effect that makes its hold again, or releases it
-	HoldRefused       bool                   `protobuf:"varint,841,opt,name=hold_refused,json=holdRefused,proto3" json:"hold_refused,omitempty"`                // its hold had expired and was refused again, while nothing else kept it from being sent
-	HoldEndsUs        int64                  `protobuf:"varint,842,opt,name=hold_ends_us,json=holdEndsUs,proto3" json:"hold_ends_us,omitempty"`                 // hold_expires_wall_ms by this log's clock
-	Resends           uint32                 `protobuf:"varint,311,opt,name=resends,proto3" json:"resends,omitempty"`                                           // how often an operator had it sent again under the same key
-	OrderingKeys      []string               `protobuf:"bytes,1,rep,name=ordering_keys,json=orderingKeys,proto3" json:"ordering_keys,omitempty"`                // it follows the effect before it under each
+	Inherited         bool                   `protobuf:"varint,310,opt,name=inherited,proto3" json:"inherited,omitempty"`                                           // it was owed at a restore, and no operator has let it go since
+	InheritedEarlier  bool                   `protobuf:"varint,870,opt,name=inherited_earlier,json=inheritedEarlier,proto3" json:"inherited_earlier,omitempty"`     // it was still withheld at a later loss, so no RESEND lets it go
+	HoldWaived        bool                   `protobuf:"varint,844,opt,name=hold_waived,json=holdWaived,proto3" json:"hold_waived,omitempty"`                       // an operator has said that it may go without a good hold
+	HoldLingers       bool                   `protobuf:"varint,861,opt,name=hold_lingers,json=holdLingers,proto3" json:"hold_lingers,omitempty"`                    // the undo of its last hold failed, so that may be in the way of the next
+	HoldUnsent        bool                   `protobuf:"varint,931,opt,name=hold_unsent,json=holdUnsent,proto3" json:"hold_unsent,omitempty"`                       // its hold is a renewal's, and no request that may take effect has named it
+	HoldWasUnsent     bool                   `protobuf:"varint,932,opt,name=hold_was_unsent,json=holdWasUnsent,proto3" json:"hold_was_unsent,omitempty"`            // so it was when the effect was last given to a relay
+	OldHoldMaybeUsed  bool                   `protobuf:"varint,935,opt,name=old_hold_maybe_used,json=oldHoldMaybeUsed,proto3" json:"old_hold_maybe_used,omitempty"` // it has left an earlier hold without an undo
+	HoldInherited     bool                   `protobuf:"varint,5230,opt,name=hold_inherited,json=holdInherited,proto3" json:"hold_inherited,omitempty"`             // its hold is from before a restore or a recovery, so a lost history may have undone it
+	HoldOverByUs      int64                  `protobuf:"varint,941,opt,name=hold_over_by_us,json=holdOverByUs,proto3" json:"hold_over_by_us,omitempty"`             // when its present hold, or the one that it undoes, has surely run out, by this log's clock
+	SparesOverByUs    int64                  `protobuf:"varint,942,opt,name=spares_over_by_us,json=sparesOverByUs,proto3" json:"spares_over_by_us,omitempty"`       // the same for all the holds that it has left without an undo
+	Loose             bool                   `protobuf:"varint,845,opt,name=loose,proto3" json:"loose,omitempty"`                                                   // it is a renewal that its purchase does not wait for
+	StandIn           bool                   `protobuf:"varint,3400,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`                               // it is never sent, and only keeps a hold for a purchase that has yet to commit
+	Renewal           uint64                 `protobuf:"varint,3401,opt,name=renewal,proto3" json:"renewal,omitempty"`                                              // unless 0, the id of its renewals, which it has from its stand-in
+	Purchase          uint64                 `protobuf:"varint,3402,opt,name=purchase,proto3" json:"purchase,omitempty"`                                            // of a renewal: unless 0, the id of its purchase, where that does not follow from its own
+	HoldLastsUs       int64                  `protobuf:"varint,846,opt,name=hold_lasts_us,json=holdLastsUs,proto3" json:"hold_lasts_us,omitempty"`                  // unless 0, until when a renewed hold lasts if its last request made it
+	FirstClockUs      int64                  `protobuf:"varint,843,opt,name=first_clock_us,json=firstClockUs,proto3" json:"first_clock_us,omitempty"`               // unless 0, first_wall_ms by this log's clock
+	HoldRound         uint32                 `protobuf:"varint,840,opt,name=hold_round,json=holdRound,proto3" json:"hold_round,omitempty"`                          // the generation of the next effect that makes its hold again, or releases it
+	HoldRefused       bool                   `protobuf:"varint,841,opt,name=hold_refused,json=holdRefused,proto3" json:"hold_refused,omitempty"`                    // its hold had expired and was refused again, while nothing else kept it from being sent
+	HoldEndsUs        int64                  `protobuf:"varint,842,opt,name=hold_ends_us,json=holdEndsUs,proto3" json:"hold_ends_us,omitempty"`                     // hold_expires_wall_ms by this log's clock
+	Resends           uint32                 `protobuf:"varint,311,opt,name=resends,proto3" json:"resends,omitempty"`                                               // how often an operator had it sent again under the same key
+	OrderingKeys      []string               `protobuf:"bytes,1,rep,name=ordering_keys,json=orderingKeys,proto3" json:"ordering_keys,omitempty"`                    // it follows the effect before it under each
 	Followers         []uint64               `protobuf:"varint,2,rep,packed,name=followers,proto3" json:"followers,omitempty"`
 	Blockers          uint32                 `protobuf:"varint,3,opt,name=blockers,proto3" json:"blockers,omitempty"`
 	Successor         uint64                 `protobuf:"varint,4,opt,name=successor,proto3" json:"successor,omitempty"` // the follower that inherits its references and its result
@@ -7310,18 +7301,11 @@ func (x *Links) GetHoldWasUnsent() bool {
 	return false
 }
 
-func (x *Links) GetHoldMaybeUsed() []byte {
+func (x *Links) GetOldHoldMaybeUsed() bool {
 	if x != nil {
-		return x.HoldMaybeUsed
+		return x.OldHoldMaybeUsed
 	}
-	return nil
-}
-
-func (x *Links) GetUndosPutOff() []*Effect {
-	if x != nil {
-		return x.UndosPutOff
-	}
-	return nil
+	return false
 }
 
 func (x *Links) GetHoldInherited() bool {
@@ -8310,7 +8294,6 @@ type Result struct {
 	Balance            *int64                 `protobuf:"zigzag64,4,opt,name=balance,proto3,oneof" json:"balance,omitempty"` // of an account, just after this entry or refusal
 	Version            uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	HoldExpired        bool                   `protobuf:"varint,6,opt,name=hold_expired,json=holdExpired,proto3" json:"hold_expired,omitempty"`                            // it was parked because of its hold_expires_wall_ms
-	HoldUnused         bool                   `protobuf:"varint,932,opt,name=hold_unused,json=holdUnused,proto3" json:"hold_unused,omitempty"`                             // with hold_expired, as in Postponement
 	RunningUntilWallMs int64                  `protobuf:"varint,871,opt,name=running_until_wall_ms,json=runningUntilWallMs,proto3" json:"running_until_wall_ms,omitempty"` // from level 3, with IN_DOUBT: until when its service or its worker may be at work on it
 	Loaded             bool                   `protobuf:"varint,7,opt,name=loaded,proto3" json:"loaded,omitempty"`                                                         // with DONE, for a load: value and version are the record's
 	Status             uint32                 `protobuf:"varint,260,opt,name=status,proto3" json:"status,omitempty"`                                                       // of a refusal over HTTP
@@ -8388,13 +8371,6 @@ func (x *Result) GetVersion() uint64 {
 func (x *Result) GetHoldExpired() bool {
 	if x != nil {
 		return x.HoldExpired
-	}
-	return false
-}
-
-func (x *Result) GetHoldUnused() bool {
-	if x != nil {
-		return x.HoldUnused
 	}
 	return false
 }
@@ -9259,12 +9235,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1c\n" +
 	"\targuments\x18\x02 \x01(\fR\targuments\x12\x12\n" +
-	"\x04hold\x18\x03 \x01(\fR\x04hold\"\xd7\b\n" +
+	"\x04hold\x18\x03 \x01(\fR\x04hold\"\xb3\b\n" +
 	"\x06Effect\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x0einherited_send\x18\xc8\x06 \x01(\rR\rinheritedSend\x12'\n" +
-	"\frenewed_hold\x18\xc9\x06 \x01(\fH\x00R\vrenewedHold\x88\x01\x01\x12\"\n" +
-	"\fspared_holds\x18\xca\x06 \x03(\fR\vsparedHolds\x120\n" +
+	"\frenewed_hold\x18\xc9\x06 \x01(\fH\x00R\vrenewedHold\x88\x01\x01\x120\n" +
 	"\x11version_at_commit\x18\x8f\a \x01(\x04H\x01R\x0fversionAtCommit\x88\x01\x01\x12\x1f\n" +
 	"\n" +
 	"reversible\x18\xac\x1b \x01(\bR\n" +
@@ -9301,7 +9276,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\xf9\x0e\n" +
+	"\x12_version_at_commit\"\xad\x0e\n" +
 	"\x05Links\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12,\n" +
 	"\x11inherited_earlier\x18\xe6\x06 \x01(\bR\x10inheritedEarlier\x12 \n" +
@@ -9310,9 +9285,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\fhold_lingers\x18\xdd\x06 \x01(\bR\vholdLingers\x12 \n" +
 	"\vhold_unsent\x18\xa3\a \x01(\bR\n" +
 	"holdUnsent\x12'\n" +
-	"\x0fhold_was_unsent\x18\xa4\a \x01(\bR\rholdWasUnsent\x12,\n" +
-	"\x0fhold_maybe_used\x18\xa5\a \x01(\fH\x00R\rholdMaybeUsed\x88\x01\x01\x128\n" +
-	"\rundos_put_off\x18\xa6\a \x03(\v2\x13.sluice.wire.EffectR\vundosPutOff\x12&\n" +
+	"\x0fhold_was_unsent\x18\xa4\a \x01(\bR\rholdWasUnsent\x12.\n" +
+	"\x13old_hold_maybe_used\x18\xa7\a \x01(\bR\x10oldHoldMaybeUsed\x12&\n" +
 	"\x0ehold_inherited\x18\xee( \x01(\bR\rholdInherited\x12&\n" +
 	"\x0fhold_over_by_us\x18\xad\a \x01(\x03R\fholdOverByUs\x12*\n" +
 	"\x11spares_over_by_us\x18\xae\a \x01(\x03R\x0esparesOverByUs\x12\x15\n" +
@@ -9363,12 +9337,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\borphaned\x18\x85\x01 \x01(\bR\borphaned\x12+\n" +
 	"\x11balance_when_sent\x18\xe6\x01 \x01(\x12R\x0fbalanceWhenSent\x12+\n" +
 	"\x11version_when_sent\x18\xe7\x01 \x01(\x04R\x0fversionWhenSent\x124\n" +
-	"\x13balance_after_entry\x18\xf0\x01 \x01(\x12H\x01R\x11balanceAfterEntry\x88\x01\x01\x12\x12\n" +
+	"\x13balance_after_entry\x18\xf0\x01 \x01(\x12H\x00R\x11balanceAfterEntry\x88\x01\x01\x12\x12\n" +
 	"\x04home\x18\x10 \x01(\rR\x04home\x12\x14\n" +
 	"\x05proxy\x18\x11 \x01(\bR\x05proxy\x12\x14\n" +
 	"\x05tally\x18\x12 \x01(\rR\x05tally\x12*\n" +
-	"\x11followers_in_home\x18\x13 \x03(\x04R\x0ffollowersInHomeB\x12\n" +
-	"\x10_hold_maybe_usedB\x16\n" +
+	"\x11followers_in_home\x18\x13 \x03(\x04R\x0ffollowersInHomeB\x16\n" +
 	"\x14_balance_after_entryJ\x04\b\b\x10\t\"S\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x18\n" +
@@ -9428,16 +9401,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04sent\x18\xd7\x01 \x01(\bR\x04sent\x122\n" +
 	"\x15running_until_wall_ms\x18\xe6\x06 \x01(\x03R\x12runningUntilWallMs\x12\x17\n" +
 	"\x06grants\x18\xe7\x06 \x01(\rR\x06grants\x12*\n" +
-	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\"\xf8\x03\n" +
+	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\"\xd6\x03\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1d\n" +
 	"\abalance\x18\x04 \x01(\x12H\x00R\abalance\x88\x01\x01\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12!\n" +
-	"\fhold_expired\x18\x06 \x01(\bR\vholdExpired\x12 \n" +
-	"\vhold_unused\x18\xa4\a \x01(\bR\n" +
-	"holdUnused\x122\n" +
+	"\fhold_expired\x18\x06 \x01(\bR\vholdExpired\x122\n" +
 	"\x15running_until_wall_ms\x18\xe7\x06 \x01(\x03R\x12runningUntilWallMs\x12\x16\n" +
 	"\x06loaded\x18\a \x01(\bR\x06loaded\x12\x17\n" +
 	"\x06status\x18\x84\x02 \x01(\rR\x06status\x12)\n" +
@@ -9761,25 +9732,24 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	83,  // 154: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
 	75,  // 155: sluice.wire.Effect.links:type_name -> sluice.wire.Links
 	34,  // 156: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	74,  // 157: sluice.wire.Links.undos_put_off:type_name -> sluice.wire.Effect
-	27,  // 158: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	74,  // 159: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	46,  // 160: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	70,  // 161: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	84,  // 162: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	82,  // 163: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	83,  // 164: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	84,  // 165: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	4,   // 166: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	52,  // 167: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	22,  // 168: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	25,  // 169: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	84,  // 170: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	171, // [171:171] is the sub-list for method output_type
-	171, // [171:171] is the sub-list for method input_type
-	171, // [171:171] is the sub-list for extension type_name
-	171, // [171:171] is the sub-list for extension extendee
-	0,   // [0:171] is the sub-list for field type_name
+	27,  // 157: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	74,  // 158: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	46,  // 159: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	70,  // 160: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	84,  // 161: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	82,  // 162: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	83,  // 163: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	84,  // 164: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	4,   // 165: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	52,  // 166: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	22,  // 167: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	25,  // 168: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	84,  // 169: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	170, // [170:170] is the sub-list for method output_type
+	170, // [170:170] is the sub-list for method input_type
+	170, // [170:170] is the sub-list for extension type_name
+	170, // [170:170] is the sub-list for extension extendee
+	0,   // [0:170] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }

@@ -7533,17 +7533,6 @@ func (m *Effect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
-	if len(m.SparedHolds) > 0 {
-		for iNdEx := len(m.SparedHolds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.SparedHolds[iNdEx])
-			copy(dAtA[i:], m.SparedHolds[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SparedHolds[iNdEx])))
-			i--
-			dAtA[i] = 0x34
-			i--
-			dAtA[i] = 0xd2
-		}
-	}
 	if m.RenewedHold != nil {
 		i -= len(m.RenewedHold)
 		copy(dAtA[i:], m.RenewedHold)
@@ -7843,28 +7832,17 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
-	if len(m.UndosPutOff) > 0 {
-		for iNdEx := len(m.UndosPutOff) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.UndosPutOff[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x3a
-			i--
-			dAtA[i] = 0xb2
+	if m.OldHoldMaybeUsed {
+		i--
+		if m.OldHoldMaybeUsed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
 		}
-	}
-	if m.HoldMaybeUsed != nil {
-		i -= len(m.HoldMaybeUsed)
-		copy(dAtA[i:], m.HoldMaybeUsed)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HoldMaybeUsed)))
 		i--
 		dAtA[i] = 0x3a
 		i--
-		dAtA[i] = 0xaa
+		dAtA[i] = 0xb8
 	}
 	if m.HoldWasUnsent {
 		i--
@@ -8947,18 +8925,6 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.HoldUnused {
-		i--
-		if m.HoldUnused {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3a
-		i--
-		dAtA[i] = 0xa0
 	}
 	if m.HoldLifetimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldLifetimeMs))
@@ -12410,12 +12376,6 @@ func (m *Effect) SizeVT() (n int) {
 		l = len(m.RenewedHold)
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.SparedHolds) > 0 {
-		for _, b := range m.SparedHolds {
-			l = len(b)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	l = len(m.Purchase)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -12604,15 +12564,8 @@ func (m *Links) SizeVT() (n int) {
 	if m.HoldWasUnsent {
 		n += 3
 	}
-	if m.HoldMaybeUsed != nil {
-		l = len(m.HoldMaybeUsed)
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.UndosPutOff) > 0 {
-		for _, e := range m.UndosPutOff {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	if m.OldHoldMaybeUsed {
+		n += 3
 	}
 	if m.HoldOverByUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldOverByUs))
@@ -12899,9 +12852,6 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.HoldLifetimeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldLifetimeMs))
-	}
-	if m.HoldUnused {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -30843,38 +30793,6 @@ func (m *Effect) UnmarshalVT(dAtA []byte) error {
 				m.RenewedHold = []byte{}
 			}
 			iNdEx = postIndex
-		case 842:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SparedHolds", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SparedHolds = append(m.SparedHolds, make([]byte, postIndex-iNdEx))
-			copy(m.SparedHolds[len(m.SparedHolds)-1], dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		case 910:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Purchase", wireType)
@@ -32131,11 +32049,11 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HoldWasUnsent = bool(v != 0)
-		case 933:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HoldMaybeUsed", wireType)
+		case 935:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldHoldMaybeUsed", wireType)
 			}
-			var byteLen int
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -32145,60 +32063,12 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.HoldMaybeUsed = append(m.HoldMaybeUsed[:0], dAtA[iNdEx:postIndex]...)
-			if m.HoldMaybeUsed == nil {
-				m.HoldMaybeUsed = []byte{}
-			}
-			iNdEx = postIndex
-		case 934:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UndosPutOff", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.UndosPutOff = append(m.UndosPutOff, &Effect{})
-			if err := m.UndosPutOff[len(m.UndosPutOff)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
+			m.OldHoldMaybeUsed = bool(v != 0)
 		case 941:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HoldOverByUs", wireType)
@@ -34014,26 +33884,6 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 932:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HoldUnused", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HoldUnused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

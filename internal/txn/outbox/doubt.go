@@ -32,7 +32,6 @@ func (o *Outbox) Doubt(grants uint64, loss *wire.Loss) {
 			e.InheritedSend = e.Sends
 			e.Links.FirstClockUs = 0 // a restore moves the log's clock on by more than has passed
 			e.Links.HoldUnsent, e.Links.HoldWasUnsent = false, false
-			e.Links.UndosPutOff = nil // they are not doubted, so they are not sent
 			e.Links.HoldInherited = lifetimeMs(e) != 0
 			o.skipHoldRounds(e)
 			o.doubtHold(e)

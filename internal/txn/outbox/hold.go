@@ -166,10 +166,9 @@ func (o *Outbox) mayRenew(e *wire.Effect) bool {
 }
 
 // renewExpired takes such a purchase back from its relay.
-func (o *Outbox) renewExpired(e *wire.Effect, result *wire.Result) {
+func (o *Outbox) renewExpired(e *wire.Effect, kind wire.Result_Kind) {
 	o.recall(e.Id)
-	e.Links.HoldUnsent = result.HoldUnused && e.Links.HoldWasUnsent
-	if result.Kind == wire.Result_REFUSED && e.Grants == 1 {
+	if kind == wire.Result_REFUSED && e.Grants == 1 {
 		e.Grants = 0 // none of its requests took effect
 	}
 	if !o.mayRenew(e) { // it has been waived
@@ -195,15 +194,15 @@ func waiveHold(e *wire.Effect) {
 func (o *Outbox) renew(e *wire.Effect) {
 	o.cancelRenewal(e)
 	e.Links.Blockers++
-	var undos []*wire.Effect
 	if loose := o.edit(renewalID(e)); loose != nil && !loose.Undo {
 		loose.RenewedHold, loose.Links.Loose = nil, false
 		return
-	} else if loose != nil { // an undo that keeps failing must not cost the purchase its seat
-		undos = o.putOff(loose)
+	} else if loose != nil {
+		// An undo that keeps failing must not cost the purchase its seat. Nor may it be kept for later: its hold has run out by then,
+		// and if it names the seat, it would release whoever has been given that since.
+		o.finishJob(loose, &wire.Result{Kind: wire.Result_IN_DOUBT})
 	}
 	o.addRenewal(e, o.holdLeftUs(e) <= expiryMarginUs && mayUndoHold(e))
-	o.passUndos(undos)
 }
 
 func (o *Outbox) addRenewal(e *wire.Effect, undo bool) {
@@ -215,13 +214,8 @@ func (o *Outbox) addRenewal(e *wire.Effect, undo bool) {
 }
 
 func (o *Outbox) newRenewal(e *wire.Effect, undo bool) *wire.Effect {
-	r := o.New(renewalID(e), e.Links.Hold.Service)
-	describeRenewal(r, e, undo)
-	return r
-}
-
-func describeRenewal(r, e *wire.Effect, undo bool) {
 	hold := e.Links.Hold
+	r := o.New(renewalID(e), hold.Service)
 	r.Workflow, r.Leadership, r.Detailed, r.Generation = e.Workflow, e.Leadership, e.Detailed, e.Links.HoldRound
 	r.Payload, r.ConfigurationVersion, r.Undo = hold.Payload, hold.ConfigurationVersion, undo
 	e.Links.HoldRound++
@@ -232,6 +226,7 @@ func describeRenewal(r, e *wire.Effect, undo bool) {
 		r.References = []*wire.Reference{{Result: hold.Result.Value}}
 		r.Links.HoldOverByUs = e.Links.HoldOverByUs
 	}
+	return r
 }
 
 // expiryOfNew counts from a renewal's first request, which may be the one that made the hold.
@@ -245,13 +240,12 @@ func (o *Outbox) expiryOfNew(e, r *wire.Effect) int64 {
 func (o *Outbox) takeHold(e, r *wire.Effect, result []byte) {
 	e.HoldExpiresWallMs, e.RenewedHold = o.expiryOfNew(e, r), append([]byte{}, result...)
 	e.Links.HoldLingers = false
-	spareNewHold(r, e.RenewedHold)
 	if mayUndoHold(e) || e.Links.HoldUnsent && e.Links.Hold.Result != nil {
 		undo := o.newRenewal(e, true)
 		undo.RenewedHold, undo.Links.Loose = e.RenewedHold, true
 		o.Add(undo, 0)
 	} else if e.Links.Hold.Result != nil {
-		e.Links.HoldMaybeUsed = sparedHold(e)
+		e.Links.OldHoldMaybeUsed = true
 		leaveSpare(e, e.Links.HoldOverByUs)
 	}
 	o.watchHold(e)
@@ -272,7 +266,7 @@ func (o *Outbox) yieldToPurchase(r *wire.Effect) {
 	}
 	if e := o.edit(purchaseID(r)); e.Links.Blockers == 1 && o.holdLeftUs(e) > expiryMarginUs {
 		o.loosenRenewal(e)
-		if r := o.get(renewalID(e)); r != nil && !r.Undo {
+		if o.Has(renewalID(e)) {
 			o.renewAtExpiry(e)
 		} else { // it has ended, and the purchase may fail too
 			o.renewAt(e, o.owner.ClockUs()+o.holdLeftUs(e)/2)

@@ -260,7 +260,7 @@ func (o *Outbox) describe(job *wire.Job, head *wire.Effect, grant uint64) *wire.
 			Sends: e.Sends, DeadlineWallNs: e.DeadlineWallNs, Grants: e.Grants, Detailed: e.Detailed,
 			Record: e.Record, Failing: e.Failing, HarmlessSends: e.HarmlessSends, HoldExpiresWallMs: e.HoldExpiresWallMs,
 			InheritedSend: e.InheritedSend, RenewedHold: e.RenewedHold, Purchase: o.purchaseOf(e), VersionAtCommit: e.VersionAtCommit,
-			HandBackWallMs: o.handBackTime(e), SparedHolds: e.SparedHolds, Reversible: e.VersionAtCommit != nil && isCall(e),
+			HandBackWallMs: o.handBackTime(e), Reversible: e.VersionAtCommit != nil && isCall(e),
 		}
 	}
 	return job
@@ -320,7 +320,6 @@ func (o *Outbox) Report(gateway uint64, r *wire.Report) {
 	switch {
 	case r.Result != nil && kind == wire.Result_DONE:
 		o.endDetour(gateway, e.Service)
-		o.undoUnsentHold(e)
 		o.finishJob(e, r.Result)
 	case job == nil:
 	case job.Grant != r.Grant:
@@ -335,7 +334,7 @@ func (o *Outbox) Report(gateway uint64, r *wire.Report) {
 		o.renewIfDue(e)
 		o.yieldToPurchase(e)
 	case r.Result.HoldExpired && (o.mayRenew(e) || e.Links.HoldWaived):
-		o.renewExpired(e, r.Result)
+		o.renewExpired(e, kind)
 	case e.Undo && e.Links.Account:
 		o.Park(e, inDoubtIfInherited(e, r.Result))
 	case kind == wire.Result_REFUSED && (isCall(e) || e.Links.Intent != 0):

@@ -44,7 +44,7 @@ func (o *Outbox) mayHaveSpares(e *wire.Effect) bool {
 
 // linger takes an effect that has just left the outbox, and reports whether it lingers.
 func (o *Outbox) linger(e *wire.Effect, result *wire.Result) bool {
-	if e.Links.HoldMaybeUsed != nil && !e.Links.HoldUnsent && result.Kind == wire.Result_DONE && !e.Links.StandIn {
+	if e.Links.OldHoldMaybeUsed && result.Kind == wire.Result_DONE && !e.Links.StandIn {
 		leaveSpare(e, e.Links.HoldOverByUs) // the answer does not say which of the two holds was used
 	}
 	if !o.mayHaveSpares(e) {

@@ -218,7 +218,6 @@ func (o *Outbox) finish(e *wire.Effect, result *wire.Result, inJob uint64) {
 	if isRenewal(e.Id) {
 		o.noteSpareHold(e, result)
 		o.finishRenewal(e, result)
-		o.passUndos(takeUndosPutOff(e))
 		o.endLingering(e.Id)
 		return
 	}
