@@ -6,6 +6,7 @@ import (
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/dispatch"
+	"sluice/internal/txn/frontier"
 )
 
 // tendHolds looks after the intents whose holds have grown too old for a commit to rest on (I28). One that no service has
@@ -60,7 +61,21 @@ func (m *Machine) describeHold(e *wire.Effect, t *attempts.Attempt, held *wire.H
 	e.Links.Hold, e.HoldExpiresWallMs = t.HoldOf(held), t.HoldExpiry(held, m.log)
 	if e.Links.Hold != nil && m.log.Level() >= 3 {
 		e.Links.Hold.FreshForMs = t.PendingCall(held.Hold).FreshForMs // with which the outbox makes it again
+		e.Links.Hold.HasNeighbours = hasNeighbours(t, t.PendingCall(held.Hold))
 	}
+}
+
+// hasNeighbours reports whether a call is a hold that expires, and another such hold may be on its resources at the same time.
+// That is one that commutes with it, or one of its own workflow.
+func hasNeighbours(t *attempts.Attempt, hold *attempts.Call) bool {
+	if hold == nil || hold.FreshForMs == 0 || len(hold.Resources) == 0 {
+		return false
+	}
+	return len(hold.Commutes) > 0 || slices.ContainsFunc(t.PendingCalls, func(other *attempts.Call) bool {
+		return other != hold && other.FreshForMs != 0 && slices.ContainsFunc(other.Resources, func(name string) bool {
+			return slices.ContainsFunc(hold.Resources, func(own string) bool { return frontier.Overlap(own, name) })
+		})
+	})
 }
 
 // resourcesOwed returns the resources on which others wait for a held call's effect. A renewal takes no lock,
@@ -102,5 +117,9 @@ func (m *Machine) homeOfHeld(t *attempts.Attempt, seal *wire.Seal) uint32 {
 	if slices.ContainsFunc(t.PendingCalls, func(c *attempts.Call) bool { return m.outbox.IsRenewing(c.StandIn) }) {
 		return dispatch.BuiltIn
 	}
-	return m.dispatch.HomeOfHeld(t.Id.Workflow, seal.Held)
+	home := m.dispatch.HomeOfHeld(t.Id.Workflow, seal.Held)
+	if m.log.Level() >= 3 && slices.ContainsFunc(t.PendingCalls, func(c *attempts.Call) bool { return len(c.Commutes) > 0 && hasNeighbours(t, c) }) {
+		return min(home, 1) // neighbours can give way to each other only in one outbox, and the first home has a share of every service
+	}
+	return home
 }

@@ -3098,6 +3098,7 @@ type PendingCall struct {
 	Floor                *int64                 `protobuf:"zigzag64,62,opt,name=floor,proto3,oneof" json:"floor,omitempty"`                                                   // for a debit, the balance below which the service refuses it
 	Ceiling              *int64                 `protobuf:"zigzag64,230,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`                                              // for a credit, the balance above which the service refuses it
 	SharesWithOpposites  bool                   `protobuf:"varint,231,opt,name=shares_with_opposites,json=sharesWithOpposites,proto3" json:"shares_with_opposites,omitempty"` // since level 3, an entry without it waits for those of the other sign
+	HasNeighbours        bool                   `protobuf:"varint,950,opt,name=has_neighbours,json=hasNeighbours,proto3" json:"has_neighbours,omitempty"`                     // of a purchase's hold: another purchase may have a hold on its resources at the same time
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -3275,6 +3276,13 @@ func (x *PendingCall) GetCeiling() int64 {
 func (x *PendingCall) GetSharesWithOpposites() bool {
 	if x != nil {
 		return x.SharesWithOpposites
+	}
+	return false
+}
+
+func (x *PendingCall) GetHasNeighbours() bool {
+	if x != nil {
+		return x.HasNeighbours
 	}
 	return false
 }
@@ -8873,7 +8881,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\trechecked\x18\x82\x01 \x01(\bR\trechecked\"b\n" +
 	"\aLogCall\x12;\n" +
 	"\fpending_call\x18\x01 \x01(\v2\x18.sluice.wire.PendingCallR\vpendingCall\x12\x1a\n" +
-	"\binformed\x18x \x01(\bR\binformed\"\xb0\x05\n" +
+	"\binformed\x18x \x01(\bR\binformed\"\xd8\x05\n" +
 	"\vPendingCall\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
 	"\rmade_clock_us\x18\xc8\x06 \x01(\x03R\vmadeClockUs\x12\x17\n" +
@@ -8899,7 +8907,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\texclusive\x18= \x01(\bR\texclusive\x12\x19\n" +
 	"\x05floor\x18> \x01(\x12H\x00R\x05floor\x88\x01\x01\x12\x1e\n" +
 	"\aceiling\x18\xe6\x01 \x01(\x12H\x01R\aceiling\x88\x01\x01\x123\n" +
-	"\x15shares_with_opposites\x18\xe7\x01 \x01(\bR\x13sharesWithOppositesB\b\n" +
+	"\x15shares_with_opposites\x18\xe7\x01 \x01(\bR\x13sharesWithOpposites\x12&\n" +
+	"\x0ehas_neighbours\x18\xb6\a \x01(\bR\rhasNeighboursB\b\n" +
 	"\x06_floorB\n" +
 	"\n" +
 	"\b_ceiling\" \n" +

@@ -3386,6 +3386,18 @@ func (m *PendingCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.HasNeighbours {
+		i--
+		if m.HasNeighbours {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3b
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Origin != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Origin))
@@ -10750,6 +10762,9 @@ func (m *PendingCall) SizeVT() (n int) {
 	}
 	if m.Origin != 0 {
 		n += 10
+	}
+	if m.HasNeighbours {
+		n += 3
 	}
 	if m.StandIn != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.StandIn))
@@ -20624,6 +20639,26 @@ func (m *PendingCall) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Origin = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 950:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNeighbours", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNeighbours = bool(v != 0)
 		case 3400:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StandIn", wireType)
