@@ -158,6 +158,25 @@ func (t *Attempt) overtakes(c *Call, request *catalog.Call) *api.Answer {
 	return nil
 }
 
+// blocksRenewal fails a reversible call on the resource of an earlier hold of the run, if that may be made again after the commit:
+//
+//	a workflow buys a seat, and then closes the hall's sales     the purchase waits for a mail, and its hold expires
+//	the venue refuses the next hold                              the purchase is parked
+//
+// Another purchase's hold is let through, since it has been granted beside the first: see outbox/neighbours.go.
+func (t *Attempt) blocksRenewal(c *Call) *api.Answer {
+	if c.Tool.Hold != nil {
+		return nil
+	}
+	for _, earlier := range t.calls[:c.index] {
+		if earlier.stands() && t.mayRenew(earlier) && overlap(c.Resources, earlier.reversible.Resources) && !c.Tool.DeclaredToCommute(earlier.Tool.Hold) {
+			return failed(api.Errorf(api.Error_INVALID, "%s would overtake call %d, %s, whose hold may be made again on its resource: "+
+				"call it first, make it bufferable, or declare that it commutes with %s", c.Tool.Name, earlier.index, earlier.Tool.Name, earlier.Tool.Hold.Name))
+		}
+	}
+	return nil
+}
+
 func (t *Attempt) evaluateOpaqueRead(c *Call) (*api.Answer, need) {
 	if failure := t.overtakes(c, c.Call); failure != nil {
 		return failure, needNothing
@@ -174,7 +193,7 @@ func (t *Attempt) evaluateOpaqueRead(c *Call) (*api.Answer, need) {
 }
 
 func (t *Attempt) evaluatePendingCall(c *Call) (*api.Answer, need) {
-	if failure := t.overtakes(c, c.reversible); failure != nil {
+	if failure := cmp.Or(t.overtakes(c, c.reversible), t.blocksRenewal(c)); failure != nil {
 		return failure, needNothing
 	}
 	result := t.result(c)

@@ -61,13 +61,15 @@ func (t *Attempt) ordersWith(c, other *Call) bool {
 		t.mayRenewOn(c, other) || t.mayRenewOn(other, c)
 }
 
+// mayRenew reports whether a call is a purchase whose hold may be made again after the commit.
+func (t *Attempt) mayRenew(c *Call) bool {
+	return c.Tool.Hold != nil && c.Tool.Hold.Lifetime > 0 && c.Tool.Decider() == "" && t.gateway.atLevel(3)
+}
+
 // mayRenewOn reports whether a purchase's hold may be made again, after the commit, on a resource of a held call.
 // The resources that the purchase names too are left to the rules for its own.
 func (t *Attempt) mayRenewOn(purchase, c *Call) bool {
-	if hold := purchase.Tool.Hold; hold == nil || hold.Lifetime <= 0 || purchase.Tool.Decider() != "" || !t.gateway.atLevel(3) {
-		return false
-	}
-	return slices.ContainsFunc(purchase.reversible.Resources, func(name string) bool {
+	return t.mayRenew(purchase) && slices.ContainsFunc(purchase.reversible.Resources, func(name string) bool {
 		return !slices.Contains(purchase.Resources, name) && overlap([]string{name}, c.Resources)
 	})
 }
