@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,6 +26,7 @@ const (
 type venue struct {
 	w        *world
 	oneHold  bool                    // it refuses a hold while the seat has another
+	repeats  bool                    // it answers with the hold that the seat has, and does not extend that
 	answers  map[string]*wire.Result // by key
 	holds    map[string]int64        // until when, by id
 	sentWith map[string]bool         // the holds that a request for the purchase has named
@@ -73,6 +75,11 @@ func (v *venue) act(e *wire.Effect) *wire.Result {
 		}
 		delete(v.holds, hold)
 		v.bookings++
+	case v.repeats && len(v.live()) > 0:
+		answer.Value = []byte(v.live()[0])
+		if slices.ContainsFunc(e.OldHolds, func(old []byte) bool { return string(old) == v.live()[0] }) { // as its relay sees
+			answer = &wire.Result{Kind: wire.Result_REFUSED}
+		}
 	case v.oneHold && len(v.live())+v.bookings > 0:
 		answer.Kind = wire.Result_REFUSED
 	default:
@@ -537,4 +544,27 @@ func TestARenewalThatIsTurnedAwayIsTriedAgainBeforeTheHoldExpires(t *testing.T) 
 		v.pass(5*time.Second, allAnswered)
 		v.wantOneBooking()
 	})
+}
+
+func TestAHoldThatItsServiceOnlyRepeatsIsNotTakenForRenewed(t *testing.T) {
+	for name, trouble := range map[string]func(*wire.Effect) fate{
+		"behind a mail": only(isMail, turnedAway),
+		"unanswered":    only(isPurchase, requestLost),
+		"with undos refused": func(e *wire.Effect) fate {
+			if e.Undo {
+				return denied
+			}
+			return only(isMail, turnedAway)(e)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inEachHome(t, func(w *world, withHome bool) {
+				v := sellSeat(w, false, withHome)
+				v.repeats = true
+				v.pass(70*time.Second, trouble)
+				v.pass(5*time.Second, allAnswered)
+				v.wantOneBooking()
+			})
+		})
+	}
 }
