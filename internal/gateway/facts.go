@@ -168,14 +168,17 @@ func (t *Attempt) opaqueRead(ctx context.Context, c *Call) (err error) {
 		}
 	}
 	l.askedAt = t.answers
-	if err := t.callService(ctx, c, func() (waits []*api.ServiceWait, err *api.Error) {
+	err = t.callService(ctx, c, func() (waits []*api.ServiceWait, err *api.Error) {
 		l.result, waits, err = t.gateway.Relay.Read(t.asCaller(ctx, c.Call), c.Call)
+		if err != nil && !err.Retryable {
+			l.result = failedResult(err)
+		}
 		return waits, err
-	}); err != nil {
-		return err
+	})
+	if err == nil || l.failed() && len(c.Resources) > 0 && t.gateway.atLevel(3) {
+		t.keepOpaqueRead(t.name(c), l)
 	}
-	t.keepOpaqueRead(t.name(c), l)
-	return nil
+	return err
 }
 
 func (t *Attempt) keepOpaqueRead(name callName, l *opaqueRead) {
