@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -41,27 +42,55 @@ func (t *Tool) Refit(arguments []byte, references []*wire.Reference, undo bool) 
 }
 
 // checkNotRenamed finds the renamed argument that no schema requires. A request leaves out an argument that
-// is missing, but not if the call has another instead that the tool knows nothing of.
+// is missing, but not if the call has another instead that the tool knows nothing of, at any depth.
 func (t *Tool) checkNotRenamed(request *Request, values *template.Values) error {
 	missing := slices.IndexFunc(request.holes, func(hole template.Hole) bool { return !hole.Runtime() && !values.Get(hole).Exists() })
 	if missing < 0 {
 		return nil
 	}
-	for name := range gjson.ParseBytes(values.Arguments).ForEach {
-		if !t.knows(name.Str) {
-			return fmt.Errorf("it has nothing for %s, and has %q, which neither the tool's requests nor its schema name",
-				request.holes[missing], name.Str)
+	var named [][]string
+	for _, r := range []*Request{t.Request, t.Undo} {
+		if r == nil {
+			continue
 		}
+		for _, hole := range r.holes {
+			named = append(named, hole.Parts())
+		}
+	}
+	if path := unknownMember(gjson.ParseBytes(values.Arguments), gjson.Parse(t.schema.source), named); path != nil {
+		return fmt.Errorf("it has nothing for %s, and has %q, which neither the tool's requests nor its schema name",
+			request.holes[missing], strings.Join(path, "."))
 	}
 	return nil
 }
 
-// knows reports whether the tool's schema lists an argument, or else one of its requests names that.
-func (t *Tool) knows(argument string) bool {
-	if _, listed := gjson.Get(t.schema.source, "properties").Map()[argument]; listed {
-		return true
+// unknownMember returns the path of a member that the schema does not list, and at which none of the named paths arrives.
+// It looks inside a member only if a request takes a part of it, and none takes all of it.
+func unknownMember(value, schema gjson.Result, named [][]string) []string {
+	if !value.IsObject() && !value.IsArray() {
+		return nil
 	}
-	return slices.ContainsFunc([]*Request{t.Request, t.Undo}, func(r *Request) bool {
-		return r != nil && slices.ContainsFunc(r.holes, func(hole template.Hole) bool { return hole.Name == argument })
-	})
+	for key, member := range value.ForEach {
+		name := key.String()
+		own, listed := schema.Get("properties").Map()[name]
+		if value.IsArray() {
+			own, listed = schema.Get("items"), true // an index is not a name
+		}
+		var inner [][]string
+		for _, path := range named {
+			if path[0] == name {
+				inner = append(inner, path[1:])
+			}
+		}
+		if len(inner) == 0 && !listed {
+			return []string{name}
+		}
+		if len(inner) == 0 || slices.ContainsFunc(inner, func(path []string) bool { return len(path) == 0 }) {
+			continue
+		}
+		if path := unknownMember(member, own, inner); path != nil {
+			return append([]string{name}, path...)
+		}
+	}
+	return nil
 }

@@ -12,11 +12,13 @@ Arguments were checked only at the call, against the templates and the schema of
 
 If the terms have changed since its commit, a retried effect or undo is checked as a new call is: against the schema, and for all that its request would lose. Since a tool need not have a schema, it is also held back if its request lacks a value while it has an argument that the tool no longer knows. It is then parked again, unsent, with the reason.
 
+A developer found that this check saw only top-level names, so `{to.zip}` renamed to `{to.postcode}` was still left out. It now looks inside each argument of which a request takes only parts.
+
 A developer found that the retry of an aborted workflow's reversible call would be sent although its tool had become irreversible. That call now counts as refused, and is not sent.
 
 ## Tests
 
-`TestARetryOnNewTermsIsSentOnlyIfItFitsThem` and `TestARetryThatDoesNotFitItsNewTermsWaitsForAFileThatItFits`.
+`TestARetryOnNewTermsIsSentOnlyIfItFitsThem`, `TestARetryOnNewTermsKeepsItsNestedArguments` and `TestARetryThatDoesNotFitItsNewTermsWaitsForAFileThatItFits`.
 
 ## Cost
 

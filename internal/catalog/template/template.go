@@ -213,6 +213,11 @@ func (h Hole) Within(named []byte) gjson.Result {
 
 func (h Hole) String() string { return "{" + strings.TrimSuffix(h.Name+"."+h.path, ".") + "}" }
 
+// Parts returns the hole's name, and then each step of its path.
+func (h Hole) Parts() []string {
+	return strings.Split(strings.TrimSuffix(h.Name+"."+h.path, "."), ".")
+}
+
 // Whole reports whether the hole takes all of its value, rather than a part.
 func (h Hole) Whole() bool { return h.path == "" }
 

@@ -66,6 +66,34 @@ func TestARetryOnNewTermsIsSentOnlyIfItFitsThem(t *testing.T) {
 	}
 }
 
+func TestARetryOnNewTermsKeepsItsNestedArguments(t *testing.T) {
+	const listed = "schema = { properties = { to = { properties = { city = {}, zip = {}, floor = {} } } } }\n"
+	for name, c := range map[string]struct {
+		schema, body, arguments string
+		fits                    bool
+	}{
+		"renamed":                  {body: "zip = '{to.postcode}'", arguments: `{"to":{"zip":"1"}}`},
+		"in an object of any form": {schema: "schema = { properties = { to = {} } }\n", body: "zip = '{to.postcode}'", arguments: `{"to":{"zip":"1"}}`},
+		"moved out":                {body: "city = '{to.city}', zip = '{zip}'", arguments: `{"to":{"city":"Hull","zip":"1"}}`},
+		"in a list":                {body: "zip = '{stops.0.postcode}'", arguments: `{"stops":[{"zip":"1"}]}`},
+
+		"left out":                     {body: "city = '{to.city}', zip = '{to.zip}'", arguments: `{"to":{"city":"Hull"}}`, fits: true},
+		"beside one in the schema":     {schema: listed, body: "zip = '{to.zip}'", arguments: `{"to":{"floor":2}}`, fits: true},
+		"in an object that goes whole": {body: "to = '{to}', zip = '{to.zip}'", arguments: `{"to":{"floor":2}}`, fits: true},
+		"beside further items":         {body: "city = '{stops.0.city}', cc = '{cc}'", arguments: `{"stops":[{"city":"Hull"},{"city":"Leith"}]}`, fits: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := retriedUnder(t, plainService+"[tools.act]\nservice = 's'\n"+c.schema+"request = { path = '/', body = { "+c.body+" } }")
+			w.job.Effects[0].Payload = payload("act", c.arguments)
+			if !c.fits {
+				wantMisfit(t, w)
+			} else if result, err := w.deliver(); err != nil || result.Kind != wire.Result_DONE {
+				t.Errorf("got %v and %v", result, err)
+			}
+		})
+	}
+}
+
 func TestARetryIsNotSentToAStoreOfAnotherKind(t *testing.T) {
 	deciding := plainService + "decide = { path = '/decide' }\n[records.rows]\nservice = 's'\nload = { path = '/{@record}', absent.status = [404] }"
 	database := "[services.s]\ndriver = 'postgres'\nurl = 'postgres://db/d'\n[records.rows]\nservice = 's'\ntable = 't'\nkey_columns = ['k']\ncolumns = ['n']"
