@@ -67,6 +67,7 @@ def completion(said):
     whole = {**common, "choices": [{"index": 0, "message": message, "finish_reason": said.ending}]}
     if said.native_ending:
         whole["choices"][0]["provider_specific_fields"] = {"native_finish_reason": said.native_ending}
+        choices[1]["provider_specific_fields"] = {"native_finish_reason": said.native_ending}
     return whole, [{**common, "choices": [choice]} for choice in choices]
 
 
@@ -229,6 +230,21 @@ def test_a_call_is_not_made_if_only_its_native_reason_says_that_it_was_cut(clien
     assert order.settled()[1] == []
 
 
+@each_framework
+@pytest.mark.parametrize("native", ["MAX_TOKENS", "SAFETY"])
+def test_a_streams_native_reason_is_read_too(client, order, serve, native, run):
+    address = serve(booking(order, ending="tool_calls", native_ending=native), Said("Done."))
+    with pytest.raises(sluice.AbortedError, match=native):
+        run(client, order.id, address, streamed=True)
+    assert order.settled()[1] == []
+
+
+@each_framework
+def test_a_streams_native_reason_may_be_any_other_word(client, order, serve, run):
+    run(client, order.id, serve(booking(order, native_ending="finished"), Said("Done.")), streamed=True)
+    assert order.settled()[1] == ["book(12500)"]
+
+
 def test_a_native_reason_is_read_beneath_a_fallback_model(client, order, serve):
     address = serve(booking(order, ending="tool_calls", native_ending="MAX_TOKENS"), Said("Done."))
     model = FallbackModel(OpenAIChatModel("clerk", provider=OpenAIProvider(**address)))
@@ -275,6 +291,49 @@ class AlwaysStreaming(BaseChatModel):
 
     def _generate(self, messages, stop=None, run_manager=None, **options):
         return generate_from_stream(self._stream(messages))
+
+
+class LikeLiteLLM(AlwaysStreaming):
+    """Gets its chunks as ChatLiteLLM does, and keeps only their `finish_reason`."""
+
+    def completion_with_retry(self, **options):
+        return iter(completion(self.script.pop(0))[1])
+
+    async def acompletion_with_retry(self, **options):
+        async def chunks():
+            for chunk in completion(self.script.pop(0))[1]:
+                yield chunk
+
+        return chunks()
+
+    def _stream(self, messages, **options):
+        yield from map(self._convert, self.completion_with_retry(stream=True))
+
+    async def _astream(self, messages, **options):
+        async for chunk in await self.acompletion_with_retry(stream=True):
+            yield self._convert(chunk)
+
+    def _convert(self, chunk):
+        delta, ending = chunk["choices"][0]["delta"], chunk["choices"][0].get("finish_reason")
+        calls = [
+            {"name": "book", "args": call["function"]["arguments"], "id": call["id"], "index": 0}
+            for call in delta.get("tool_calls", [])
+        ]
+        message = AIMessageChunk(delta.get("content", ""), tool_call_chunks=calls)
+        return ChatGenerationChunk(message=message, generation_info=ending and {"finish_reason": ending})
+
+
+@pytest.mark.parametrize("awaited", [False, True])
+def test_the_native_reason_of_a_stream_from_litellm_itself_is_read(client, order, awaited):
+    model = LikeLiteLLM(script=[booking(order, ending="tool_calls", native_ending="MAX_TOKENS"), Said("Done.")])
+    middleware = SluiceMiddleware(client)
+    agent = create_agent(model, middleware=[middleware])
+    with pytest.raises(sluice.AbortedError, match="MAX_TOKENS"):
+        if awaited:
+            asyncio.run(middleware.ainvoke(agent, {"messages": "Go."}, id=order.id, on_event=[].append))
+        else:
+            middleware.invoke(agent, {"messages": "Go."}, id=order.id, on_event=[].append)
+    assert order.settled()[1] == []
 
 
 class LikeOllama(AlwaysStreaming):

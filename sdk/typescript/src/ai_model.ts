@@ -85,14 +85,16 @@ class Exchange {
 
       const ask = async () => {
         const parts: Part[] = [];
-        const { stream: source, ...details } = await this.model.doStream(this.request);
+        const { stream: source, ...details } = await this.model.doStream({ ...this.request, includeRawChunks: true });
+        let cut: ReturnType<typeof nativeCut>;
         live = true;
         open({ ...details, stream });
         for await (const part of source) {
           if (part.type === "error") throw part.error;
           if (cancelled) throw new Error("its stream was cancelled");
-          if (!endsResponse(part)) pass(part);
-          collect(parts, part);
+          if (part.type === "raw") cut ??= nativeCut(part.rawValue);
+          if (part.type === "raw" ? this.request.includeRawChunks : !endsResponse(part)) pass(part);
+          collect(parts, part.type === "finish" && cut ? { ...part, finishReason: cut } : part);
         }
         if (!parts.some((part) => part.type === "finish")) throw new Error("its stream ended early");
         return toJson(parts);
@@ -145,7 +147,7 @@ class Exchange {
   }
 }
 
-/** LiteLLM's proxy says "tool_calls" of each whole response of Gemini's that has calls, and keeps the real reason elsewhere. */
+/** LiteLLM's proxy says "tool_calls" of each response of Gemini's that has calls, and keeps the real reason elsewhere. */
 function nativeCut(body: any): Generated["finishReason"] | undefined {
   const raw = body?.choices?.[0]?.provider_specific_fields?.native_finish_reason;
   return geminiCuts.has(raw) ? { unified: raw === "MAX_TOKENS" ? "length" : "other", raw } : undefined;

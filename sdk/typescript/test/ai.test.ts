@@ -375,6 +375,23 @@ test("a person is asked once about a repaired call, even if only the SDK's parse
   assert.equal(await handle.result(), "Paid.");
 });
 
+test("the native reason of a stream from LiteLLM's proxy is read too", async () => {
+  let shipped = 0;
+  const ask = (native_finish_reason: string) => {
+    const call = { index: 0, id: randomUUID(), type: "function", function: { name: "ship", arguments: "{}" } };
+    const streams = [
+      [{ delta: { role: "assistant", tool_calls: [call] } }, { delta: {}, finish_reason: "tool_calls", provider_specific_fields: { native_finish_reason } }],
+      [{ delta: { role: "assistant", content: "Shipped." }, finish_reason: "stop" }],
+    ];
+    const events = () => streams.shift()!.map((choice) => `data: ${JSON.stringify({ choices: [{ index: 0, ...choice }] })}\n\n`);
+    const model = createOpenAI({ apiKey: "unused", fetch: async () => new Response(events().join("")) }).chat("gemini");
+    return app.run(async () => await streamText(recorded(settings(model as any, { tools: { ship: own(() => ++shipped) } }))).text);
+  };
+  for (const reason of ["MAX_TOKENS", "SAFETY"]) await assert.rejects(ask(reason), /cut short/);
+  assert.equal(shipped, 0);
+  assert.equal((await ask("finished")).value, "Shipped.");
+});
+
 test("a call is not made if only the native reason of LiteLLM's proxy says that it was cut short", async () => {
   let shipped = 0;
   const ask = (native_finish_reason: string) => {

@@ -4,8 +4,9 @@ The error is raised within the request, so nothing is recorded, and a middleware
 """
 
 import functools
+import inspect
 import json
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -45,6 +46,7 @@ _check_chunks = BaseChatModel._raise_if_stream_incomplete
 _check_last_event = BaseChatModel._raise_if_finish_event_incomplete
 _generate_with_cache = BaseChatModel._generate_with_cache
 _agenerate_with_cache = BaseChatModel._agenerate_with_cache
+_should_stream = BaseChatModel._should_stream
 _init_chunk = ChatGenerationChunk.__init__
 
 
@@ -54,6 +56,7 @@ def require_whole_streams() -> None:
     setattr(BaseChatModel, "_raise_if_finish_event_incomplete", _require_last_event)  # noqa: B010
     setattr(BaseChatModel, "_generate_with_cache", _watching(_generate_with_cache))  # noqa: B010
     setattr(BaseChatModel, "_agenerate_with_cache", _watching(_agenerate_with_cache))  # noqa: B010
+    setattr(BaseChatModel, "_should_stream", _watching(_should_stream))  # noqa: B010
     setattr(ChatGenerationChunk, "__init__", _note_chunk)  # noqa: B010
 
 
@@ -107,7 +110,56 @@ def _with_native_ending(convert: Callable[..., Any]) -> Callable[..., Any]:
     return converting
 
 
-_WRAPPERS = {"_generate": _checking, "_agenerate": _checking_async, "_create_chat_result": _with_native_ending}
+def _natively_ended(chunk: Any) -> Any:
+    """Puts that reason where a model's class looks for one, in a chunk of a chat completion."""
+    choices = member_of(chunk, "choices")
+    for choice in choices if isinstance(choices, list) else []:
+        cut = native_cut(choice)
+        if cut and isinstance(choice, dict):
+            choice["finish_reason"] = cut
+        elif cut:
+            choice.finish_reason = cut
+    return chunk
+
+
+def _with_native_chunk(convert: Callable[..., Any]) -> Callable[..., Any]:
+    """Is for ChatOpenAI, which converts each chunk in a method."""
+
+    def converting(model: BaseChatModel, /, *args: Any, **kwargs: Any) -> Any:
+        if args and isinstance(running(), GraphRun):
+            _natively_ended(args[0])
+        return convert(model, *args, **kwargs)
+
+    return converting
+
+
+def _with_native_stream(complete: Callable[..., Any]) -> Callable[..., Any]:
+    """Is for ChatLiteLLM, which has no such method, but gets its whole stream from one."""
+
+    async def ended(opening: Any) -> AsyncIterator[Any]:
+        chunks = await opening
+        return (_natively_ended(chunk) async for chunk in chunks)
+
+    def completing(model: BaseChatModel, /, *args: Any, **kwargs: Any) -> Any:
+        result = complete(model, *args, **kwargs)
+        is_litellm = any("LiteLLM" in base.__name__ for base in type(model).__mro__)  # others' streams differ
+        if not is_litellm or not kwargs.get("stream") or not isinstance(running(), GraphRun):
+            return result
+        if inspect.isawaitable(result):
+            return ended(result)
+        return map(_natively_ended, result)
+
+    return completing
+
+
+_WRAPPERS = {
+    "_generate": _checking,
+    "_agenerate": _checking_async,
+    "_create_chat_result": _with_native_ending,
+    "_convert_chunk_to_generation_chunk": _with_native_chunk,
+    "completion_with_retry": _with_native_stream,
+    "acompletion_with_retry": _with_native_stream,
+}
 
 
 @contextmanager

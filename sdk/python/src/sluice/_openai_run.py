@@ -366,10 +366,11 @@ class _CheckedChunks:
         return getattr(self._chunks, name)
 
     async def __aiter__(self) -> AsyncIterator[Any]:
-        ending, has_calls = None, False
+        ending, cut, has_calls = None, None, False
         async for chunk in self._chunks:
             for choice in chunk.choices or []:
-                ending = choice.finish_reason or ending
+                cut = native_cut(choice) or cut
+                ending = cut or choice.finish_reason or ending
                 has_calls |= bool(choice.delta and choice.delta.tool_calls)
             yield chunk
         if not ending:

@@ -304,9 +304,22 @@ def _keep_native_cuts() -> None:
 
     Its class is wrapped, and not the agent's model, which may be a fallback or another wrapper around such a client.
     """
-    client = getattr(sys.modules.get("pydantic_ai.models.openai"), "OpenAIChatModel", None)  # it is optional
-    if client and not hasattr(client._process_response, "keeps_native_cuts"):
+    module = sys.modules.get("pydantic_ai.models.openai")  # it is optional
+    client, stream = getattr(module, "OpenAIChatModel", None), getattr(module, "OpenAIStreamedResponse", None)
+    if client and stream and not hasattr(client._process_response, "keeps_native_cuts"):
+        stream._map_provider_details = _with_streamed_cut(stream._map_provider_details)
         client._process_response = _with_native_cut(client._process_response)
+
+
+def _with_streamed_cut(details_of: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(details_of)
+    def mapping(stream: StreamedResponse, chunk: Any) -> Any:
+        details = details_of(stream, chunk)
+        if isinstance(running(), _Run) and chunk.choices and (cut := native_cut(chunk.choices[0])):
+            return {**(details or {}), _NATIVE_CUT: cut}
+        return details
+
+    return mapping
 
 
 def _with_native_cut(process: Callable[..., ModelResponse]) -> Callable[..., ModelResponse]:
@@ -382,6 +395,7 @@ class _Model(WrapperModel):
         if step.found:
             yield CompletedStreamedResponse(response, model_request_parameters=asked, replay_events=True)
         else:
+            _keep_native_cuts()
             async with self.wrapped.request_stream(messages, model_settings, asked, run_context) as stream:
                 yield stream
             response = stream.get()
